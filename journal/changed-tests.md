@@ -189,3 +189,10 @@ Another review checked that against the diff: the same bytes go in the same reco
 - **Replaced, and no one else has checked it yet:** `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget` allowed a backlog twice as long with large snapshots as with small ones. So it failed if only the small case got faster.
   Bug 118's fix takes that from 11.8 s to 2.7 s, and leaves the other about where it was, at 16.5 s for 15.8 s. The test now holds the large case to 23.6 s, which is what it allowed before, and the small one to 11.8 s, which is new.
   The load and the seed are the same. Without bug 110's allowance for snapshots the large case takes 32.7 s, so it still fails. **The ratio itself is no longer held, and is now about six.** No document promises it.
+### Bugs 74 and 114: folders, receipts and spares
+- `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` and `a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` lost their marks, and are otherwise the same.
+  Four lines of the first one's helper moved into a method. A simulated disk's identity is its node's, so that test is of copied files. A new one, which is expected to fail, has the original's own identities.
+- Values that tests build of `LogServerRecord` and `ContainerReport` have the new fields.
+### Bugs 108 and 111: sorted pages
+- Their two tests lost their marks, and are otherwise the same.
+- In `state/tests/old_numbers.rs`, the helper `store` now also runs the sorts that are due, as a container does in the background. The state alone does no I/O. A new test in `pipeline` has the container do it.

@@ -60,7 +60,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A log server that starts above a lowered budget takes no events until its journal fits ([97](bugs/97-lowered-budget.md)).
-- A cluster whose log servers all start on other machines tiers nothing until an operator claims its storage ([74](bugs/74-copy-of-a-running-cluster.md)).
+- A cluster whose log servers all start on other machines, or on copies of their files in other folders, tiers nothing until an operator claims its storage ([74](bugs/74-copy-of-a-running-cluster.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
 
@@ -141,6 +141,10 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short. What TLS keeps of an unfinished record counts too, and clients' records are decrypted one at a time ([105](bugs/105-stalled-tls-connections.md)).
 - Where snapshots take much of a log server's budget, throttling begins later and more abruptly, and a busy log has less room for large events. That changed the protocol ([110](bugs/110-large-snapshots.md)).
 - The containers share 70 KB a second of writes to the registry for their manifests. With 80 busy containers, an object can wait about 1 s to count if each has 200 streams, and a minute if 10,000 ([115](bugs/115-manifests-fill-the-registry.md)).
+- Every host reads two more small objects and a record of the registry every 2 s. One that puts objects also writes a receipt to the registry and the storage, about twice a second at most. The registry has two new records, and `LogServerRecord`,
+  `StorageClaim` and `ContainerReport` changed ([74](bugs/74-copy-of-a-running-cluster.md), [114](bugs/114-no-deletions-from-full-storage.md)).
+- Named writers' irregular numbers may be rewritten several times, in the background. That changed a container's log and snapshot, and the pages in objects ([108](bugs/108-forgotten-names-keep-pages.md), [111](bugs/111-lookups-read-every-page.md)).
+- In S3, each put and listing takes one more round trip. An object that the manifest lists over 4 s after its put began waits for one more read ([11](bugs/11-old-copy-of-storage.md)).
 - One bit of the badge's nonce says whether its host had passed the challenge ([114](bugs/114-no-deletions-from-full-storage.md)).
 - The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).
 

@@ -1,6 +1,6 @@
 # Bug 108: a forgotten name's old numbers stay in storage behind those of a name that lives
 
-**Open.** It wastes storage, and loses nothing.
+It wasted storage, and lost nothing.
 
 ## How it showed
 
@@ -13,8 +13,16 @@ So a name that lives keeps every later page, which is a few bytes for each irreg
 
 ## Fix
 
-None was tried. Objects for each name would cure it, but a container with thousands of such names would make thousands of tiny objects. The other way is to copy the pages that are still needed, and truncate behind them.
+Once a stream's hidden segment holds half as much garbage as pages that are needed, the name with the earliest page has all its pages rewritten at the end, by the sort of [bug 111](111-lookups-read-every-page.md).
+The segment is truncated behind it, and the next name follows if need be (`state/number_pages.rs`). So garbage stays only up to that half, which keeps the copying in proportion to what it frees.
+
+Objects for each name were rejected, since a container with thousands of such names would make thousands of tiny objects.
 
 ## Tests
 
-Expected to fail: `a_forgotten_names_old_numbers_are_collected_though_a_name_with_older_ones_lives`.
+In `pipeline`, `a_forgotten_names_old_numbers_are_collected_though_a_name_with_older_ones_lives` was expected to fail, and passes unchanged.
+`a_replay_skips_exactly_the_old_numbers_while_their_pages_are_rewritten_and_hosts_fail` looks the living name's numbers up meanwhile, in slow storage.
+
+## Cost
+
+Forgetting a name can have the stream's other names' pages read and written again. A name with a damaged page cannot be moved, and still keeps what lies behind it. The formats changed as for bug 111.

@@ -33,15 +33,20 @@ If a container's present owner has not said for 5 s that all is well, every host
 **A swap is noticed before any put.** A directory and a file store say which *volume* has the badge, by the inode and the time of birth of its folder. A put or a listing names the volume, and is refused on any other, through the same open folder.
 A host that follows the badge to another volume puts nothing, and renews no badge, until it has found every manifest's objects there (`badge/volumes.rs`). A snapshot of a whole file system may keep its identity, but it is from one moment, so it lacks the latest objects if any.
 
+**A put that lands in the original** just as a copy is swapped in is in no manifest yet, so another host could find the copy whole and put there. Each place then lacked an object that counted.
+A host now waits 4 s before it checks a copy. An object that the manifest lists later than that after its put began counts only if a read then finds it. Otherwise its events stay in the log.
+
+**In S3,** a small marker beside the badges is put once, and the time of that is the volume. It is compared before and after each put and listing, so a put that has reached another bucket does not count (`storage/bucket.rs`).
+
 **Sizes.** An object begins with its size, and that of all which its maker had put for the stream before it. So two small reads show whether a listing adds up, and a binary search finds any object that has been cut short (`container/sizes.rs`).
 
 ## What remains
 
-No test of this bug is expected to fail any more. Two limits are known from reading. In both, `status` names what is missing, and events are lost only if an operator discards either place before bringing the two together.
+No test of this bug is expected to fail any more.
 
-A put that is on its way to the original as a copy is swapped in lands in the original. Another host that has just found the copy whole may put there, until the first has missed its object.
-
-A bucket has no volumes. If another takes its name under a running host, and lacks only an old object of a container that has over a hundred, that shows at the next listing. The same holds for an object that is deleted where it is.
+A replica of a bucket that keeps its objects' times has the original's volume, as a snapshot of a whole file system does. If it takes the original's name under a running host, and lacks only an old object of a container that has over a hundred,
+that shows at the next listing. Hosts can tell it by nothing from the original in which someone has deleted that object, and to notice that before each put would take [a listing each time](#what-failed-on-the-way).
+`status` then names the object, which is lost only if an operator has discarded the original.
 
 ## Tests
 
@@ -53,6 +58,8 @@ A bucket has no volumes. If another takes its name under a running host, and lac
 - So does `nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing`, but only because its container has few objects: it deletes one in place, so the volume stays the same.
   `nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swapped_in` has real swaps and many objects. `a_witness_in_a_copy_of_the_folder_does_not_count_once_a_volume_is_kept_to`, in `conformance`, has real folders.
 - `nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost` fails unless an object waits for the manifest.
+- `nothing_is_put_into_a_copy_that_lacks_an_object_which_is_just_about_to_be_listed` and `an_object_that_is_listed_long_after_a_copy_without_it_was_swapped_in_does_not_count` have a put that lands in the original.
+- `cargo test -p anabranch-storage --lib copy_of_a_bucket` has the marker, on a bucket in memory.
 
 ## Cost
 
@@ -66,6 +73,7 @@ Without the registry a container goes on putting objects, but its backlog does n
 While a container is in doubt, every host lists its objects, at most every 5 s.
 A check reads two headers for each stream and each owner that has made objects for it. Each probe of a directory or a file store has one more call. After a swap, puts wait for the registry and for a listing of every container. A file system whose inode numbers change makes that happen needlessly.
 Objects have a header of 24 bytes, the registry has a new record (`ObjectManifest`), and the file store's protocol changed.
+After a swap, puts wait 4 s more. An object that is slow to be put or listed costs one more read, and waits if the storage is then out. In S3, each put and listing has two more small requests, one of them after it, and each probe has two.
 A host that has heard of a missing object needs the registry to hear that it is back.
 If any object is really lost, every container's tiering stops once that is noticed, until an operator acts or retention releases the object. The shared logs fill meanwhile, and then all writers wait.
 

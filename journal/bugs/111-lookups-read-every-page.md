@@ -1,6 +1,6 @@
 # Bug 111: a lookup of an old number can read every page
 
-**Open.** It slows a named writer, without a bound, and loses nothing. Before numbers were paged out ([bug 16](16-used-numbers.md)), such a writer could lose events.
+It slowed a named writer, without a bound, and lost nothing. Before numbers were paged out ([bug 16](16-used-numbers.md)), such a writer could lose events.
 
 ## How it showed
 
@@ -13,8 +13,26 @@ A reference to a page says only what its lowest and highest numbers are. Pages a
 
 ## Fix
 
-None was tried. A reference could leave out its widest gaps, but that helps only with as many ranges as it has gaps. A cure must sort the pages by number, which means reading and rewriting them.
+A name's pages are sorted in the background, as in an LSM tree (`state/marks/page_sort.rs`, `container/page_sorts.rs`). Once twelve fresh pages overlap earlier ones, they are merged into one tree in which the numbers rise,
+together with any earlier such tree that is not over twice as large. So a lookup reads the few fresh pages, and one path in each of logarithmically many trees.
+
+The new pages are appended to the hidden segment, and one last record puts them in the place of the old. A sort that a takeover interrupts leaves only garbage, which [is collected](108-forgotten-names-keep-pages.md).
+A lookup whose pages are truncated under it begins again.
+
+Sorting the series as they are was not enough. Any two numbers make a series, so one could span both ranges, and the test still read 176 pages. Short series are now taken apart.
+
+Leaving a reference's widest gaps out was rejected, since it helps only with as many ranges as it has gaps. Long series at equal intervals that lie across one another still overlap after a sort, and a lookup reads each page that has one.
 
 ## Tests
 
-Expected to fail: `a_lookup_reads_few_pages_though_two_processes_have_ranges_that_are_far_apart`.
+In `cargo test -p anabranch-host --lib old_numbers`:
+
+- `a_lookup_reads_few_pages_though_two_processes_have_ranges_that_are_far_apart` was expected to fail, and passes. The next test has a hundred ranges, and limits what is written too.
+- `no_number_is_lost_or_made_up_by_a_sort_and_little_garbage_is_left` mixes the steps of sorts with writes, restarts and forgotten names.
+
+In `pipeline`, `lookups_stay_short_while_two_processes_write_in_ranges_that_are_far_apart` has real writers, and a container that sorts by itself. The test after it has a lookup that must begin again.
+
+## Cost
+
+Irregular numbers, even ones that only rise, go through the log and into storage several times. Those writes keep out of the log's reserve, but are not throttled. A sort holds up to 6 MB, one at a time in each container.
+A container's log has two new records. Its snapshot, and the references in a page, changed.

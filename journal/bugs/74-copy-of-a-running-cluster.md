@@ -1,6 +1,6 @@
 # Bug 74: a copy that is made from snapshots of a running cluster takes over the original
 
-This is fixed, but for one remainder: a copy that is given both the storage and the addresses of an original that is stopped.
+This is fixed, but for one remainder: a copy of whole disks that is given both the storage and the addresses of an original that is stopped.
 
 ## How it showed
 
@@ -25,20 +25,32 @@ It first asks the log servers, each by the boot that its registry last named, an
 
 **Storage.** A badge is made only after the registry has named one of the generation before. A host that starts on storage which is two generations ahead of its registry stops, unless the cluster is read-only (`host/badge/ahead.rs`).
 
-That misses an original that has been idle. An earlier version of this file argued that nothing more could be done, since a copy cannot be told from a restore. But a restore is an operator's act, and can be given one more step. So there are two more rules (`host/claim.rs`).
+That misses an original that has been idle. An earlier version of this file argued that nothing more could be done, since a copy cannot be told from a restore. But a restore is an operator's act, and can be given one more step. So there are more rules (`host/claim.rs`).
 
-- **Where it runs.** The registry names the machines of the log servers, by the hosts in their addresses. A host puts and deletes nothing until a log server on one of those has answered it as a member, and from then on keeps that record up to date.
-  A cluster that starts on other machines waits for `anabranch node claim-storage`. This needs nothing of the original, which may be switched off.
+- **Where it runs.** The registry names the machines of the log servers, by the hosts in their addresses, and their folders, by when each was created. No tool that copies files can set that time. A host puts and deletes nothing until a log server on one of those has answered it as a member, and from then on keeps that record up to date.
+  A cluster that starts on other machines, or in other folders, waits for `anabranch node claim-storage`. This needs nothing of the original, which may be switched off.
 - **Who else is there.** A starting host writes its boot to the storage ten times, a second apart, and deletes nothing until then. Every host reads that object, and objects to a boot that its registry lacks. The copy's host then stops (`badge/challenge.rs`). This needs no difference in addresses.
+- **Who else has been there.** Later objects, and one later badge, do not show a copy to be one, since a host that is killed after its put leaves the same. The copy took them for such leftovers, and deleted them without being asked.
+  So within about a second of a put, a host raises a number in the registry, and only then writes it to the storage as a *receipt* (`badge/receipts.rs`). A higher number there can only be another registry's.
+  A host that starts on such storage stops. A running one looks every 2 s, before each receipt and before each batch of deletions, and then puts and deletes nothing.
+- **A strict claim,** which an operator can ask for with `node claim-storage --strict=true`, also names the log servers' boots. Every copy has new ones, so it waits for the operator wherever it runs. So does the cluster itself after a power cut.
 
 ## What remains
 
-**A copy is not stopped if it is given the original's own storage, against the documents, and all of these hold:** one of its log servers has the host name or IP address of one of the original's, or an operator has claimed the storage for it;
-the original has renewed the badge less than twice since; and no host of the original's reaches both the storage and its registry as the copy's host starts. With the first two alone, the copy can put objects for the few seconds until it is stopped.
+**A copy is not stopped if it is given the original's own storage, against the documents, and all of these hold:**
+
+1. It has one log server's address and a copy of that server's whole file system, and the claim is not strict. Or an operator has claimed the storage for it.
+2. No host of the original's reaches both the storage and its registry as the copy's host starts. With 1 and 3 alone, the copy can put objects for the few seconds until it is stopped.
+3. The original has left no receipt since the snapshots. So it has put nothing, or only in about the last two seconds before it stopped or lost the storage or the registry.
 
 No fix keeps both this and recovery from a power cut. Cut the power of a cluster, take snapshots of its disks, start nodes at the same addresses, and delete a stream. In one run they start from the disks, and in the other from the snapshots.
 The nodes see the same in both, so the stream's objects are deleted in both or in neither. P2 and O11 of the promises require that they are in the first, unaided, and the original then lacks them in the second.
-Asking for the operator's step whenever every node has restarted would close it, at the price of those promises and of the fault tests that hold them. That has not been built.
+O11 also rules out keeping them aside to be recovered. A strict claim gives up those promises instead.
+
+An object without a receipt is what a power cut just after the put leaves, so the copy must delete that too. The original may have counted on it, though. If each object waited for its receipt, it would not have.
+That has not been built: it adds a write to the registry and a put to every object's wait, and this copy can delete all the older objects in any case.
+
+When the original starts again, it stops if the copy is running or has put anything. Otherwise `status` names the missing objects, nothing is tiered, and a read of them fails.
 
 A process that is cloned with its memory has the original's boot, and is not told apart. A copy's status page asks the leader that its registry names, so it shows the original until the copy has a leader. It changes nothing.
 A client that is given the address of a copy's host cannot tell it from the original's, and neither can one that calls an address which has passed from the original to the copy.
@@ -48,7 +60,9 @@ A client that is given the address of a copy's host cannot tell it from the orig
 - `cargo test -p anabranch-sim --test log_hazards restored_copy::` has the first case, and log servers without the registry. They refuse a copy. A new process takes over if only a minority lacks it, and otherwise once the links are mended.
 - `cargo test -p anabranch-sim --test log_hazards running_copy::` copies a whole cluster. It has the copy's controller, its host, both ways into the routes, the shared storage, and the remainder.
   `a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle` was expected to fail, and passes unchanged. Two more tests there show each of the two rules alone.
-- `cargo test -p anabranch-cli --test operators other_machines::` has the operator's step, on real processes.
+- In the same module, `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` was expected to fail, and passes. Its log servers' files are on other disks than the original's.
+  `a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage` is the remainder, and is expected to fail. Four tests after it have what the original then does, the strict claim, and receipts.
+- `cargo test -p anabranch-cli --test operators other_machines::` has the operator's step, on real processes, also after the folders have been copied back to the same paths.
 - In `unwitnessed::control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back`, every host lacks the registry, and admits a restarted controller on the log servers' word.
 
 A copy's revocations have a test there too. Relays, pulls, probes and clients' datagrams go only by the routes, and another test there requires that a copy's never name a host of the original's.
@@ -60,6 +74,10 @@ those records every 5 s. A host also lists the badges as it starts, and reads th
 
 **The claim.** A cluster whose log servers all start at new host names or IP addresses, while no host runs, tiers nothing until an operator claims the storage. Its logs fill meanwhile, and `node wait` does not show that.
 A host deletes nothing for ten seconds after it starts, and for as long as the storage then refuses its puts, unless an earlier host's challenge [still counts](114-no-deletions-from-full-storage.md). It makes ten small puts as it starts, and one more small read every 2 s for ever. The registry has a new record, `StorageClaim`.
+A restore of every log server's files into new folders needs the claim too. So does each whole restart on a file system that keeps neither a folder's time of birth nor its inode number. `LogServerRecord` has a new field.
+
+**Receipts.** A host that puts objects reads the registry and tries a write there about twice a second at most, and makes a small put if it came first. Every host makes one more small read every 2 s, and one before each batch of deletions.
+The registry has a new record, `StorageReceipt`. A host now refuses a registry that is older than the last put, where it used to allow one renewal of the badge.
 
 **Availability.** A node that is cut off from the registry counts as down towards every process that starts later, unless it reaches a log server that has seen that process listed. So if all log servers are cut off, such a process cannot take the log over until a link is back,
 though it has the registry itself. It then goes on unaided. A log server that has restarted since the cut is of no help, since its boot is not known. Processes that were running before are not affected.

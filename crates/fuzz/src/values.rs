@@ -59,6 +59,7 @@ fn records(dice: &mut Dice) -> Result<()> {
         machine: machine.clone(),
         address: address.clone(),
         identity,
+        folder: 8,
         draining: false,
     };
     record(dice, &server);

@@ -9,12 +9,14 @@
 //! One that loses it later takes the storage to be unavailable, and the events stay in the log.
 //!
 //! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`). That also
-//! shows a copy of the registry to be one (`ahead`). A copy that is swapped in under a running host is on another volume (`volumes`).
+//! shows a copy of the registry to be one (`ahead`, `receipts`). A copy that is swapped in under a running host is on another volume (`volumes`).
 
 mod ahead;
 mod challenge;
 mod failed_puts;
+mod receipts;
 mod renewal;
+mod spares;
 mod volumes;
 
 use std::ops::Range;
@@ -33,9 +35,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
 use self::failed_puts::FailedPuts;
+use self::receipts::Receipts;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
 const BADGES: &str = "badges/";
+/// It has the objects by which clusters find each other.
+const SLOT_PLACE: usize = 0;
 /// Only a badge's name counts.
 const CONTENTS: Bytes = Bytes::from_static(b"anabranch badge\n");
 
@@ -56,6 +61,7 @@ pub(crate) struct Badged {
     swaps: watch::Sender<u64>,
     /// No other cluster has objected to this host's challenge.
     has_passed: AtomicBool,
+    receipts: Receipts,
 }
 
 impl Badged {
@@ -72,6 +78,7 @@ impl Badged {
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
             has_grown: Notify::new(),
             has_passed: AtomicBool::new(false),
+            receipts: Receipts::default(),
         }
     }
 
@@ -87,6 +94,9 @@ impl Badged {
             })
             .await?;
             self.require_not_ahead(registry, place).await?;
+            if place == SLOT_PLACE {
+                self.require_no_later_receipt(registry).await?;
+            }
             self.is_found[place].set(()).expect("it is looked for once");
             Ok::<_, Error>(())
         };
@@ -293,6 +303,7 @@ impl LongTerm for Badged {
         let outcome = self.failed_puts[place].observe(parts.iter().map(Bytes::len).sum(), put).await;
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
         self.has_grown.notify_one();
+        self.receipts.note_put();
         Ok(())
     }
 

@@ -102,7 +102,7 @@ pub async fn run(
             registry: registry.clone(),
             storage: storage.clone(),
             verdicts: Arc::new(Verdicts::new(&registry, &storage)),
-            claim: Arc::<Claim>::default(),
+            claim: Arc::new(Claim::new(env, &registry, &storage)),
             cache_bytes: Arc::default(),
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
@@ -158,7 +158,7 @@ pub async fn run(
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
-        failed = host.surroundings.claim.keep(env, &registry, &host.logs, &storage, boot) => failed,
+        failed = host.surroundings.claim.keep(&host.logs, boot, is_current) => failed,
         never = server.run(listener) => Ok(never),
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),

@@ -328,6 +328,7 @@ impl Host {
                     to_open: Vec::new(),
                     stored_bytes: None,
                     tiering_error: None,
+                    collection_error: None,
                     object_check: Default::default(),
                     unreadable: Vec::new(),
                 },

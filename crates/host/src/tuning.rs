@@ -185,6 +185,8 @@ pub const MANIFEST_BURST: Duration = Duration::from_secs(30);
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.
 pub const SPOT_CHECK_LASTS: Duration = Duration::from_secs(1);
+/// Nearly every object is in the manifest this long after its put began. Any other costs one more read.
+pub const SWAP_GRACE: Duration = Duration::from_secs(4);
 /// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
 /// it leaves only the sum, so that memory does not grow with a stream's history.
 pub const OLDEST_KEPT: usize = 4096;
@@ -232,5 +234,11 @@ pub const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
 pub const CHALLENGES: u32 = 10;
 /// A host whose challenge has taken twice its usual time looks for an earlier one that still holds, and then again so often.
 pub const CHALLENGE_PATIENCE: Duration = CHALLENGE_INTERVAL.saturating_mul(2 * CHALLENGES);
+/// So many times can a whole cluster restart on storage that takes no put in between, and still delete there unaided.
+pub const SPARE_QUESTIONS: u8 = 4;
+/// The storage has a receipt for an object within about this time.
+pub const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
 /// A host that is more generations behind than this must list the badges before each put.
 pub const KEPT_BADGES: u64 = 16;
+/// A sort of a name's old numbers waits for the log after so many pages, which are about a kilobyte each.
+pub const SORTED_PAGES_IN_FLIGHT: u64 = 64;

@@ -21,7 +21,9 @@ use tokio::sync::watch;
 
 use crate::badge::Badged;
 use crate::container::{Finding, look_for_objects};
-use crate::tuning::{CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, POLL_INTERVAL, STAND_IN_INTERVAL};
+use crate::tuning::{
+    CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, POLL_INTERVAL, STAND_IN_INTERVAL, SWAP_GRACE,
+};
 
 pub(crate) struct Verdicts {
     registry: Registry,
@@ -122,9 +124,14 @@ impl Verdicts {
 
     pub async fn check_after_swaps(&self, env: &Env, storage: &Badged) -> Infallible {
         let (mut swaps, mut backoff) = (self.swaps.clone(), Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL));
+        let mut awaited = 0;
         loop {
             let checked = self.view.borrow().checked_swaps;
             let count = *swaps.wait_for(|it| *it != checked).await.expect("the storage has the sender");
+            // What has landed in the old storage is in a manifest by then, or does not count.
+            if std::mem::replace(&mut awaited, count) != count {
+                env.sleep(SWAP_GRACE).await;
+            }
             match self.first_lack(storage).await {
                 Ok(None) => {
                     self.view.send_modify(|view| (view.checked_swaps, view.lack_since_swap) = (count, None));

@@ -2,11 +2,11 @@
 //!
 //! It asks the log servers. Each is called by the boot that the registry last named, so none of a copy's can answer.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_model::NodeName;
 use anabranch_registry::KnownBoots;
+use anabranch_registry::records::LogServerRecord;
 use anabranch_wire::calls::log_server::Vouch;
 use anabranch_wire::rpc::{Membership, Registration};
 use async_trait::async_trait;
@@ -29,19 +29,18 @@ impl LogClient {
         })
     }
 
-    /// The addresses of the log servers in the registry, without their ports.
-    pub fn log_server_machines(&self) -> BTreeSet<String> {
-        self.roster().values().map(|server| server.address.host().into()).collect()
+    /// As the registry last listed them.
+    pub fn log_servers(&self) -> Vec<LogServerRecord> {
+        self.roster().values().cloned().collect()
     }
 
-    /// Whether a log server that runs on one of these takes this process for a member of its own cluster.
-    pub async fn is_known_on(&self, machines: &BTreeSet<String>) -> bool {
-        let Some(&own) = self.registration().get() else { return false };
-        let roster = self.roster();
-        let servers = roster.iter().filter(|(_, server)| machines.contains(server.address.host()));
-        let servers = servers.filter_map(|(name, _)| self.bulk_peer(name).ok());
-        let answers = FuturesUnordered::from_iter(servers.map(|server| server.call(&Vouch(own))));
-        answers.any(|answer| std::future::ready(answer == Ok(true))).await
+    /// Whether any such log server takes this process for a member of its own cluster.
+    pub async fn is_known_to_any(&self, is_meant: impl Fn(&LogServerRecord) -> bool) -> bool {
+        let ask = async |server: LogServerRecord| {
+            self.is_known_to(&server.name).await && self.is_current(&server.name, server.identity)
+        };
+        let answers = FuturesUnordered::from_iter(self.log_servers().into_iter().filter(is_meant).map(ask));
+        answers.any(std::future::ready).await
     }
 
     /// Whether this log server takes this process for a member of its own cluster.

@@ -96,7 +96,7 @@ pub async fn boot(
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
     await_witnesses(env, registry, cluster, settings, is_founder, waiting).await?;
-    register(registry, settings, identity).await?;
+    register(registry, settings, identity, disk.identity()).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file })
 }
@@ -203,8 +203,8 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
     Ok(())
 }
 
-async fn register(registry: &Registry, settings: &Settings, identity: Identity) -> Result<()> {
+async fn register(registry: &Registry, settings: &Settings, identity: Identity, folder: u64) -> Result<()> {
     let Settings { name, machine, address, .. } = settings.clone();
-    let record = LogServerRecord { name, machine, address, identity, draining: false };
+    let record = LogServerRecord { name, machine, address, identity, folder, draining: false };
     registry.register(&settings.name, record).await
 }

@@ -13,6 +13,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes start and end at multiples of this. Losing power during a write harms no block outside it.
     fn block_bytes(&self) -> usize;
 
+    /// Tells the folder from one into which its files have been copied. A copy of a whole file system has the same.
+    fn identity(&self) -> u64;
+
     /// The files' names, in order.
     async fn list(&self) -> io::Result<Vec<String>>;
 

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +21,7 @@ struct Folder {
     path: PathBuf,
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
+    identity: u64,
 }
 
 impl RealDisk {
@@ -47,7 +49,11 @@ impl RealDisk {
                 _ => Err(error),
             })?;
         }
-        Ok(Self(Arc::new(Folder { path, handle })))
+        // No tool that copies files can set a time of birth, and no reboot changes it.
+        let found = handle.metadata()?;
+        let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let identity = born.filter(|it| !it.is_zero()).map_or(found.ino(), |it| it.as_nanos() as u64);
+        Ok(Self(Arc::new(Folder { path, handle, identity })))
     }
 
     /// What the folder could grow to: its files, and the file system's free space.
@@ -62,6 +68,10 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn block_bytes(&self) -> usize {
         ALIGNMENT_BYTES
+    }
+
+    fn identity(&self) -> u64 {
+        self.0.identity
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

@@ -48,22 +48,44 @@ impl Record for Badge {
 }
 
 /// Where the log servers run of the cluster that may change long-term storage. A copy elsewhere has this record too.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageClaim {
-    /// Their addresses, without the ports.
-    pub machines: BTreeSet<String>,
+    pub homes: BTreeSet<Home>,
+    /// An operator has asked that it ends once every log server has restarted, as those of any copy have.
+    pub is_strict: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Home {
+    /// A log server's address, without the port.
+    pub machine: String,
+    folder: u64,
+    /// Only a strict claim has it.
+    boot: Option<BootId>,
 }
 
 impl StorageClaim {
     pub const KEY: &str = "claim";
 
+    pub fn home_of(&self, server: &LogServerRecord) -> Home {
+        let boot = self.is_strict.then_some(server.identity.boot);
+        Home { machine: server.address.host().into(), folder: server.folder, boot }
+    }
+
     /// Makes the storage this cluster's, wherever its log servers now are. Waits for the registry for as long as it takes.
     pub async fn make(registry: &Registry) -> Result<Self, Error> {
+        Self::make_with(registry, None).await
+    }
+
+    /// With `None`, it is as strict as the last one.
+    pub async fn make_with(registry: &Registry, is_strict: Option<bool>) -> Result<Self, Error> {
         loop {
-            let revision = registry.get_patiently::<Self>(Self::KEY).await?.map(|it| it.revision);
-            let servers = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
-            let claim = Self { machines: servers.map(|(_, it)| it.value.address.host().into()).collect() };
-            if let Swap::Written(_) = registry.swap(Self::KEY, revision, &claim).await? {
+            let last = registry.get_patiently::<Self>(Self::KEY).await?;
+            let is_strict = is_strict.unwrap_or(last.as_ref().is_some_and(|it| it.value.is_strict));
+            let servers = registry.list_patiently::<LogServerRecord>().await?.entries;
+            let mut claim = Self { homes: BTreeSet::new(), is_strict };
+            claim.homes = servers.iter().map(|(_, it)| claim.home_of(&it.value)).collect();
+            if let Swap::Written(_) = registry.swap(Self::KEY, last.map(|it| it.revision), &claim).await? {
                 return Ok(claim);
             }
         }
@@ -72,6 +94,51 @@ impl StorageClaim {
 
 impl Record for StorageClaim {
     const FOLDER: &str = "storage-claim/";
+    type Key = str;
+}
+
+/// It rises after objects have been put, and the storage is told its number only then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageReceipt {
+    pub number: u64,
+}
+
+impl StorageReceipt {
+    pub const KEY: &str = "receipt";
+}
+
+impl Record for StorageReceipt {
+    const FOLDER: &str = "storage-receipt/";
+    type Key = str;
+}
+
+/// Names the objects by whose deletion a host asks whether another cluster uses storage that takes no puts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageSpares {
+    pub nonce: u64,
+    /// How many questions can still be asked.
+    pub left: u8,
+    /// Whoever wrote this knew that no other cluster was running there. Otherwise it was about to ask.
+    pub is_unopposed: bool,
+}
+
+impl StorageSpares {
+    pub const KEY: &str = "spares";
+
+    /// An operator's word that there is no need to ask. It holds until every log server has restarted.
+    pub async fn waive_challenge(registry: &Registry) -> Result<(), Error> {
+        loop {
+            let last = registry.get_patiently::<Self>(Self::KEY).await?;
+            let waiver = Self { is_unopposed: true, ..last.as_ref().map(|it| it.value).unwrap_or_default() };
+            if let Swap::Written(_) = registry.swap(Self::KEY, last.map(|it| it.revision), &waiver).await? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Record for StorageSpares {
+    const FOLDER: &str = "storage-spares/";
     type Key = str;
 }
 
@@ -107,6 +174,8 @@ pub struct LogServerRecord {
     pub machine: Machine,
     pub address: Address,
     pub identity: Identity,
+    /// Tells its folder from a copy of the files.
+    pub folder: u64,
     pub draining: bool,
 }
 

@@ -186,6 +186,10 @@ impl Disk for SimulatedDisk {
         SECTOR_BYTES
     }
 
+    fn identity(&self) -> u64 {
+        self.0.id.0 as u64
+    }
+
     async fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.with(|disk, _| disk.files.keys().cloned().collect()))
     }

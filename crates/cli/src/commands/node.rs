@@ -1,8 +1,10 @@
 //! `anabranch node`.
 
+use std::collections::BTreeSet;
+
 use anabranch_client::NodeRole;
 use anabranch_model::NodeName;
-use anabranch_registry::records::StorageClaim;
+use anabranch_registry::records::{StorageClaim, StorageSpares};
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
@@ -45,6 +47,14 @@ enum Command {
     ///
     /// It needs the registry, and no host or controller. Read "Unclaimed storage" in the runbook first.
     ClaimStorage {
+        /// Whether to need this command again whenever every log server has restarted while no host ran. That also stops copies of whole disks
+        #[arg(long, value_name = "true|false")]
+        strict: Option<bool>,
+
+        /// Lets hosts delete objects though they could not ask, through the storage, whether another cluster is running there
+        #[arg(long)]
+        skip_challenge: bool,
+
         #[command(flatten)]
         registry: RegistryArgs,
     },
@@ -86,8 +96,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Command::DeclareLost { server, registry } = &settings.command {
         return declare_lost(&settings.client, server, registry);
     }
-    if let Command::ClaimStorage { registry } = &settings.command {
-        return claim_storage(&settings.client, registry);
+    if let Command::ClaimStorage { strict, skip_challenge, registry } = &settings.command {
+        return claim_storage(&settings.client, *strict, *skip_challenge, registry);
     }
     settings.client.run(async |_, client, output| {
         let (state, text) = match &settings.command {
@@ -130,14 +140,24 @@ fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -
     })
 }
 
-fn claim_storage(args: &ClientArgs, registry: &RegistryArgs) -> Result<()> {
+fn claim_storage(
+    args: &ClientArgs,
+    is_strict: Option<bool>,
+    skips_challenge: bool,
+    registry: &RegistryArgs,
+) -> Result<()> {
     args.run_as_node(async |env, output| {
-        let machines = Vec::from_iter(StorageClaim::make(&registry.connect(env)).await?.machines);
+        let registry = registry.connect(env);
+        let claim = StorageClaim::make_with(&registry, is_strict).await?;
+        if skips_challenge {
+            StorageSpares::waive_challenge(&registry).await?;
+        }
+        let machines = Vec::from_iter(BTreeSet::from_iter(claim.homes.into_iter().map(|it| it.machine)));
         let text = format!(
             "The storage is claimed for the cluster with log servers on {}.",
             joined(&machines, ", ")
         );
-        output.confirm(&json!({ "state": "claimed", "machines": machines }), text)
+        output.confirm(&json!({ "state": "claimed", "machines": machines, "strict": claim.is_strict }), text)
     })
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
 use crate::BINARY;
-use crate::rig::{fill, start_on, stop_all, wait_until_tiered};
+use crate::rig::{copy_folder, fill, start_all, start_on, stop_all, wait_until_tiered};
 
 #[test]
 fn a_cluster_that_starts_on_other_machines_tiers_once_its_storage_is_claimed() -> Result<()> {
@@ -33,6 +33,38 @@ fn a_cluster_that_starts_on_other_machines_tiers_once_its_storage_is_claimed() -
 
     let claimed =
         Command::new(BINARY).args(["node", "claim-storage", "--registry", &launcher.registry]).output()?;
+    ensure!(claimed.status.success(), "{claimed:?}");
+    wait_until_tiered(&site)?;
+    before.check(&site)?;
+    after.check(&site)
+}
+
+/// The paths and the addresses stay the same.
+#[test]
+fn a_cluster_whose_log_servers_start_on_copies_of_their_files_tiers_once_its_storage_is_claimed() -> Result<()>
+{
+    let (storage, backup) = (TempDir::new()?, TempDir::new()?);
+    let mut site = start_on(storage.path())?;
+    let before = fill(&site, "before")?;
+    wait_until_tiered(&site)?;
+
+    stop_all(&mut site)?;
+    let launcher = site.cluster.launcher.clone();
+    for node in site.cluster.nodes.iter().filter(|it| it.role == Role::LogServer) {
+        let (folder, kept) = (launcher.folder.join(&node.name), backup.path().join(&node.name));
+        copy_folder(&folder, &kept)?;
+        std::fs::rename(&folder, folder.with_extension("original"))?;
+        copy_folder(&kept, &folder)?;
+    }
+    assert_eq!(start_all(&mut site), [""; 0]);
+    let after = fill(&site, "after")?;
+    site.wait_for_containers("the reason to be shown", |all| {
+        all.iter().any(|it| it.tiering_error.as_ref().is_some_and(|it| it.contains("unclaimed")))
+    })?;
+
+    let words =
+        ["node", "claim-storage", "--strict=true", "--skip-challenge", "--registry", &launcher.registry];
+    let claimed = Command::new(BINARY).args(words).output()?;
     ensure!(claimed.status.success(), "{claimed:?}");
     wait_until_tiered(&site)?;
     before.check(&site)?;

@@ -72,7 +72,7 @@ pub async fn survey_log_servers(
 ) -> Result<impl Stream<Item = LogServerStatus> + use<>> {
     let servers = around.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
-        let LogServerRecord { name, machine, address, identity, draining } = stored.value;
+        let LogServerRecord { name, machine, address, identity, draining, .. } = stored.value;
         let survey = around.peers.get(&address).call(&Survey::of(LogId::Controller));
         survey.map(move |holdings| {
             let room =

@@ -2,7 +2,7 @@
 //!
 //! A host that has registered writes its boot to the *challenge*, again and again for a while. Every host reads that, and if
 //! its own registry has no such host, writes the boot to the *objection*. A host that finds one of its own cluster's boots there stops.
-//! Unlike all other objects these two are overwritten, so that an idle cluster only reads one name, and lists nothing.
+//! Unlike all other objects these two and the receipt are overwritten, so that an idle cluster only reads one name, and lists nothing.
 //!
 //! Each renewal of the badge also tells the registry whether its host had passed the challenge.
 
@@ -13,19 +13,18 @@ use anabranch_model::{BootId, Error, Result};
 use anabranch_registry::records::{Badge, HostRecord};
 use anabranch_registry::{Registry, Revision};
 
-use super::{BADGES, Badged};
+use super::{BADGES, Badged, SLOT_PLACE};
 use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGES};
 
 const CHALLENGE: &str = "challenge";
 const OBJECTION: &str = "objection";
-const PLACE: usize = 0;
 /// This bit of a renewed badge's nonce is set if its host had passed the challenge.
 const PASSED: u64 = 1;
 
 impl Badged {
     /// Returns once others have had their time to object. Time in which the storage fails does not count.
     pub async fn challenge(&self, registry: &Registry, boot: BootId) -> Result<()> {
-        self.is_found[PLACE].wait().await;
+        self.is_found[SLOT_PLACE].wait().await;
         let mut unopposed = 0;
         while unopposed < CHALLENGES {
             let round = async {
@@ -71,7 +70,7 @@ impl Badged {
     }
 
     pub async fn answer_challenges(&self, registry: &Registry) -> Infallible {
-        self.is_found[PLACE].wait().await;
+        self.is_found[SLOT_PLACE].wait().await;
         let mut known = None;
         loop {
             self.env.sleep(2 * CHALLENGE_INTERVAL).await;
@@ -94,23 +93,31 @@ impl Badged {
     }
 
     async fn write_boot(&self, slot: &str, boot: BootId) -> Result<()> {
-        let witness = self.object_of(self.badge_in(PLACE).await?, PLACE);
-        // Twice, so that a bad read shows.
-        let contents = [boot.0.to_le_bytes(); 2].concat();
-        self.storage.put_beside(&witness, &self.slot(slot), vec![contents.into()], &[]).await
+        self.write_slot(slot, boot.0).await
     }
 
     async fn read_boot(&self, slot: &str) -> Result<Option<BootId>> {
+        Ok(self.read_slot(slot).await?.map(BootId))
+    }
+
+    pub(super) async fn write_slot(&self, slot: &str, number: u64) -> Result<()> {
+        let witness = self.object_of(self.badge_in(SLOT_PLACE).await?, SLOT_PLACE);
+        // Twice, so that a bad read shows.
+        let contents = [number.to_le_bytes(); 2].concat();
+        self.storage.put_beside(&witness, &self.slot(slot), vec![contents.into()], &[]).await
+    }
+
+    pub(super) async fn read_slot(&self, slot: &str) -> Result<Option<u64>> {
         let contents = match self.storage.get(&self.slot(slot), 0..16).await {
             Err(Error::NotFound(_)) => return Ok(None),
             contents => contents?,
         };
-        let boot = contents.split_first_chunk().filter(|(first, second)| first == second);
-        Ok(boot.map(|(boot, _)| BootId(u64::from_le_bytes(*boot))))
+        let number = contents.split_first_chunk().filter(|(first, second)| first == second);
+        Ok(number.map(|(number, _)| u64::from_le_bytes(*number)))
     }
 
-    fn slot(&self, slot: &str) -> String {
-        self.storage.name_in_each_place(&self.full_name(&format!("{BADGES}{slot}"))).swap_remove(PLACE)
+    pub(super) fn slot(&self, slot: &str) -> String {
+        self.storage.name_in_each_place(&self.full_name(&format!("{BADGES}{slot}"))).swap_remove(SLOT_PLACE)
     }
 }
 

@@ -29,7 +29,9 @@ pub(super) async fn collect(container: Arc<Container>) {
     };
     loop {
         container.env.sleep(container.settings.collect_interval).await;
-        if let Err(error) = collector.round().await {
+        let outcome = collector.round().await;
+        *container.collection_error.lock() = outcome.as_ref().err().map(ToString::to_string);
+        if let Err(error) = outcome {
             tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
             container.env.count("collection_failed");
         }
@@ -96,7 +98,7 @@ impl Collector<'_> {
         }
         self.has_put_off |= !garbage.is_empty() && !may_delete;
         if self.has_put_off {
-            return container.claim.require();
+            return container.claim.explain_wait();
         }
         // The next listing finds what is left.
         self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
@@ -125,6 +127,7 @@ impl Collector<'_> {
             self.container.durably(Urgency::Control, |_| Ok(())).await?;
             let updates = &self.container.manifest_updates;
             updates.await_done(updates.ask()).await;
+            self.container.claim.require_not_overtaken().await?;
         }
         let mut outcome = Ok(());
         for name in names {

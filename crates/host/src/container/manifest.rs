@@ -4,17 +4,21 @@
 //! listed. So storage is complete just if it has every listed object, whatever has become of the owner. Without the
 //! registry, tiering therefore frees nothing, but the log could not be truncated then either.
 //!
+//! A put can land in the old storage just as a copy is swapped in. Other hosts wait `SWAP_GRACE` before they check a copy by the
+//! manifests. An object that is listed later than that counts only if the storage still has it then.
+//!
 //! The registry keeps every version for an hour or two, and refuses all writes once it is full. So the containers share a
 //! fixed rate of bytes, however many they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Result, codec};
 use anabranch_registry::records::ObjectManifest;
 use anabranch_registry::{Registry, Swap};
 use anabranch_storage::LongTerm;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -23,8 +27,8 @@ use super::object::ObjectName;
 use super::object_set::{ObjectId, ObjectSet};
 use super::sizes::find_cut_short;
 use crate::tuning::{
-    LEAST_MANIFEST_PAUSE, MANIFEST_BURST, MANIFEST_BYTES_PER_S, MANIFEST_PAUSE_PER_RANGE,
-    MOST_MANIFEST_RANGES, REGISTRY_WRITE_OVERHEAD_BYTES,
+    BLOCK_FETCHES, LEAST_MANIFEST_PAUSE, MANIFEST_BURST, MANIFEST_BYTES_PER_S, MANIFEST_PAUSE_PER_RANGE,
+    MOST_MANIFEST_RANGES, REGISTRY_WRITE_OVERHEAD_BYTES, SWAP_GRACE,
 };
 
 /// Counts the requests to bring the manifest up to date.
@@ -34,6 +38,8 @@ pub(super) struct Updates {
     done: watch::Sender<u64>,
     /// Objects that have been put, and wait to be recorded.
     pub unrecorded: Mutex<BTreeSet<ObjectId>>,
+    /// When each put began that the manifest has yet to list.
+    pub unlisted_puts: Mutex<BTreeMap<ObjectId, Instant>>,
 }
 
 impl Updates {
@@ -60,7 +66,8 @@ pub(super) async fn publish_manifests(container: Arc<Container>) {
     }
     loop {
         let asked = *requests.borrow_and_update();
-        let mut unrecorded = updates.unrecorded.lock().clone();
+        let put = updates.unrecorded.lock().clone();
+        let mut unrecorded = put.clone();
         container.inspect(|state| unrecorded.retain(|(stream, _)| state.shelves().contains_key(stream)));
         let unrecorded = unrecorded.into_iter().map(|(stream, number)| (stream, number.0..number.0 + 1));
         let in_use = ObjectSet::from_iter(container.surely_in_use().ranges().chain(unrecorded));
@@ -80,13 +87,40 @@ pub(super) async fn publish_manifests(container: Arc<Container>) {
                 }
             }
         }
-        updates.done.send_replace(asked);
+        match confirm_late_puts(&container, &put).await {
+            Ok(()) => _ = updates.done.send_replace(asked),
+            Err(error) => {
+                tracing::warn!(container = %id, %error, "an object that has been put cannot be found, and does not count yet");
+                *container.tiering_error.lock() = Some(error.to_string());
+                env.sleep(settings.collect_interval).await;
+                updates.ask();
+            }
+        }
         if is_new {
             paid_at = paid_at.max(env.now()) + time_to_pay(&manifest, container.verdicts.owned_containers());
             env.sleep(pause.max((paid_at - env.now()).saturating_sub(MANIFEST_BURST))).await;
         }
         requests.changed().await.expect("the container has the sender");
     }
+}
+
+/// For objects that the manifest has just listed.
+async fn confirm_late_puts(container: &Container, listed: &BTreeSet<ObjectId>) -> Result<()> {
+    let (puts, now) = (&container.manifest_updates.unlisted_puts, container.env.now());
+    let is_wanted = |stream| container.inspect(|state| state.shelves().contains_key(&stream));
+    let mut late = puts.lock().clone();
+    late.retain(|object, began| listed.contains(object) && now - *began >= SWAP_GRACE && is_wanted(object.0));
+    let look = async |(stream, number): ObjectId| {
+        let name = ObjectName { container: container.id, stream, number, maker: container.epoch };
+        container.storage.get(&name.to_string(), 0..1).await.map(drop)
+    };
+    let looks = Vec::from_iter(late.keys().copied().map(look));
+    futures::stream::iter(looks).buffered(BLOCK_FETCHES).try_collect::<()>().await?;
+    if !late.is_empty() {
+        container.tiering_error.lock().take();
+    }
+    puts.lock().retain(|object, _| !listed.contains(object));
+    Ok(())
 }
 
 fn time_to_pay(manifest: &ObjectManifest, containers: usize) -> Duration {

@@ -20,6 +20,7 @@ mod obey;
 mod object;
 mod object_check;
 mod object_set;
+mod page_sorts;
 mod pieces;
 mod read;
 mod reader_lines;
@@ -129,6 +130,8 @@ pub(crate) struct Container {
     inventory: Mutex<Inventory>,
     /// Of the latest try at an upload.
     tiering_error: Mutex<Option<String>>,
+    /// Of the latest round of collection.
+    collection_error: Mutex<Option<String>>,
     object_check: Mutex<ObjectCheck>,
     /// Whether long-term storage has shown that it has the container's objects.
     may_put: watch::Sender<bool>,
@@ -186,6 +189,7 @@ impl Container {
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             inventory: Mutex::default(),
             tiering_error: Mutex::default(),
+            collection_error: Mutex::default(),
             object_check: Mutex::new(object_check),
             may_put: watch::Sender::new(false),
             verdict: watch::Sender::new(None),
@@ -223,6 +227,7 @@ impl Container {
                 self.env.spawn(tiering::tier(this())),
                 self.env.spawn(collect::collect(this())),
                 self.env.spawn(expiry::expire_marks(this())),
+                self.env.spawn(page_sorts::sort_pages(this())),
             ]
         });
         let Err(stopped) = self.drive().await;
@@ -329,6 +334,7 @@ impl Container {
             to_open: core.streams_to_open(),
             stored_bytes,
             tiering_error: self.tiering_error.lock().clone(),
+            collection_error: self.collection_error.lock().clone(),
             object_check: self.object_check.lock().clone(),
             unreadable,
         }

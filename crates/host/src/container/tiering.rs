@@ -282,6 +282,7 @@ async fn put(container: &Container, name: ObjectName, object: &Object) -> Result
         container.look_before_put(name.stream).await?;
         container.require_no_objection()?;
     }
+    container.manifest_updates.unlisted_puts.lock().insert(name.id(), checked);
     Ok(())
 }
 

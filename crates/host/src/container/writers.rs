@@ -57,6 +57,16 @@ impl Container {
     }
 
     pub async fn find_old_numbers(self: &Arc<Self>, request: &FindOldNumbers) -> Result<FoundNumbers> {
+        loop {
+            match self.search_pages(request).await {
+                // The pages have been rewritten, or the name has been forgotten.
+                Err(Error::Truncated { .. }) => self.env.count("lookup_begun_again"),
+                found => return found,
+            }
+        }
+    }
+
+    async fn search_pages(self: &Arc<Self>, request: &FindOldNumbers) -> Result<FoundNumbers> {
         let &FindOldNumbers { anchor, name, generation, ref numbers, since, .. } = request;
         let begin = self.for_client(|core| {
             let (state, stream) = (core.state(), core.state().segment(anchor)?.stream);
@@ -72,15 +82,16 @@ impl Container {
         Ok(FoundNumbers { used: search.used, searched })
     }
 
-    async fn number_page(self: &Arc<Self>, origin: Origin, mut range: Range<Offset>) -> Result<NumberPage> {
+    pub(super) async fn number_page(
+        self: &Arc<Self>,
+        origin: Origin,
+        mut range: Range<Offset>,
+    ) -> Result<NumberPage> {
         self.env.count("number_page_read");
         let mut encoded = Vec::new();
         // A read stops short at damage, which the next one then reports.
         while !range.is_empty() {
-            let chunks = match self.read(origin, range.clone(), range.end).await {
-                Err(Error::Truncated { .. }) => return Err(Error::WriterForgotten),
-                chunks => chunks?,
-            };
+            let chunks = self.read(origin, range.clone(), range.end).await?;
             assert!(!chunks.is_empty(), "a page lies within its segment");
             for chunk in chunks {
                 encoded.extend_from_slice(&chunk.bytes);

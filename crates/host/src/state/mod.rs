@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::append::Verdict;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
-pub(crate) use self::marks::{Expiry, NumberPage};
+pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};
 use self::marks::{MarkUpdate, Marks};
 use self::merges::{Pull, Step};
 use self::number_pages::is_hidden;
@@ -198,6 +198,16 @@ pub(crate) enum Record {
         run: RunId,
         range: Range<u64>,
     },
+    /// The body is a page that a sort has made. No name refers to it yet.
+    SortedPage {
+        stream: StreamId,
+    },
+    /// A sort's pages take the place of those that it has read.
+    PagesSorted {
+        stream: StreamId,
+        name: WriterName,
+        pages: SortedPages,
+    },
 }
 
 impl Machine for State {
@@ -240,6 +250,8 @@ impl Machine for State {
                 self.truncate_number_pages(stream);
             }
             Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),
+            Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),
+            Record::PagesSorted { stream, name, pages } => self.note_sorted((stream, name), pages),
         }
     }
 }

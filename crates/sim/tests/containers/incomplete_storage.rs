@@ -426,6 +426,53 @@ fn nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swap
     });
 }
 
+/// The object lands in the original, and the manifest has it only after another host has found the copy.
+fn swap_before_an_object_is_listed(listed_after: Duration) {
+    World::run(0, async |world| {
+        let (rig, owner, _, key) = start_three(&world, tiering_soon()).await;
+        let (shelf, segment, mut writer) =
+            (&rig.deployment.shelf, rig.segments().await[0], rig.stream.writer());
+        let own_key = (0..KEYS).find(|key| segment.range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
+        world.sleep(20 * SECOND).await;
+        let (copy, before) = (shelf.objects(), rig.deployment.objects());
+        rig.deployment.finish("a write", rig.send(&mut writer, own_key..own_key + 1, 10).await).await;
+        world.cut(&owner.node, &world.node("registry"));
+        while rig.deployment.objects() == before {
+            world.sleep(SECOND / 100).await;
+        }
+        shelf.swap_for(copy);
+        rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
+        // They would move the container, and its next owner would put the object again.
+        rig.deployment.controllers.iter().for_each(|it| it.node.pause());
+        world.sleep(listed_after).await;
+        world.heal();
+        world.sleep(5 * SECOND).await;
+        rig.deployment.controllers.iter().for_each(|it| it.node.resume());
+        world.sleep(60 * SECOND).await;
+
+        // The original is discarded if the copy has been added to, and otherwise the copy is.
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        let copy = shelf.swap_back();
+        if copy.keys().any(|it| !it.contains("/badges/") && !before.contains_key(it)) {
+            shelf.swap_for(copy);
+        }
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        await_whole(&rig).await;
+        rig.await_tiering().await;
+        assert_eq!(rig.audit().await, 3 * KEYS as usize + 2);
+    });
+}
+
+#[test]
+fn nothing_is_put_into_a_copy_that_lacks_an_object_which_is_just_about_to_be_listed() {
+    swap_before_an_object_is_listed(3 * SECOND);
+}
+
+#[test]
+fn an_object_that_is_listed_long_after_a_copy_without_it_was_swapped_in_does_not_count() {
+    swap_before_an_object_is_listed(8 * SECOND);
+}
+
 #[test]
 fn a_copy_that_is_swapped_in_is_used_as_soon_as_it_is_whole() {
     World::run(0, async |world| {

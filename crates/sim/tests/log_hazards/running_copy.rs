@@ -13,6 +13,7 @@ use anabranch_registry::{Location, Registry, Tokens};
 use anabranch_sim::Credential;
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
 use anabranch_wire::calls::events::GetRoutes;
+use anabranch_wire::calls::orders::ObjectCheck;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{DiskCopy, World};
 use bytes::Bytes;
@@ -55,11 +56,16 @@ struct Copy<'a> {
     snapshots: Snapshots,
     /// Its log servers have the original's addresses instead, which must be free.
     has_same_addresses: bool,
+    /// Their folders look like the original's too, as in copies of whole disks.
+    has_same_folders: bool,
 }
 
 impl<'a> Copy<'a> {
     fn start_registry(rig: &'a Rig, snapshots: Snapshots) -> Self {
-        let (copy, store) = (Self { rig, snapshots, has_same_addresses: false }, MemoryStore::default());
+        let (copy, store) = (
+            Self { rig, snapshots, has_same_addresses: false, has_same_folders: false },
+            MemoryStore::default(),
+        );
         store.restore(&copy.snapshots.registry);
         copy.start("registry", async move |env, node, _| {
             let listener = env.listen(&node.address).await.unwrap();
@@ -86,8 +92,9 @@ impl<'a> Copy<'a> {
     async fn start_log_servers_and_controller(&self) {
         let shape = &self.rig.deployment.cluster.shape;
         for (number, snapshot) in self.snapshots.disks.iter().enumerate() {
+            let prefix = if self.has_same_folders { "" } else { "copy-" };
             let (disk, budget_bytes) =
-                (self.rig.world.node(&format!("copy-log-{number}")).disk(), shape.budget_bytes);
+                (self.rig.world.node(&format!("{prefix}log-{number}")).disk(), shape.budget_bytes);
             disk.restore(snapshot);
             self.start(
                 &format!("log-{number}"),
@@ -146,6 +153,18 @@ impl<'a> Copy<'a> {
             assert!(error.to_string().contains("newer than the registry"), "{error}");
             env.count("copy_found_storage_ahead");
         })
+    }
+
+    fn of_whole_disks(rig: &'a Rig) -> Self {
+        Self { has_same_addresses: true, has_same_folders: true, ..Self::start_registry(rig, snapshots(rig)) }
+    }
+
+    async fn take_the_originals_place(&self) -> Address {
+        let processes = self.rig.deployment.cluster.processes();
+        processes.iter().filter(|it| !it.node.name().starts_with("files")).for_each(|it| it.crash());
+        let host = self.start_host(self.originals_storage());
+        self.start_log_servers_and_controller().await;
+        host
     }
 
     /// Tells whether the copy said that it had.
@@ -441,10 +460,7 @@ fn a_copys_host_that_finds_the_originals_log_servers_deletes_nothing_from_storag
 /// All of the original but its storage is switched off. The copy adds a stream, and deletes the one that it had.
 async fn replace_with_a_copy(rig: &Rig, has_same_addresses: bool) -> Copy<'_> {
     let copy = Copy { has_same_addresses, ..Copy::start_registry(rig, snapshots(rig)) };
-    let processes = rig.deployment.cluster.processes();
-    processes.iter().filter(|it| !it.node.name().starts_with("files")).for_each(|it| it.crash());
-    let host = copy.start_host(copy.originals_storage());
-    copy.start_log_servers_and_controller().await;
+    let host = copy.take_the_originals_place().await;
     assert!(copy.delete_stream(host.clone()).await, "the copy does not work");
     let client = Client::connect_with(&rig.world.env(), &[host], Default::default()).await.unwrap();
     let stream = client.create_stream("later", 1, Default::default()).await.unwrap();
@@ -469,9 +485,8 @@ fn a_copy_on_other_machines_changes_nothing_in_the_storage_of_a_stopped_original
     });
 }
 
-/// To the copy, this is a power cut.
+/// Its log servers' files have been copied to other folders.
 #[test]
-#[should_panic(expected = "the copy has deleted the original's objects")] // Known bug 74
 fn a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage() {
     World::run(0, async |world| {
         let rig = original(&world).await;
@@ -482,5 +497,116 @@ fn a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_
             objects.keys().all(|it| left.contains_key(it)),
             "the copy has deleted the original's objects"
         );
+    });
+}
+
+/// To the copy, this is a power cut.
+#[test]
+#[should_panic(expected = "the copy has deleted the original's objects")] // Known bug 74
+fn a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (copy, objects) = (Copy::of_whole_disks(&rig), rig.deployment.objects());
+        assert!(copy.delete_stream(copy.take_the_originals_place().await).await, "the copy does not work");
+        assert!(rig.deployment.objects() == objects, "the copy has deleted the original's objects");
+    });
+}
+
+#[test]
+fn an_original_whose_objects_a_copy_has_deleted_names_them_and_gives_no_wrong_answer() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let copy = Copy::of_whole_disks(&rig);
+        assert!(copy.delete_stream(copy.take_the_originals_place().await).await, "the copy does not work");
+        ["copy-host-0", "copy-controller-0"].iter().for_each(|it| world.node(it).crash());
+        for (server, disk) in rig.deployment.cluster.log_servers.iter().zip(&copy.snapshots.disks) {
+            server.node.crash();
+            server.node.disk().restore(disk);
+        }
+        rig.deployment.cluster.processes().iter().for_each(|it| it.start());
+        world.sleep(60 * SECOND).await;
+        assert!(rig.containers().await.iter().any(|it| matches!(it.object_check, ObjectCheck::Missing(_))));
+        let mut reader = rig.stream.reader(Default::default()).await.unwrap();
+        let read = world.env().timeout(60 * SECOND, reader.next_batch()).await;
+        assert!(read.is_some_and(|it| it.is_err()), "a reader is not told of the loss");
+    });
+}
+
+#[test]
+fn with_a_strict_claim_a_copy_of_whole_disks_changes_nothing_until_it_is_claimed() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let registry = Location::Embedded(world.node("registry").address(PORT)).connect(&world.env());
+        StorageClaim::make_with(&registry, Some(true)).await.unwrap();
+        // The claim follows a rolling restart.
+        let servers = rig.deployment.cluster.log_servers.clone();
+        for process in servers.into_iter().chain(rig.deployment.hosts()) {
+            process.crash();
+            process.start();
+            world.sleep(10 * SECOND).await;
+        }
+        write(&rig).await;
+        rig.await_tiering().await;
+
+        let (copy, objects) = (Copy::of_whole_disks(&rig), rig.deployment.objects());
+        assert!(copy.delete_stream(copy.take_the_originals_place().await).await, "the copy does not work");
+        assert!(rig.deployment.objects() == objects, "the copy has changed the original's objects");
+        copy.claim_storage().await;
+        world.sleep(30 * SECOND).await;
+        assert_eq!(rig.deployment.objects(), BTreeMap::new());
+    });
+}
+
+/// The later objects come with one renewal of the badge, or in the pause after one and so with none.
+#[test]
+fn a_copy_of_whole_disks_refuses_storage_that_a_stopped_original_has_added_anything_to() {
+    for idle_seconds in [0, 20] {
+        World::run(0, async |world| {
+            let rig = original(&world).await;
+            world.sleep(idle_seconds * SECOND).await;
+            let copy = Copy::of_whole_disks(&rig);
+            rig.deployment.finish("a write to the original", rig.write(1, 10)).await;
+            rig.await_tiering().await;
+            world.sleep(2 * SECOND).await;
+            let objects = rig.deployment.objects();
+            copy.delete_stream(copy.take_the_originals_place().await).await;
+            assert!(rig.deployment.objects() == objects, "the copy has changed the original's objects");
+            assert_eq!(world.count("copy_found_storage_ahead"), 1);
+        });
+    }
+}
+
+/// The original could not object as the copy started.
+#[test]
+fn a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        let controllers = &rig.deployment.controllers;
+        controllers.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));
+        let stores = (0..rig.deployment.tuning.file_stores).map(|it| world.node(&format!("files-{it}")));
+        let links = Vec::from_iter(
+            stores.flat_map(|it| rig.deployment.hosts().into_iter().map(move |host| (host, it.clone()))),
+        );
+        links.iter().for_each(|(host, store)| world.cut(&host.node, store));
+        copy.start_log_servers_and_controller().await;
+        copy.claim_storage().await;
+        let host = copy.start_host(copy.originals_storage());
+        world.sleep(60 * SECOND).await;
+        links.iter().for_each(|(host, store)| world.mend(&host.node, store));
+        world.sleep(30 * SECOND).await;
+        write(&rig).await;
+        rig.await_tiering().await;
+        world.sleep(5 * SECOND).await;
+
+        let objects = rig.deployment.objects();
+        let client = Client::connect_with(&world.env(), std::slice::from_ref(&host), Default::default())
+            .await
+            .unwrap();
+        let stream = client.create_stream("later", 1, Default::default()).await.unwrap();
+        stream.writer().write("key", "data").await.unwrap().await.unwrap();
+        assert!(copy.delete_stream(host).await, "the copy does not work");
+        assert!(rig.deployment.objects() == objects, "the copy has changed the original's objects");
+        require_unharmed(&rig, objects).await;
     });
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings, Writer};
 use anabranch_model::codec;
 use anabranch_registry::Location;
-use anabranch_registry::records::ObjectManifest;
+use anabranch_registry::records::{ObjectManifest, StorageSpares};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
 use anabranch_wire::calls::file_store::Conditions;
@@ -278,12 +278,69 @@ fn a_host_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed()
 }
 
 #[test]
-#[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
 fn a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
     delete_a_stream_from_storage_that_takes_no_puts(|rig| {
         let nodes = [rig.deployment.hosts(), rig.deployment.cluster.log_servers.clone()].concat();
         nodes.iter().for_each(|it| it.crash());
         nodes.iter().for_each(|it| it.start());
+    });
+}
+
+/// The storage takes no put from before the first restart. After each but the last, a stream is deleted in good time.
+async fn delete_a_stream_after_each_of_five_whole_restarts(world: &World) -> Rig {
+    let rig = start(world).await;
+    let mut streams = Vec::new();
+    for number in 0..4 {
+        let stream =
+            rig.client.create_stream(&format!("other-{number}"), 1, Default::default()).await.unwrap();
+        stream.writer().write("key", "data").await.unwrap().await.unwrap();
+        streams.push(stream);
+    }
+    make_objects(&rig, 20, 100).await;
+    rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+    for (number, stream) in streams.iter().chain([&rig.stream]).enumerate() {
+        assert_eq!(rig.deployment.objects().len(), 24 - number);
+        let nodes = [rig.deployment.hosts(), rig.deployment.cluster.log_servers.clone()].concat();
+        nodes.iter().for_each(|it| it.crash());
+        nodes.iter().for_each(|it| it.start());
+        rig.deployment.finish("a deletion", stream.delete()).await;
+        world.sleep(120 * SECOND).await;
+    }
+    rig
+}
+
+#[test]
+#[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
+fn a_whole_cluster_that_starts_five_times_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
+    World::run(0, async |world| {
+        let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
+        assert_eq!(rig.deployment.objects().len(), 0, "a deleted stream's objects are kept");
+    });
+}
+
+#[test]
+fn deletions_that_wait_for_a_put_are_named_and_an_operator_can_release_them() {
+    World::run(0, async |world| {
+        let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
+        let reason = async || rig.containers().await.remove(0).collection_error;
+        assert!(reason().await.is_some_and(|it| it.contains("Deletions that wait")));
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+        StorageSpares::waive_challenge(&registry).await.unwrap();
+        world.sleep(30 * SECOND).await;
+        assert_eq!((rig.deployment.objects().len(), reason().await), (0, None));
+    });
+}
+
+#[test]
+fn spares_that_have_been_used_are_replaced_once_the_storage_takes_puts_again() {
+    World::run(0, async |world| {
+        let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
+        let spares =
+            || rig.deployment.shelf.objects().into_keys().filter(|it| it.contains("/spare-")).count();
+        assert_eq!(spares(), 1);
+        rig.deployment.set_storage(Conditions::default()).await;
+        world.sleep(60 * SECOND).await;
+        assert_eq!((rig.deployment.objects().len(), spares()), (0, 5));
     });
 }
 

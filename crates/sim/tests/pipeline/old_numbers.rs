@@ -166,7 +166,6 @@ fn an_opening_that_must_look_its_number_up_in_slow_storage_gets_its_turn_while_a
 }
 
 #[test]
-#[should_panic(expected = "objects of the forgotten name are left")] // Known bug 108
 fn a_forgotten_names_old_numbers_are_collected_though_a_name_with_older_ones_lives() {
     World::run(0, async |world| {
         let rig = start(&world, 1).await;
@@ -180,5 +179,112 @@ fn a_forgotten_names_old_numbers_are_collected_though_a_name_with_older_ones_liv
         rig.stream.forget_writer("later").await.unwrap();
         world.sleep(60 * SECOND).await;
         assert!(rig.deployment.objects().len() <= objects_before, "objects of the forgotten name are left");
+    });
+}
+
+/// A name that comes and goes has the first one's pages rewritten while those are being searched in slow storage.
+#[test]
+fn a_replay_skips_exactly_the_old_numbers_while_their_pages_are_rewritten_and_hosts_fail() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let rig = start(&world, 1).await;
+            let stored_bytes = || rig.deployment.objects().values().map(|it| it.len()).sum::<usize>();
+            let (bytes_before, sorts_before) = (stored_bytes(), world.count("number_pages_sorted"));
+            rig.deployment.set_storage(Conditions { latency: SECOND / 4, ..Conditions::default() }).await;
+            let come_and_go = async {
+                for round in 0..4 {
+                    let mut writer = rig.stream.named_writer("later").await.unwrap();
+                    for number in irregular(0..EVENTS) {
+                        writer.write(Sequence(number), "key", "").await.unwrap();
+                    }
+                    writer.flush().await.unwrap();
+                    rig.stream.forget_writer("later").await.unwrap();
+                    world.sleep((seed as u32 + round) * SECOND / 2).await;
+                    if round % 2 == 0 {
+                        let owner = rig.owner_of(rig.segments().await[0].container).await;
+                        owner.lose_power();
+                        owner.start();
+                    }
+                    world.sleep(10 * SECOND).await;
+                }
+            };
+            let replay = async {
+                loop {
+                    assert_eq!(
+                        write(&rig, "again", irregular(0..EVENTS).step_by(100)).await,
+                        Ok((0, EVENTS / 100))
+                    );
+                    world.sleep(SECOND / 2).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = come_and_go => {}
+                () = replay => unreachable!(),
+            }
+            world.sleep(60 * SECOND).await;
+            assert!(
+                world.count("number_pages_sorted") > sorts_before && stored_bytes() <= bytes_before * 3 / 2
+            );
+            let with_those_between = irregular(0..EVENTS).flat_map(|number| [number, number + 1]);
+            assert_eq!(write(&rig, "last", with_those_between).await, Ok((EVENTS, EVENTS)));
+        });
+    }
+}
+
+#[test]
+fn lookups_stay_short_while_two_processes_write_in_ranges_that_are_far_apart() {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        tuning.host.collect_interval = SECOND;
+        let rig = Rig::start(&world, tuning, 1).await;
+        let mut low = rig.stream.named_writer("till").await.unwrap();
+        let (mut high, mut pages_read) = (rig.stream.named_writer("till").await.unwrap(), Vec::new());
+        for round in 0..300 {
+            let before = world.count("number_page_read");
+            for (writer, range) in [(&mut low, 0), (&mut high, 1 << 50)] {
+                for number in irregular(10 * round..10 * round + 10) {
+                    writer.write(Sequence(range + number), "key", "").await.unwrap();
+                }
+                writer.flush().await.unwrap();
+            }
+            pages_read.push(world.count("number_page_read") - before);
+            world.sleep(SECOND / 4).await;
+        }
+        // That counts what sorts have read at the same time.
+        let mean = pages_read[200..].iter().sum::<u64>() / 100;
+        assert!(mean <= 30, "a lookup read too many pages: {mean}");
+        assert_eq!(write(&rig, "again", irregular(0..3000)).await, Ok((0, 3000)));
+    });
+}
+
+#[test]
+fn a_lookup_whose_pages_are_rewritten_under_it_still_finds_its_number() {
+    World::run(0, async |world| {
+        let rig = start(&world, 1).await;
+        let generation = rig.stream.named_writer("till").await.unwrap().generation();
+        let mut writer = rig.stream.named_writer("later").await.unwrap();
+        for number in irregular(0..EVENTS) {
+            writer.write(Sequence(number), "key", "").await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        let Segment { id: anchor, container, .. } = rig.segments().await[0];
+        let (name, numbers, since) =
+            (WriterName::of("till"), Vec::from_iter(irregular(0..1).map(Sequence)), Offset(0));
+        let request = FindOldNumbers { relayed: false, container, anchor, name, generation, numbers, since };
+        let peer = peer_at(&rig, &*rig.owner_of(container).await);
+        world.sleep(5 * SECOND).await;
+        let sorts = world.count("number_pages_sorted");
+        rig.stream.forget_writer("later").await.unwrap();
+        let keep_looking = async |turn: u32| {
+            world.sleep(turn * SECOND / 1000).await;
+            while world.count("number_pages_sorted") == sorts {
+                assert_eq!(peer.call_while_wanted(&request).await.map(|found| found.used), Ok(vec![true]));
+            }
+        };
+        rig.deployment
+            .finish("a sort", async { Ok(futures::future::join_all((0..8).map(keep_looking)).await) })
+            .await;
+        assert!(world.count("lookup_begun_again") > 0);
     });
 }

@@ -108,6 +108,8 @@ pub struct ContainerReport {
     pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
     /// Why an object cannot be stored, while it is being tried again.
     pub tiering_error: Option<String>,
+    /// Why objects that nothing needs are not being deleted.
+    pub collection_error: Option<String>,
     pub object_check: ObjectCheck,
     /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
     pub unreadable: Vec<UnreadablePiece>,

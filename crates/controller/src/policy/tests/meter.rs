@@ -28,6 +28,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             to_open: Vec::new(),
             stored_bytes: None,
             tiering_error: None,
+            collection_error: None,
             object_check: Default::default(),
             unreadable: Vec::new(),
         });
@@ -57,6 +58,7 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
             to_open: Vec::new(),
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
             tiering_error: None,
+            collection_error: None,
             object_check: Default::default(),
             unreadable: Vec::new(),
         });

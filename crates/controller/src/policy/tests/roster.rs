@@ -69,6 +69,7 @@ impl Hosts {
                 to_open: Vec::new(),
                 stored_bytes: None,
                 tiering_error: None,
+                collection_error: None,
                 object_check: Default::default(),
                 unreadable: Vec::new(),
             }

@@ -24,6 +24,10 @@ impl<Id: Ord + Default, Writer> ByStream<Id, Writer> {
         self.0.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&(StreamId, Id), &Writer)> {
+        self.0.iter()
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &Writer> {
         self.0.values()
     }

@@ -10,6 +10,8 @@ mod by_stream;
 mod counters;
 mod named;
 mod old_numbers;
+mod page_index;
+mod page_sort;
 mod streak;
 
 use anabranch_model::{CallerId, ClientId, KeyRange, SegmentId, Sequence, StreamId, Timestamp, WriterId};
@@ -20,7 +22,8 @@ use smallvec::SmallVec;
 use self::anonymous::AnonymousWriters;
 pub(crate) use self::anonymous::Expiry;
 use self::named::NamedWriters;
-pub(crate) use self::old_numbers::NumberPage;
+pub(crate) use self::old_numbers::{NumberPage, SortedPages};
+pub(crate) use self::page_sort::{PageSort, SortStep};
 
 /// So many marks take about as much memory as the rest of a writer's entry.
 const MARKS_PER_WEIGHT: usize = 8;
@@ -28,6 +31,7 @@ const MARKS_PER_WEIGHT: usize = 8;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Marks {
     pub anonymous: AnonymousWriters,
+    #[serde(deserialize_with = "NamedWriters::deserialize_and_index")]
     pub named: NamedWriters,
 }
 

@@ -15,11 +15,13 @@ use anabranch_model::{
 };
 use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::by_stream::ByStream;
 use super::counters::Counters;
-use super::old_numbers::{NumberPage, NumberSearch, OldNumbers};
+use super::old_numbers::{NumberPage, NumberSearch, OldNumbers, SortedPages};
+use super::page_index::PageIndex;
+use super::page_sort::PageSort;
 use super::streak::Streak;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
@@ -47,9 +49,10 @@ pub(crate) struct NamedWriters {
     /// The same, for all that are not in `forgotten_at`.
     all_forgotten_at: WritersRevision,
     /// The names that have enough old numbers for a page.
+    #[serde(skip)]
     due: BTreeSet<Key>,
-    /// Where each name's pages begin.
-    first_pages: BTreeSet<(StreamId, Offset)>,
+    #[serde(skip)]
+    pages: PageIndex,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +70,15 @@ struct Writer {
 }
 
 impl NamedWriters {
+    pub(super) fn deserialize_and_index<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut this = Self::deserialize(from)?;
+        for (&key, writer) in this.writers.iter() {
+            this.pages.add(key, &writer.old);
+            this.due.extend(writer.old.is_due().then_some(key));
+        }
+        Ok(this)
+    }
+
     pub fn held(&self) -> &Holdings {
         &self.held
     }
@@ -145,15 +157,33 @@ impl NamedWriters {
     }
 
     pub(in crate::state) fn note_paged(&mut self, key: Key, start: Offset, bytes: u32) {
-        if self.writers.get(&key).is_some_and(|writer| writer.old.first_page().is_none()) {
-            self.first_pages.insert((key.0, start));
-        }
         self.due.remove(&key);
-        self.modify(key, |writer| writer.old.note_paged(start, bytes));
+        self.modify_pages(key, |old| old.note_paged(start, bytes));
     }
 
-    pub(in crate::state) fn first_page(&self, stream: StreamId) -> Option<Offset> {
-        self.first_pages.range((stream, Offset(0))..=(stream, Offset(u64::MAX))).next().map(|(_, at)| *at)
+    pub(in crate::state) fn note_sorted(&mut self, key: Key, pages: SortedPages) {
+        self.modify_pages(key, |old| old.note_sorted(pages));
+    }
+
+    fn modify_pages(&mut self, key: Key, modify: impl FnOnce(&mut OldNumbers)) {
+        let old = &mut self.writers.get_mut(&key).expect("the record was validated").old;
+        self.pages.remove(key, old);
+        modify(old);
+        self.pages.add(key, old);
+        self.due.extend(old.is_due().then_some(key));
+    }
+
+    pub(in crate::state) fn pages(&self) -> &PageIndex {
+        &self.pages
+    }
+
+    /// The name's client, and what tells this use of the name from any other.
+    pub fn holder(&self, key: Key) -> Option<(ClientId, WritersRevision)> {
+        self.writers.get(&key).map(|writer| (writer.client, writer.registered_at))
+    }
+
+    pub(in crate::state) fn plan_sort(&self, key: Key, since: Offset, is_of_all: bool) -> Option<PageSort> {
+        self.writers.get(&key).map(|writer| writer.old.plan_sort(since, is_of_all))
     }
 
     /// Tells whether the numbers that other openings have left must give way to it.
@@ -279,7 +309,7 @@ impl NamedWriters {
         self.held.change(writer.client, writer.marks.weight(), 0);
         self.surplus.change(writer.client, writer.surplus(), 0);
         self.due.remove(&key);
-        writer.old.first_page().inspect(|at| _ = self.first_pages.remove(&(key.0, *at)));
+        self.pages.remove(key, &writer.old);
     }
 
     pub(super) fn update(&mut self, key: Key, segment: SegmentId, keys: KeyRange, update: &MarkUpdate) {

@@ -1,6 +1,7 @@
 //! Every number that a name has stored can be found, and yet the name stays small.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anabranch_model::{ClientId, Offset, OpeningId, Sequence, WriterGeneration, WriterId, WriterName, codec};
 use anabranch_wire::calls::events::{MAX_CALL_ITEMS, Opening, Sequenced, Source};
@@ -10,14 +11,50 @@ use fastrand::Rng;
 use super::marks::sequenced;
 use super::named::TILL;
 use super::{Bench, STREAM};
+use crate::state::{NumberPage, PageSort, Record, SortStep};
 
 impl Bench {
     /// As the only event of a term of its own, unless `term` is the same as before.
-    fn store(&mut self, (name, generation): (WriterName, WriterGeneration), term: u64, number: u64) {
+    fn store(&mut self, name: (WriterName, WriterGeneration), term: u64, number: u64) {
+        self.store_unsorted(name, term, number);
+        self.sort_all();
+    }
+
+    fn store_unsorted(&mut self, (name, generation): (WriterName, WriterGeneration), term: u64, number: u64) {
         let opening = Some(Opening { id: OpeningId(term), term, ..Opening::default() });
         let (writer, acknowledged) = (WriterId::Named(name, generation), Sequence(number - 1));
         let append = Sequenced { writer, opening, acknowledged, ..sequenced(0, 0, number..=number, 0) };
         assert!(self.offer(1, Source::Writer(append)).1);
+    }
+
+    fn number_page(&self, range: Range<Offset>) -> NumberPage {
+        let located = self.state.number_pages(STREAM).unwrap().locate(&range, self.state.runs()).unwrap();
+        codec::decode(&Vec::from_iter(located.iter().flat_map(|it| self.fetch(it)))).unwrap()
+    }
+
+    /// As a container does in the background.
+    fn sort_all(&mut self) {
+        while let Some(&key) = self.state.names_to_sort().first() {
+            let mut sort = self.state.plan_sort(key).unwrap();
+            while !self.step_sort(key.1, &mut sort) {}
+        }
+    }
+
+    /// Tells whether it has finished.
+    fn step_sort(&mut self, name: WriterName, sort: &mut PageSort) -> bool {
+        match sort.next_step() {
+            SortStep::Read(range) => sort.take(self.number_page(range)),
+            SortStep::Write(page) => {
+                let (start, body) = (self.state.number_pages(STREAM).unwrap().length, codec::encode(&page));
+                self.apply(&Record::SortedPage { stream: STREAM }, &body);
+                sort.note_written(&page, start, body.len() as u32);
+            }
+            SortStep::Finish(pages) => {
+                self.apply(&Record::PagesSorted { stream: STREAM, name, pages }, &[]);
+                return true;
+            }
+        }
+        false
     }
 
     /// Gives those that are used, and how many pages were read.
@@ -26,9 +63,7 @@ impl Bench {
         let asked = Vec::from_iter(numbers.iter().copied().map(Sequence));
         let (mut search, mut pages) = (named.search(key, generation, &asked, Offset(0)).unwrap().1, 0);
         while let Some(range) = search.next_page() {
-            let located = self.state.number_pages(STREAM).unwrap().locate(&range, self.state.runs()).unwrap();
-            search
-                .take(codec::decode(&Vec::from_iter(located.iter().flat_map(|it| self.fetch(it)))).unwrap());
+            search.take(self.number_page(range));
             pages += 1;
         }
         let recent = named.registration(key).used;
@@ -98,7 +133,6 @@ fn pages_are_dropped_only_when_no_name_needs_them() {
 
 /// Each page gets numbers of both, and so spans all that the lower one has yet to write.
 #[test]
-#[should_panic(expected = "a lookup read too many pages")] // Known bug 111
 fn a_lookup_reads_few_pages_though_two_processes_have_ranges_that_are_far_apart() {
     let mut bench = Bench::with_segments(1);
     let (name, number) = ((TILL, bench.open(TILL).unwrap()), |step: u64| step * step);
@@ -110,4 +144,61 @@ fn a_lookup_reads_few_pages_though_two_processes_have_ranges_that_are_far_apart(
     let (found, pages) = bench.find(name, &[number(20_000)]);
     assert!(found.is_empty());
     assert!(pages <= 30, "a lookup read too many pages: {pages}");
+}
+
+#[test]
+fn a_lookup_reads_few_pages_and_few_are_written_however_many_ranges_there_are() {
+    let mut bench = Bench::with_segments(1);
+    let (name, number) =
+        ((TILL, bench.open(TILL).unwrap()), |range: u64, step: u64| (range << 40) + step * step);
+    for (turn, range) in (1..=100).flat_map(|turn| (0..100).map(move |range| (turn, range))) {
+        (5 * turn..5 * turn + 5).for_each(|step| bench.store(name, 100 * turn + range, number(range, step)));
+    }
+    for range in 0..100 {
+        let (found, pages) = bench.find(name, &[number(range, 5), number(range, 505)]);
+        assert!(found == [number(range, 5)] && pages <= 40, "{found:?} in {pages} pages");
+    }
+    let pages = bench.state.number_pages(STREAM).unwrap();
+    assert!(pages.length.0 < 30 * bench.state.marks().named.pages().needed_bytes[&STREAM]);
+}
+
+/// Sorts overlap with writes and with other names' ends, and some are given up.
+#[test]
+fn no_number_is_lost_or_made_up_by_a_sort_and_little_garbage_is_left() {
+    for seed in 0..20 {
+        let (mut rng, mut bench) = (Rng::with_seed(seed), Bench::with_segments(1));
+        let names = [0, 1, 2].map(|it| WriterName([it; 16]));
+        let mut writers = names.map(|name| ((name, bench.open(name).unwrap()), BTreeSet::new()));
+        let mut under_way: Option<(WriterName, PageSort)> = None;
+        for term in 1..=3000 {
+            let (writer, truth) = &mut writers[rng.usize(..3)];
+            for number in BTreeSet::from_iter((0..5).map(|_| rng.u64(1..20_000))) {
+                if truth.insert(number) {
+                    bench.store_unsorted(*writer, term, number);
+                }
+            }
+            if rng.u32(..1000) == 0 {
+                under_way.take_if(|(name, _)| *name == writer.0);
+                bench.change(writer.0, bench.forgetting()).unwrap();
+                (writer.1, *truth) = (bench.open(writer.0).unwrap(), BTreeSet::new());
+            } else if rng.u32(..200) == 0 {
+                under_way = None;
+                bench.restart_from_snapshot();
+            }
+            let due = rng.choice(bench.state.names_to_sort());
+            under_way = under_way.or_else(|| due.map(|key| (key.1, bench.state.plan_sort(key).unwrap())));
+            let steps = rng.u32(..4);
+            under_way.take_if(|(name, sort)| (0..steps).any(|_| bench.step_sort(*name, sort)));
+        }
+        let all = Vec::from_iter(1..20_000);
+        for _ in 0..2 {
+            for (writer, truth) in &writers {
+                let found = all.chunks(MAX_CALL_ITEMS).flat_map(|numbers| bench.find(*writer, numbers).0);
+                assert!(found.eq(truth.iter().copied()), "seed {seed}");
+            }
+            bench.sort_all();
+        }
+        let pages = bench.state.number_pages(STREAM).unwrap();
+        assert!(pages.length - pages.head <= bench.state.marks().named.pages().needed_bytes[&STREAM] * 3 / 2);
+    }
 }
