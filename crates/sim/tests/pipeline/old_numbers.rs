@@ -288,3 +288,20 @@ fn a_lookup_whose_pages_are_rewritten_under_it_still_finds_its_number() {
         assert!(world.count("lookup_begun_again") > 0);
     });
 }
+
+/// As a job does that runs every minute. With a second range, the name uses terms.
+#[test]
+fn a_name_whose_openings_each_make_one_append_stays_small() {
+    for ranges in [&[0][..], &[0, 1 << 50]] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, tiering_soon(), 1).await;
+            for (round, range) in (0..300).flat_map(|round| ranges.iter().map(move |range| (round, range))) {
+                let numbers = irregular(10 * round..10 * round + 10).map(|it| it + range);
+                assert_eq!(write(&rig, "first", numbers).await, Ok((10, 0)));
+            }
+            assert!(world.count("numbers_paged_out") > 10, "all its numbers are kept in memory");
+            let with_those_between = irregular(0..3000).flat_map(|number| [number, number + 1]);
+            assert_eq!(write(&rig, "second", with_those_between).await, Ok((3000, 3000)));
+        });
+    }
+}

@@ -315,6 +315,9 @@ impl NamedWriters {
     pub(super) fn update(&mut self, key: Key, segment: SegmentId, keys: KeyRange, update: &MarkUpdate) {
         self.modify(key, |writer| {
             let opening = update.opening.map(|(opening, ..)| opening.id).unwrap_or_default();
+            // An opening that ends after one append acknowledges nothing, and tells a lone segment of no flush.
+            let must_relieve = keys == KeyRange::ALL && !writer.streak.is_of(opening) && writer.surplus() > 0;
+            let saved = must_relieve.then(|| writer.used.acknowledged());
             writer.streak.note_stored(opening, writer.marks.mark(segment));
             // A segment that has every key stores an opening's events in order, so each stands for a flush.
             if keys == KeyRange::ALL {
@@ -328,6 +331,7 @@ impl NamedWriters {
                     writer.used.take_all_back();
                 }
                 writer.acknowledge(update.acknowledged, opening.used);
+                saved.inspect(|saved| writer.acknowledge(*saved, None));
                 opening
                     .gaps
                     .numbers(first, update.mark)

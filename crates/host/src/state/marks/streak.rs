@@ -45,6 +45,10 @@ impl Streak {
         is_repeat.then_some(append.last)
     }
 
+    pub fn is_of(&self, opening: OpeningId) -> bool {
+        self.opening == opening
+    }
+
     pub fn note_stored(&mut self, opening: OpeningId, mark_before: Sequence) {
         if opening != self.opening {
             *self = Self { opening, above: mark_before };
