@@ -26,7 +26,7 @@ use crate::challenge::{outdo, outdo_unheard, reaches_log_servers};
 use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead};
 use crate::standbys::Standbys;
-use crate::witnesses;
+use crate::{heartbeat, witnesses};
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
 const FIRST_RESTRAINT: u32 = 2;
@@ -48,6 +48,8 @@ struct Candidate {
     around: Surroundings,
     node: Node,
     term: watch::Sender<Option<Term>>,
+    /// The epoch of that term, if it has a rival that it has not heard from.
+    contested: watch::Sender<Option<OwnerEpoch>>,
     post: Post,
     /// How many times in a row it has been deposed by a controller that it never heard from.
     duels: u32,
@@ -116,6 +118,7 @@ pub async fn run(
         standbys: standbys.clone(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
+        serves_all: Arc::default(),
         silent_witnesses: watch::Sender::default(),
         verdict_on_predecessor: None,
     };
@@ -144,10 +147,13 @@ pub async fn run(
             }
         });
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
+    let contested = watch::Sender::new(None);
+    let beat = heartbeat::beat(around.clone(), contested.subscribe());
     let mut candidate = Candidate {
         around,
         node,
         term,
+        contested,
         post: Post::new(env),
         duels: 0,
         failed_takeovers: 0,
@@ -159,6 +165,7 @@ pub async fn run(
         biased;
         never = server.run(listener) => match never {},
         Err(error) = candidate.run() => error,
+        never = beat => match never {},
     }
 }
 
@@ -188,12 +195,17 @@ impl Candidate {
             let epoch = self.stand_by().await?.next();
             let (calls, inbox) = mpsc::unbounded_channel();
             self.term.send_replace(Some(Term { epoch, standing: Standing::TakingOver, calls }));
+            if self.duels > 0 {
+                self.contested.send_replace(Some(epoch));
+            }
             let mut has_led = false;
             let stopped = tokio::select! {
                 biased;
                 Err(stopped) = self.serve_term(epoch, inbox, &mut has_led) => stopped,
                 later = owner_after(&self.around, epoch) => Stopped::Superseded(later?.epoch),
             };
+            self.contested.send_if_modified(|it| it.take().is_some());
+            self.around.serves_all.store(false, Relaxed);
             self.last_heard = self.term.send_replace(None).map(|term| term.standing);
             self.record_end_of_term();
             self.post.take_up(Duty::Seeking);
@@ -306,7 +318,11 @@ impl Candidate {
             // The owner may then have recovered, and this be another failure.
             held_back_since.take_if(|_| env.now() - followed_from > 2 * wait);
             let is_on_own_word = !is_own && self.around.verdict_on_predecessor.is_none();
-            if is_on_own_word && env.now() - began < self.restraint() {
+            // The hosts that find fault with the owner may be the ones that can serve nothing.
+            let may_be_wrong = self.last_heard.is_none() && (is_on_own_word || self.ownerless_terms > 0);
+            if (is_on_own_word && env.now() - began < self.restraint())
+                || (may_be_wrong && !is_own && heartbeat::is_beating(&self.around, owner.epoch).await)
+            {
                 self.post.take_up(Duty::Seeking);
             } else if reaches_log_servers(&self.around).await
                 && (env.now() - *held_back_since.get_or_insert(env.now()) >= wait

@@ -26,6 +26,7 @@ fn formats_have_not_changed_without_their_versions() {
     add::<JournalMark>(&mut records);
     add::<LostDisk>(&mut records);
     add::<WriteProbe>(&mut records);
+    add::<Heartbeat>(&mut records);
     add::<Salvage>(&mut records);
     add::<Boots>(&mut records);
     add::<HostRecord>(&mut records);

@@ -243,6 +243,22 @@ impl Record for WriteProbe {
     type Key = NodeName;
 }
 
+/// What a leader keeps writing while it serves, if it has been deposed by a controller that it never heard from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub epoch: OwnerEpoch,
+    pub nonce: u64,
+}
+
+impl Heartbeat {
+    pub const KEY: &str = "leader";
+}
+
+impl Record for Heartbeat {
+    const FOLDER: &str = "heartbeats/";
+    type Key = str;
+}
+
 /// The registry has forgotten something that it confirmed.
 pub fn stale_registry(evidence: impl std::fmt::Display) -> Error {
     Error::Damaged(format!(

@@ -22,6 +22,8 @@ pub struct Hosts {
     pub quarantine: Quarantine,
     pub flights: Flights,
     pub lacks_an_owner: bool,
+    /// No container needs another host.
+    pub serve_all: bool,
     pub meter: Meter,
     pub spread: Spread,
     monitors: BTreeMap<NodeName, Task>,
@@ -43,6 +45,7 @@ impl Hosts {
             judged: around.env.now(),
             quarantine,
             lacks_an_owner: false,
+            serve_all: false,
             flights: Flights::new(4 * around.settings.settle_time),
             roster,
             spread: Spread::measure(&state.streams, &meter),
@@ -188,5 +191,6 @@ impl Leader {
             self.propose(Record::Placement(change));
         }
         self.hosts.lacks_an_owner = self.hosts.roster.lacks_an_owner(&self.state().placement, self.now);
+        self.hosts.serve_all = self.hosts.roster.serves_all(&self.state().placement, self.now);
     }
 }

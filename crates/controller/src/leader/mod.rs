@@ -30,7 +30,7 @@ mod verdicts;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
@@ -77,6 +77,8 @@ pub struct Surroundings {
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.
     pub snapshot_bytes: Arc<AtomicU64>,
+    /// It leads, and every container is served by a host that is well.
+    pub serves_all: Arc<AtomicBool>,
     pub verdict_on_predecessor: Option<Verdict>,
     /// The hosts that this controller has long asked in vain for reports while it stood by.
     pub silent_witnesses: watch::Sender<BTreeSet<NodeName>>,
@@ -164,6 +166,7 @@ pub async fn lead(
             return stopped;
         }
         note_standing(leader.standing());
+        around.serves_all.store(leader.standing() == Standing::Sound && leader.hosts.serve_all, Relaxed);
         leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
         ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
         leader.work_off_backlog();

@@ -183,6 +183,11 @@ impl Roster {
         })
     }
 
+    /// Whether other hosts could do no better for any container, as far as is known.
+    pub fn serves_all(&self, placement: &Placement, now: Instant) -> bool {
+        !self.needs_a_move(placement, now) && !placement.seats.values().any(|it| self.lacks_storage(&it.host))
+    }
+
     /// For when every container is served, and no plans are being made.
     pub fn end_outages(&mut self) {
         self.outages.clear();

@@ -175,9 +175,8 @@ fn a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_ha
     });
 }
 
-/// The two have no host in common, so neither can tell that the other serves. Only one has hosts that reach the logs.
+/// The two have no host in common, so only the registry can tell one that the other serves. Only one has hosts that reach the logs.
 #[test]
-#[should_panic(expected = "a Commit took")] // Known bug 67
 fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear() {
     at_seeds(1, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());

@@ -1,0 +1,56 @@
+//! A leader's word, through the registry, that it serves. It is for a rival that reaches neither it nor its hosts.
+//!
+//! The two would otherwise take turns to lead, even if only one had hosts that could serve. A heartbeat only ever holds a
+//! claim back, and ends when its leader stops serving, so nothing but time is lost if it is wrong.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anabranch_model::OwnerEpoch;
+use anabranch_registry::Swap;
+use anabranch_registry::records::Heartbeat;
+use tokio::sync::watch;
+
+use crate::leader::Surroundings;
+
+/// In patiences, of which there is one between two beats.
+const TIMEOUT_FACTOR: u32 = 2;
+
+/// Beats during each `contested` term: while its containers are first being placed, and then while all are served.
+pub async fn beat(around: Surroundings, mut contested: watch::Receiver<Option<OwnerEpoch>>) -> Infallible {
+    let Surroundings { env, registry, settings, serves_all, .. } = &around;
+    let mut revision = None;
+    loop {
+        let Ok(Some(epoch)) = contested.wait_for(Option::is_some).await.map(|it| *it) else {
+            return std::future::pending().await;
+        };
+        let began = env.now();
+        while *contested.borrow() == Some(epoch) {
+            if serves_all.load(Relaxed) || env.now() - began < settings.takeover_patience {
+                match registry.swap(Heartbeat::KEY, revision, &Heartbeat { epoch, nonce: env.random() }).await {
+                    Ok(Swap::Written(written)) => revision = Some(written),
+                    Ok(Swap::Conflict(found)) => revision = found.map(|it| it.revision),
+                    Err(error) => tracing::warn!(%error, "the registry refused a heartbeat"),
+                }
+            }
+            env.sleep(settings.patience).await;
+        }
+    }
+}
+
+/// Whether the owner of `epoch` is beating. One that never has is not waited for.
+pub async fn is_beating(around: &Surroundings, epoch: OwnerEpoch) -> bool {
+    let Surroundings { env, registry, settings, .. } = around;
+    let last_beat = async || {
+        let found = registry.get::<Heartbeat>(Heartbeat::KEY).await.ok()??;
+        (found.value.epoch == epoch).then_some(found.revision)
+    };
+    let next_beat = async {
+        let first = last_beat().await?;
+        while last_beat().await? == first {
+            env.sleep(settings.tick).await;
+        }
+        Some(())
+    };
+    env.timeout(settings.patience * TIMEOUT_FACTOR, next_beat).await.flatten().is_some()
+}
