@@ -27,7 +27,8 @@ pub async fn beat(around: Surroundings, mut contested: watch::Receiver<Option<Ow
         let began = env.now();
         while *contested.borrow() == Some(epoch) {
             if serves_all.load(Relaxed) || env.now() - began < settings.takeover_patience {
-                match registry.swap(Heartbeat::KEY, revision, &Heartbeat { epoch, nonce: env.random() }).await {
+                match registry.swap(Heartbeat::KEY, revision, &Heartbeat { epoch, nonce: env.random() }).await
+                {
                     Ok(Swap::Written(written)) => revision = Some(written),
                     Ok(Swap::Conflict(found)) => revision = found.map(|it| it.revision),
                     Err(error) => tracing::warn!(%error, "the registry refused a heartbeat"),

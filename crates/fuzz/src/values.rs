@@ -52,7 +52,14 @@ fn records(dice: &mut Dice) -> Result<()> {
         Owner { epoch: OwnerEpoch(1), claim: boot, node: name.clone(), address: address.clone(), boot };
     record(
         dice,
-        &LogRecord { owner, start: Lsn(5), checkpoint: Lsn(6), snapshot_bytes: 7, ledgers: vec![ledger; 2] },
+        &LogRecord {
+            owner,
+            start: Lsn(5),
+            checkpoint: Lsn(6),
+            snapshot_bytes: 7,
+            deletions: 8,
+            ledgers: vec![ledger; 2],
+        },
     );
     let server = LogServerRecord {
         name: name.clone(),

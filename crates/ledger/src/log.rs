@@ -19,6 +19,7 @@ use crate::{LogClient, LogReader, Stopped, feed, repair, roll, salvage, takeover
 
 /// Between surveys, a snapshot may grow by one part in this many of a server's budget.
 const UNANNOUNCED_SHARE: u64 = 32;
+const DELETIONS_STEP: u64 = 64;
 
 /// Appends never fail. They wait through any trouble, until they are acknowledged or the owner is stopped.
 ///
@@ -63,6 +64,8 @@ pub(crate) struct Shared {
     pub snapshot_bytes: AtomicU64,
     /// The same, as servers were last told. If it is far short, they are told again at once.
     pub announced_bytes: AtomicU64,
+    /// See [`Survey::deletions`].
+    pub deletions: AtomicU64,
     pub outgrown: Notify,
     pub appended: Notify,
     pub troubled: Notify,
@@ -111,6 +114,7 @@ impl Log {
                 record.servers().filter(|server| !answers.contains_key(server)).cloned().collect(),
             ),
             snapshot_bytes: AtomicU64::new(0),
+            deletions: AtomicU64::new(record.deletions),
             announced_bytes: AtomicU64::new(record.snapshot_bytes),
             outgrown: Notify::new(),
             appended: Notify::new(),
@@ -186,6 +190,14 @@ impl Log {
         let margin_bytes = self.shared.progress.borrow().room.budget_bytes / UNANNOUNCED_SHARE;
         if bytes > self.shared.announced_bytes.load(Relaxed) + margin_bytes.max(ENTRY_CHARGE_BYTES) {
             self.shared.announced_bytes.store(bytes, Relaxed);
+            self.shared.outgrown.notify_one();
+        }
+    }
+
+    /// Has the servers keep room for so many deletions. A few fit in the usual reserve, so it counts in whole steps.
+    pub(crate) fn expect_deletions(&self, count: u64) {
+        let count = count - count % DELETIONS_STEP;
+        if self.shared.deletions.swap(count, Relaxed) < count {
             self.shared.outgrown.notify_one();
         }
     }
@@ -307,6 +319,7 @@ impl Shared {
             log: self.id,
             start: record.log_start(),
             snapshot_bytes: record.snapshot_bytes.max(self.snapshot_bytes.load(Relaxed)),
+            deletions: record.deletions.max(self.deletions.load(Relaxed)),
             later_ledgers: record
                 .ledgers
                 .iter()

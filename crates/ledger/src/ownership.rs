@@ -56,6 +56,7 @@ impl Ownership {
                     start: Lsn(0),
                     checkpoint: Lsn(0),
                     snapshot_bytes: 0,
+                    deletions: 0,
                     ledgers: Vec::new(),
                 },
             };

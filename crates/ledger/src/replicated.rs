@@ -43,6 +43,11 @@ pub trait Machine: Default + Serialize + DeserializeOwned {
     fn charged_bytes(&self) -> u64 {
         0
     }
+
+    /// How many things it has whose deletion it must be able to log while it cannot truncate.
+    fn deletable(&self) -> u64 {
+        0
+    }
 }
 
 /// Where a record's body lies. It may be empty.
@@ -282,6 +287,7 @@ impl<M: Machine> Replicated<M> {
         self.log.truncate(oldest_body.map_or(checkpoint, |lsn| lsn.min(checkpoint)), checkpoint);
         // Servers add a little to each entry.
         self.log.expect_snapshot(self.state_bytes() + self.state_bytes() / 8);
+        self.log.expect_deletions(self.state.deletable());
         match (self.snapshot_due(oldest_body), self.snapshots.pending) {
             (Some(urgency), None) => self.snapshot(urgency),
             // The one under way may be waiting for room that only it can free.

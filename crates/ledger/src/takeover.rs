@@ -396,7 +396,10 @@ impl Takeover<'_> {
 
     async fn survey(&self, enough: usize) -> Answers {
         self.client.roster_known().await;
-        let (start, snapshot_bytes) = (self.record.log_start(), self.record.snapshot_bytes);
-        self.client.survey_all(Survey { start, snapshot_bytes, ..Survey::of(self.log) }, enough).await
+        let (start, LogRecord { snapshot_bytes, deletions, .. }) = (self.record.log_start(), &self.record);
+        let (snapshot_bytes, deletions) = (*snapshot_bytes, *deletions);
+        self.client
+            .survey_all(Survey { start, snapshot_bytes, deletions, ..Survey::of(self.log) }, enough)
+            .await
     }
 }

@@ -29,11 +29,13 @@ pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stoppe
     loop {
         let (start, checkpoint) = *wanted.borrow_and_update();
         let (record, snapshot_bytes) = (log.record(), log.snapshot_bytes.load(Relaxed));
-        if (start, checkpoint) != (record.start, record.checkpoint) || snapshot_bytes > record.snapshot_bytes
-        {
+        let deletions = log.deletions.load(Relaxed);
+        let has_grown = snapshot_bytes > record.snapshot_bytes || deletions > record.deletions;
+        if (start, checkpoint) != (record.start, record.checkpoint) || has_grown {
             let change = |record: &mut LogRecord| {
                 (record.start, record.checkpoint) = (start, checkpoint);
                 record.snapshot_bytes = snapshot_bytes + snapshot_bytes / HEADROOM_SHARE;
+                record.deletions = deletions;
             };
             log.update(&mut *log.ownership.lock().await, change).await?;
             let room_lasts = log.progress.borrow().room.free_bytes as f64 / FASTEST_FILLING_BYTES_PER_S;

@@ -81,7 +81,7 @@ pub async fn boot(
         accept_if_told(require_known_ledgers(&mut recovered.index, log, &record), registry, settings).await?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
-        logs.push((log, record.snapshot_bytes));
+        logs.push((log, record.snapshot_bytes, record.deletions));
         is_founder &= record.ledgers.is_empty();
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
@@ -94,7 +94,8 @@ pub async fn boot(
     gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
     let identity = noted.mark.identity;
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
-    logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
+    logs.into_iter()
+        .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
     await_witnesses(env, registry, cluster, settings, is_founder, waiting).await?;
     register(registry, settings, identity, disk.identity()).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");

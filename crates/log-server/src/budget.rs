@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use anabranch_model::{LogId, Lsn};
 use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Room, Urgency};
 
-use crate::journal::{File, Geometry, Journal, Usage};
+use crate::journal::{File, Geometry, Journal, Usage, packed_bytes};
 
 const RESERVE_SHARE: u64 = 10;
 /// What it takes to free room does not shrink with the budget: a snapshot of each log, and some takeovers. So a
@@ -27,6 +27,10 @@ const LARGEST_RESERVE_SHARE: u64 = 2;
 const ADMINISTRATION_SHARE: u64 = 2;
 /// Or as little as this, if the controller needs the rest to give the reserve back.
 const LEAST_ADMINISTRATION_SHARE: u64 = 8;
+/// What is kept for deletions comes on top of the reserve, up to one part in this many of the budget.
+const LARGEST_DELETIONS_SHARE: u64 = 4;
+/// About what a container logs for one.
+const DELETION_BYTES: u64 = 32;
 const FILES_TO_RECYCLE: u64 = 3;
 /// A file is nearly empty when less than one part in this many is still needed.
 const NEARLY_EMPTY_SHARE: u64 = 8;
@@ -53,13 +57,15 @@ pub struct Budget {
     max_files: usize,
     /// What each log that is here expects its next snapshot to take.
     pub snapshot_bytes: BTreeMap<LogId, u64>,
+    /// How many deletions each may have to log.
+    pub deletions: BTreeMap<LogId, u64>,
     /// The last try to allocate a file failed.
     pub disk_is_full: bool,
 }
 
 impl Budget {
     pub fn new(max_files: usize) -> Self {
-        Self { max_files, snapshot_bytes: BTreeMap::new(), disk_is_full: false }
+        Self { max_files, snapshot_bytes: BTreeMap::new(), deletions: BTreeMap::new(), disk_is_full: false }
     }
 
     pub fn fit(&self, journal: &Journal, after: Usage, urgency: Urgency) -> Fit {
@@ -166,6 +172,12 @@ impl Budget {
             .map_or(0, |bytes| bytes.saturating_mul(2).saturating_add(FILES_TO_RECYCLE * file_bytes))
     }
 
+    /// A file that is up to half padding is not compacted, so each may take twice its size.
+    fn deletions_bytes(&self, geometry: Geometry) -> u64 {
+        let count = self.deletions.values().fold(0, |sum: u64, count| sum.saturating_add(*count));
+        count.saturating_mul(2 * packed_bytes(geometry, DELETION_BYTES, 1))
+    }
+
     /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
     fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
         let file_bytes = journal.geometry().file_bytes;
@@ -179,10 +191,11 @@ impl Budget {
             self.bytes_to_recycle(file_bytes).min(most_bytes - reserve_bytes / LEAST_ADMINISTRATION_SHARE),
         );
         let for_all = (for_relief + shared_bytes).min(most_bytes);
+        let for_deletions = self.deletions_bytes(journal.geometry()).min(all_bytes / LARGEST_DELETIONS_SHARE);
         let withheld_bytes = match urgency {
-            Urgency::Data => for_all,
-            Urgency::Control => for_relief.midpoint(for_all),
-            Urgency::Listing => for_relief.midpoint(for_relief.midpoint(for_all)),
+            Urgency::Data => for_deletions + for_all,
+            Urgency::Control => for_deletions + for_relief.midpoint(for_all),
+            Urgency::Listing => for_deletions + for_relief.midpoint(for_relief.midpoint(for_all)),
             Urgency::Administration => for_relief,
             Urgency::Relief => 0,
         };

@@ -237,7 +237,7 @@ impl State {
         for later in &survey.later_ledgers {
             self.store.supersede(survey.log, std::mem::replace(&mut previous, later.ledger), *later);
         }
-        self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
+        self.store.keep_room(survey.log, survey.snapshot_bytes, survey.deletions);
         survey.still_open.iter().for_each(|word| self.contacts.note_still_open(survey.log, word));
         let (holdings, recency) = (self.store.holdings(survey.log), self.contacts.recency(survey.log));
         Holdings { room: self.queue.less_waiting(holdings.room), recency, ..holdings }
@@ -259,7 +259,7 @@ async fn truncate_unsurveyed(shared: &Shared, registry: &Registry, name: &NodeNa
                 require_current_registry(shared, registry, name).await?;
                 shared.update(|state| {
                     state.store.truncate(log, record.value.log_start());
-                    state.store.expect_snapshot(log, record.value.snapshot_bytes);
+                    state.store.keep_room(log, record.value.snapshot_bytes, record.value.deletions);
                 });
             }
         }

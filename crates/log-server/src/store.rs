@@ -182,11 +182,13 @@ impl Store {
         }
     }
 
-    pub fn expect_snapshot(&mut self, id: LogId, bytes: u64) {
+    pub fn keep_room(&mut self, id: LogId, snapshot_bytes: u64, deletions: u64) {
         if self.index.log(id).ledgers.is_empty() {
             self.budget.snapshot_bytes.remove(&id);
-        } else if bytes > 0 {
-            self.budget.snapshot_bytes.insert(id, bytes);
+            self.budget.deletions.remove(&id);
+        } else if snapshot_bytes > 0 {
+            self.budget.snapshot_bytes.insert(id, snapshot_bytes);
+            self.budget.deletions.insert(id, deletions);
         }
     }
 

@@ -254,6 +254,10 @@ impl Machine for State {
             Record::PagesSorted { stream, name, pages } => self.note_sorted((stream, name), pages),
         }
     }
+
+    fn deletable(&self) -> u64 {
+        self.stream_names.len() as u64
+    }
 }
 
 impl State {

@@ -256,6 +256,7 @@ impl Rig {
             start: Lsn(start),
             checkpoint: Lsn(start),
             snapshot_bytes: 0,
+            deletions: 0,
             ledgers: vec![Ledger { number: pen.ledger, first: pen.first, copies: 3, members, stand_ins }],
         };
         let registry = self.registry();

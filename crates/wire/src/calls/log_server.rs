@@ -277,6 +277,9 @@ pub struct Survey {
     /// About what the log's next snapshot will take, or 0 if the caller does not know. While the server holds any
     /// of the log it adds this to its reserve, since the log cannot be truncated without one.
     pub snapshot_bytes: u64,
+    /// How many deletions the log may be ordered to record, if the caller knows its `snapshot_bytes`. They stay for as long
+    /// as older events wait for storage. So the server keeps room for them, which only an administrator's calls may use.
+    pub deletions: u64,
     /// Where each ledger after the first begins, if the caller is the owner. What a lower ledger has from there on was
     /// sent again under the later one, or given up, and will never be read.
     pub later_ledgers: Vec<LogStart>,
@@ -314,6 +317,7 @@ impl Survey {
             log,
             start: LogStart::default(),
             snapshot_bytes: 0,
+            deletions: 0,
             later_ledgers: Vec::new(),
             still_open: None,
         }
