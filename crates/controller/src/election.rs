@@ -26,7 +26,7 @@ use crate::challenge::{outdo, outdo_unheard, reaches_log_servers};
 use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead};
 use crate::standbys::Standbys;
-use crate::{heartbeat, witnesses};
+use crate::{handover, heartbeat, witnesses};
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
 const FIRST_RESTRAINT: u32 = 2;
@@ -116,6 +116,7 @@ pub async fn run(
         logs,
         settings,
         standbys: standbys.clone(),
+        handover: Default::default(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
         serves_all: Arc::default(),
@@ -125,6 +126,7 @@ pub async fn run(
     let term = watch::Sender::new(None::<Term>);
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
     let (for_probes, logs) = (env.clone(), around.logs.clone());
+    let handover = around.handover.clone();
     let server = Server::new(env, Some(cluster))
         .with_boot(around.logs.boot())
         .with_membership(around.logs.membership())
@@ -140,6 +142,9 @@ pub async fn run(
             StandbyCall::Follow(call) => {
                 let listed = standbys.list(call.request.standby.clone());
                 tasks.spawn(tell_standing(call, for_standbys.clone(), listed)).detach()
+            }
+            StandbyCall::Vacate(Inbound { request, responder, .. }) => {
+                responder.reply(&handover.ask(request, tasks.now()))
             }
             StandbyCall::CanTakeOver(Inbound { responder, .. }) => {
                 let logs = logs.clone();
@@ -425,10 +430,16 @@ impl Candidate {
                     }
                     false
                 };
+                let replace = async {
+                    outdo(&self.around, standing.subscribe(), self.failed_takeovers).await;
+                    if present == Standing::WithoutRegistry {
+                        handover::prepare(&self.around, &leader).await;
+                    }
+                };
                 tokio::select! {
                     biased;
                     is_connected = hear_of_change => if !is_connected { break },
-                    () = outdo(&self.around, standing.subscribe(), self.failed_takeovers) => return,
+                    () = replace => return,
                 }
             }
         }

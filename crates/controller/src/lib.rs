@@ -12,6 +12,7 @@ mod duty;
 mod election;
 #[cfg(test)]
 mod fingerprint;
+mod handover;
 mod heartbeat;
 mod leader;
 mod policy;

@@ -49,6 +49,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use self::journal::Journal;
 use self::sorties::Sortie;
 use crate::Settings;
+use crate::handover::Handover;
 use crate::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
@@ -73,6 +74,7 @@ pub struct Surroundings {
     pub logs: LogClient,
     pub settings: Settings,
     pub standbys: Standbys,
+    pub handover: Handover,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.

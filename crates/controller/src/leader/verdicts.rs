@@ -24,18 +24,26 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let Surroundings { settings, logs, .. } = &self.around;
+        let Surroundings { settings, logs, handover, .. } = &self.around;
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         let timeout = settings.silence_timeout(hosts.roster.largest_snapshot_bytes());
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
+
+        let owners = placement.seats.values().map(|seat| &seat.host);
+        let in_use = owners.filter(|host| hosts.roster.is_in_touch(host) && !hosts.lacks_an_owner);
+        let to_vacate = handover.update(in_use.cloned().collect(), |at| now < at + 2 * settings.patience);
+        let to_vacate = Vec::from_iter(to_vacate.into_iter().map(Component::Host));
 
         let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
         let impartial = (!placement.sick.is_empty()).then(|| evidence.without_sick_observers());
         let impartial = impartial.as_ref().unwrap_or(&evidence);
         for (node, standing) in &placement.sick {
             let (verdict, votes) = (impartial.verdict(node), impartial.votes(node));
-            if verdict.is_some() || matches!(node, Component::Host(host) if placement.is_down(host)) {
+            if verdict.is_some()
+                || to_vacate.contains(node)
+                || matches!(node, Component::Host(host) if placement.is_down(host))
+            {
                 hosts.quarantine.record_unwell(node, now);
                 // A slow host that then freezes must not be waited for.
                 changes.extend(
@@ -58,6 +66,8 @@ impl Leader {
         hosts.roster.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
         hosts.roster.without_storage =
             accused.iter().copied().filter(|it| evidence.waits_for_storage(it)).cloned().collect();
+        hosts.roster.lost_log_servers =
+            accused.iter().map(|&it| (it.clone(), evidence.lost_log_servers(it))).collect();
         hosts.roster.shortage_grace = hosts.health.shortage_grace();
         for node in accused.into_iter().filter(|node| !placement.sick.contains_key(node)) {
             let is_allowed =
@@ -73,6 +83,16 @@ impl Leader {
                 verdicts.insert(node.clone(), verdict);
                 hosts.quarantine.record_unwell(node, now);
                 changes.push((node.clone(), Some(verdict)));
+            }
+        }
+        for node in to_vacate {
+            let verdict = Verdict::CutOffFromNextLeader;
+            if !verdicts.contains_key(&node)
+                && may_be_sick(&node, verdict, placement, &verdicts, settings.max_sick_hosts)
+            {
+                verdicts.insert(node.clone(), verdict);
+                hosts.quarantine.record_unwell(&node, now);
+                changes.push((node, Some(verdict)));
             }
         }
         changes.into_iter().for_each(|(node, verdict)| self.log_verdict(node, verdict));
@@ -106,7 +126,9 @@ fn may_be_sick(
     let is_up =
         |node: &Component| matches!(node, Component::Host(host) if placement.hosts.contains_key(host));
     let limit = match verdict {
-        Verdict::Silent | Verdict::Slow { .. } => max_hosts.min(most_slow_nodes(placement.hosts.len())),
+        Verdict::Silent | Verdict::Slow { .. } | Verdict::CutOffFromNextLeader => {
+            max_hosts.min(most_slow_nodes(placement.hosts.len()))
+        }
         _ => max_hosts,
     };
     matches!(node, Component::LogServer(_))

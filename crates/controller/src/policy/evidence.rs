@@ -246,6 +246,20 @@ impl<'a> Evidence<'a> {
         })
     }
 
+    /// How many log servers keep it waiting, though they have answered another node since. Too few for a verdict may still
+    /// keep it from taking a log over.
+    pub fn lost_log_servers(&self, node: &Component) -> usize {
+        let is_lost = |edge: &&Edge<'_>| {
+            let age = edge.link.report.unanswered_age.filter(|age| *age >= self.silence_timeout);
+            let Some(since) = edge.ago(age).filter(|_| edge.kind() == LinkKind::Appends) else {
+                return false;
+            };
+            let mut others = self.inbound.get(edge.subject()).into_iter().flatten();
+            others.any(|it| it.ago(it.link.report.answered_age) >= Some(since + self.suspicion_timeout()))
+        };
+        self.outbound.get(node).into_iter().flatten().filter(is_lost).count()
+    }
+
     /// A few connections can stall by chance, so this takes twice as long unless nothing at all is heard from the node.
     fn is_silent(&self, node: &Component) -> bool {
         let inbound = self.inbound(node);

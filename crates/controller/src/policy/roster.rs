@@ -35,6 +35,8 @@ pub struct Roster {
     pub doubted: BTreeSet<Component>,
     /// The hosts that may soon be found cut off from long-term storage. A new owner needs that to serve readers.
     pub without_storage: BTreeSet<Component>,
+    /// How many log servers each host is known not to reach. Those with the fewest are given containers first.
+    pub lost_log_servers: BTreeMap<Component, usize>,
     /// See [`super::Health::shortage_grace`].
     pub shortage_grace: Duration,
     /// The hosts that had long been silent toward this controller when it took over. They have had their time to answer.
@@ -120,6 +122,7 @@ impl Roster {
             suspects,
             doubted,
             without_storage: BTreeSet::new(),
+            lost_log_servers: BTreeMap::new(),
             shortage_grace: Duration::ZERO,
             unheard_before: BTreeSet::new(),
             settings: settings.clone(),

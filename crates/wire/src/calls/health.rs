@@ -128,12 +128,13 @@ pub enum Verdict {
     CutOffFromLogServers,
     CutOffFromStorage,
     CutOffFromHosts,
+    CutOffFromNextLeader,
 }
 
 impl Verdict {
     /// Whether the node still does its work, though badly, so that a successor has time to prepare.
     pub fn still_serves(self) -> bool {
-        matches!(self, Self::Slow { .. } | Self::CutOffFromStorage)
+        matches!(self, Self::Slow { .. } | Self::CutOffFromStorage | Self::CutOffFromNextLeader)
     }
 }
 
@@ -146,6 +147,9 @@ impl fmt::Display for Verdict {
             }
             Self::CutOffFromLogServers => f.write_str("it could not reach log servers that others could"),
             Self::CutOffFromStorage => f.write_str("it could not reach long-term storage while others could"),
+            Self::CutOffFromNextLeader => {
+                f.write_str("the controller that was to lead next could not reach it")
+            }
             Self::CutOffFromHosts => f.write_str("it could not reach hosts that others could"),
         }
     }

@@ -1,6 +1,6 @@
 //! What a standby controller asks of the one that leads, and the reverse.
 
-use anabranch_model::{Address, OwnerEpoch};
+use anabranch_model::{Address, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::health::Reach;
@@ -9,6 +9,7 @@ crate::service! {
     StandbyCall = 7 {
         1: Follow -> Standing,
         2: CanTakeOver -> bool,
+        3: Vacate -> bool,
     }
 }
 
@@ -23,6 +24,13 @@ pub struct Follow {
 /// Whether this controller reaches all that it would need in order to lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CanTakeOver;
+
+/// A standby means to replace a leader that still serves, and cannot reach these hosts. The leader hands their containers
+/// over to others for as long as it keeps being asked, and answers whether the standby may now go ahead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vacate {
+    pub hosts: Vec<NodeName>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {

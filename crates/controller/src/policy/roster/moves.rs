@@ -99,7 +99,8 @@ impl Roster {
             None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
             _ if is_stuck => other().map(Plan::FailOver),
             _ if self.is_out_of_reach(container, seat, now) => {
-                let successor = other().filter(|it| is_overdue || !has_failed(placement, it))?;
+                let will_any_do = is_overdue || self.is_takeover_hopeless(container, seat, now);
+                let successor = other().filter(|it| will_any_do || !has_failed(placement, it))?;
                 // An owner that has the registry may be rolling to other servers, where a takeover might have to wait for
                 // a missing one.
                 let may_recover = phase == Some(Phase::WithoutQuorum)
@@ -216,6 +217,12 @@ impl Roster {
             && self.settings.max_sick_hosts > 0
             && self.caution.grace(now).is_zero()
             && (cannot_claim || self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience))
+    }
+
+    /// Whether it has been given to a host that cannot reach its log. No one is serving it, or rolling it to other servers.
+    fn is_takeover_hopeless(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
+        matches!(self.phase(container, seat), Some(Phase::TakingOver(_)))
+            && self.is_out_of_reach(container, seat, now)
     }
 
     fn lacks_storage(&self, host: &NodeName) -> bool {
@@ -339,6 +346,7 @@ impl Roster {
         };
         // A verdict may be on the only host that reaches the log. So once the others have missed it, all take turns.
         let is_anyones_turn = (self.is_overdue(container, now)
+            || self.is_takeover_hopeless(container, seat, now)
             || self.has_long_lacked_registry(&seat.host, now))
             && self.have_many_missed(container, others().filter(|host| !has_failed(placement, host)));
         let is_strained = self.strained();
@@ -353,7 +361,10 @@ impl Roster {
                 placement.draining.contains(*host),
                 missed(host),
                 Some(*host) != seat.successor.as_ref(),
-                **host != seat.home,
+                (
+                    self.lost_log_servers.get(&Component::Host((*host).clone())).map_or(0, |it| *it),
+                    **host != seat.home,
+                ),
                 guests,
                 is_strained(&self.contacts[*host]),
                 load,

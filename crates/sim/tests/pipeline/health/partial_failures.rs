@@ -175,6 +175,59 @@ fn a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_ha
     });
 }
 
+/// The leader is replaced only after some seconds, and until then serves. No standby reaches the victim.
+#[test]
+fn a_leader_without_the_registry_is_replaced_without_a_stall_by_a_standby_that_lacks_a_host() {
+    at_seeds(3, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let host = trial.host(trial.victim()).node.clone();
+        world.cut(&leader, &world.node("registry"));
+        trial.all("controller").iter().filter(|it| **it != leader).for_each(|it| world.cut(it, &host));
+        world.sleep(LASTS).await;
+        trial.require(world.count("controller_took_over") == 2, || "it was not replaced once".into());
+        trial.require_no_stall(&trial.since(HEALS_WITHIN));
+    });
+}
+
+/// The leader cannot hear the victim, so no successor is ready. Only one other host reaches a quorum of the victim's log.
+#[test]
+fn a_container_fails_over_to_a_host_that_has_lost_no_log_server() {
+    at_seeds(3, async |trial| {
+        let (world, controllers) = (&trial.world, trial.all("controller"));
+        let [lost, spared] =
+            [0, 1 + trial.victim()].map(|next| trial.host(trial.victim() + next).node.clone());
+        for host in trial.all("host").iter().filter(|it| ![&lost, &spared].contains(it)) {
+            [0, 1].iter().for_each(|&server| world.cut(host, &trial.log_server(server)));
+        }
+        world.sleep(2 * SECOND).await;
+        let moves = world.count("container_moved");
+        controllers.iter().for_each(|it| world.cut(it, &lost));
+        world.sleep(HEALS_WITHIN).await;
+        let moves = world.count("container_moved") - moves;
+        trial.require(moves == 1, || format!("it took {moves} moves"));
+    });
+}
+
+/// The only host that reaches the dead one's log has a verdict, since the other hosts cannot reach it.
+#[test]
+fn a_container_soon_goes_to_a_host_with_a_verdict_if_no_other_reaches_its_log() {
+    at_seeds(3, async |trial| {
+        let (world, hosts) = (&trial.world, trial.all("host"));
+        let [dead, sick] = [0, 1].map(|next| trial.host(trial.victim() + next));
+        hosts.iter().filter(|it| **it != sick.node).for_each(|it| world.cut(it, &sick.node));
+        world.sleep(2 * SECOND).await;
+        for host in hosts.iter().filter(|it| **it != sick.node) {
+            world.cut(host, &world.node("registry"));
+        }
+        dead.crash();
+        world.sleep(HEALS_WITHIN).await;
+        let hosts = trial.status().await.hosts;
+        let has_moved = hosts.iter().any(|it| it.name == sick.name() && !it.containers.is_empty());
+        trial.require(has_moved, || "the container is still on a host that cannot take it over".into());
+        dead.start();
+    });
+}
+
 /// The two have no host in common, so only the registry can tell one that the other serves. Only one has hosts that reach the logs.
 #[test]
 fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear() {

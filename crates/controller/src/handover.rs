@@ -1,0 +1,75 @@
+//! Prepares for a change of leader that is in no hurry, because the leader still serves.
+//!
+//! A new leader declares down every host that it cannot reach, and their containers stall until another host is found that
+//! reaches their logs. The old leader can instead move them first, to successors that have replayed those logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use anabranch_model::NodeName;
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::health::Probe;
+use anabranch_wire::calls::standby::Vacate;
+use anabranch_wire::rpc::Peer;
+use futures::StreamExt;
+use futures::future::join_all;
+
+use crate::leader::{Surroundings, host_records};
+
+/// In settle times. There may be no other host for a container, and the leader's own trouble must end all the same.
+const LONGEST_WAIT: u32 = 6;
+
+/// What standbys have asked of this controller, and what it has to tell them.
+#[derive(Clone, Default)]
+pub struct Handover(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    /// When each host was last named.
+    asked: BTreeMap<NodeName, Instant>,
+    in_use: BTreeSet<NodeName>,
+}
+
+impl Handover {
+    pub fn ask(&self, Vacate { hosts }: Vacate, now: Instant) -> bool {
+        let mut state = self.state();
+        let is_done = hosts.iter().all(|host| !state.in_use.contains(host));
+        state.asked.extend(hosts.into_iter().filter(|_| !is_done).map(|host| (host, now)));
+        is_done
+    }
+
+    /// Records the hosts that are worth waiting for, and gives those that standbys have named lately.
+    pub fn update(&self, in_use: BTreeSet<NodeName>, is_recent: impl Fn(Instant) -> bool) -> Vec<NodeName> {
+        let mut state = self.state();
+        state.in_use = in_use;
+        state.asked.retain(|_, at| is_recent(*at));
+        state.asked.keys().cloned().collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a panic stops the process")
+    }
+}
+
+/// Waits until no host that this controller cannot reach has a container, or until the `leader` cannot see to that.
+pub async fn prepare(around: &Surroundings, leader: &Peer) {
+    let Surroundings { env, peers, settings, .. } = around;
+    let if_unheard = async |HostRecord { name, address, .. }: HostRecord| {
+        let answer = env.timeout(settings.patience, peers.node(&name, &address).call(&Probe)).await;
+        answer.is_none_or(|it| it.is_err()).then_some(name)
+    };
+    let vacate = async {
+        let records = pin!(host_records(around.clone())).next().await.unwrap_or_default();
+        loop {
+            let unheard = join_all(records.iter().cloned().map(if_unheard)).await;
+            let hosts = Vec::from_iter(unheard.into_iter().flatten());
+            if hosts.is_empty() || leader.call(&Vacate { hosts }).await != Ok(false) {
+                return;
+            }
+            env.sleep(settings.tick).await;
+        }
+    };
+    env.timeout(settings.settle_time * LONGEST_WAIT, vacate).await;
+}
