@@ -22,7 +22,7 @@ use crate::badge::Badged;
 use crate::forward::Forwarder;
 use crate::host::Host;
 use crate::routes::RouteTable;
-use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
+use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL, SURGE_FACTOR, USUAL_LOAD_SPAN};
 
 pub(crate) struct Probes {
     env: Env,
@@ -82,6 +82,7 @@ impl Probes {
         let (routes, forwarder) = (self.routes.clone(), self.forwarder.clone());
         async move {
             let (mut last, mut known_boot) = (None, None);
+            let mut loads = Loads::new(matches!(subject, Component::Host(_)));
             loop {
                 if let Some(sample) = links.sample(&subject) {
                     let sent = env.now();
@@ -93,7 +94,12 @@ impl Probes {
                                 Duration::MAX,
                                 |(then, before)| {
                                     let used = [0, 1].map(|end| cpu_times[end].saturating_sub(before[end]));
-                                    put_down_to_work(now - sent, now - then, used, reply.awake_for)
+                                    loads.excuse(
+                                        now - sent,
+                                        now - then,
+                                        used,
+                                        [reply.awake_for, env.awake_for()],
+                                    )
                                 },
                             ));
                             if let Some(theirs) = reply.routes.filter(|it| {
@@ -126,6 +132,54 @@ impl Probes {
             }
             self.env.timeout(STORAGE_PROBE_INTERVAL, self.storage_probe_due.notified()).await;
         }
+    }
+}
+
+/// How much CPU time the subject of a link and its observer usually use.
+///
+/// A node that is short of CPU waits for one whenever it has much to do. If it is getting no more than usual, its machine
+/// has become slow, and its load would be better off elsewhere. If it is getting far more, the load is what has changed.
+struct Loads {
+    usual: [UsualLoad; 2],
+    /// Hosts have about the same load. One that is doing no more than its peer is not excused, however idle it used to be.
+    are_peers: bool,
+}
+
+#[derive(Default)]
+struct UsualLoad {
+    cpu_share: f64,
+    known_for: Duration,
+}
+
+impl Loads {
+    fn new(are_peers: bool) -> Self {
+        Self { usual: Default::default(), are_peers }
+    }
+
+    /// As [`put_down_to_work`], but a wait for a CPU is excused too if a surge of work is the cause.
+    fn excuse(
+        &mut self,
+        wait: Duration,
+        span: Duration,
+        used: [Duration; 2],
+        awake_for: [Duration; 2],
+    ) -> Duration {
+        let shares = used.map(|used| used.div_duration_f64(span));
+        let is_surging = |end: usize| {
+            let UsualLoad { cpu_share, known_for } = self.usual[end];
+            let expected = if self.are_peers { cpu_share.max(shares[1 - end]) } else { cpu_share };
+            !known_for.is_zero()
+                && shares[end] > SURGE_FACTOR * expected
+                && awake_for[end] > wait.mul_f64(BUSY_SHARE)
+        };
+        let is_excused = is_surging(0) || is_surging(1);
+        // A node that never rests would use more if it could, so that says nothing of its usual load.
+        for end in [0, 1].into_iter().filter(|&end| awake_for[end] < span) {
+            let UsualLoad { cpu_share, known_for } = &mut self.usual[end];
+            *known_for = (*known_for + span).min(USUAL_LOAD_SPAN.max(span));
+            *cpu_share += (shares[end] - *cpu_share) * span.div_duration_f64(*known_for);
+        }
+        if is_excused { wait } else { put_down_to_work(wait, span, used, awake_for[0]) }
     }
 }
 
@@ -220,12 +274,34 @@ mod tests {
         assert_eq!(excused(ms(1000)), ms(5), "it has had a quarter of a CPU");
     }
 
+    /// The subject has used `usual_ms` of CPU time in each 60 ms. It then never rests, gets a quarter of a CPU, and answers
+    /// in 12 ms, for ten minutes. Gives the longest delay that is held against it.
+    fn delay_of_a_saturated_host(usual_ms: u64, observers_ms: u64) -> Duration {
+        let (ms, mut loads) = (Duration::from_millis, Loads::new(true));
+        for _ in 0..100 {
+            loads.excuse(ms(1), ms(60), [ms(usual_ms), ms(observers_ms)], [ms(0); 2]);
+        }
+        let probe = |_| ms(12) - loads.excuse(ms(12), ms(60), [ms(15), ms(observers_ms)], [ms(2000), ms(0)]);
+        (0..10_000).map(probe).max().unwrap()
+    }
+
     /// As measured on a crowded machine. A flood makes the node want a whole CPU, and it gets a quarter of one.
     #[test]
-    #[should_panic(expected = "the flood was held against it")] // Known bug 100
     fn no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu() {
-        let ms = Duration::from_millis;
-        let excused = put_down_to_work(ms(12), ms(60), [ms(15), ms(0)], ms(2000));
-        assert!(ms(12) - excused <= ms(5), "the flood was held against it");
+        assert!(delay_of_a_saturated_host(4, 0) <= Duration::from_millis(5), "the flood was held against it");
+    }
+
+    #[test]
+    fn a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers() {
+        assert_eq!(delay_of_a_saturated_host(20, 0), Duration::from_millis(9));
+        assert_eq!(delay_of_a_saturated_host(1, 20), Duration::from_millis(9));
+    }
+
+    #[test]
+    fn a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link() {
+        let (ms, mut loads) = (Duration::from_millis, Loads::new(true));
+        (0..100).for_each(|_| _ = loads.excuse(ms(1), ms(60), [ms(2); 2], [ms(0); 2]));
+        assert_eq!(loads.excuse(ms(12), ms(60), [ms(2), ms(15)], [ms(0), ms(2000)]), ms(12));
+        assert_eq!(loads.excuse(ms(12), ms(60), [ms(15), ms(2)], [ms(0); 2]), ms(0));
     }
 }
