@@ -64,6 +64,10 @@ enum Tenant {
 }
 
 impl Tenancy {
+    fn cannot_roll(&self) -> bool {
+        matches!(&self.tenant, Tenant::Serving(container) if container.cannot_roll())
+    }
+
     fn failing_pulls(&self) -> Vec<(ContainerId, ContainerId)> {
         let Tenant::Serving(container) = &self.tenant else { return Vec::new() };
         container.silent_holders.lock().iter().map(|&holder| (container.id, holder)).collect()
@@ -336,7 +340,8 @@ impl Host {
         let successors = |readiness| {
             tenancies.successors.iter().filter(move |(_, it)| it.readiness() == readiness).map(|(id, _)| *id)
         };
-        let out_of_reach = tenancies.own.iter().filter(|(_, it)| it.is_out_of_reach).map(|(id, _)| *id);
+        let out_of_reach =
+            tenancies.own.iter().filter(|(_, it)| it.is_out_of_reach || it.cannot_roll()).map(|(id, _)| *id);
         let successors_reach = tenancies.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
         let awaiting_proof = tenancies.own.iter().filter(|(_, it)| it.awaits_proof());
         let own_reach = awaiting_proof.filter_map(|(&id, it)| Some((id, it.reach?)));

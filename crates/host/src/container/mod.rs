@@ -318,6 +318,10 @@ impl Container {
         }
     }
 
+    pub fn cannot_roll(&self) -> bool {
+        self.core.lock().cannot_roll()
+    }
+
     pub fn report(&self) -> ContainerReport {
         let stored_bytes = self.inventory.lock().totals();
         let unreadable = self.unreadable_pieces();

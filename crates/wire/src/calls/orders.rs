@@ -79,6 +79,7 @@ pub struct HostReport {
     /// Those of [`Assignment::successor_for`] that it has caught up with.
     pub ready_for: Vec<ContainerId>,
     /// Those that it is to take over, now or soon, and for which it has just missed the registry or a quorum of servers.
+    /// Also those that it owns without a quorum, and cannot roll to other servers.
     pub out_of_reach: Vec<ContainerId>,
     /// For its takeovers that wait for proof of where the log ends, and where it has been the successor for a while.
     pub reach: BTreeMap<ContainerId, Reach>,

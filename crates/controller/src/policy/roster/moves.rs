@@ -105,6 +105,7 @@ impl Roster {
                 // a missing one.
                 let may_recover = phase == Some(Phase::WithoutQuorum)
                     && !(has_owner_failed || is_overdue || self.contacts[&seat.host].lacks_registry)
+                    && !self.contacts[&seat.host].out_of_reach.contains(&container)
                     && self.contacts[&successor].reach.get(&container) != Some(&Reach::ALL);
                 Some(if may_recover { Plan::Prepare(successor) } else { hand_over(successor) })
             }

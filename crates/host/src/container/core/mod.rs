@@ -157,6 +157,11 @@ impl Core {
         self.standing == Standing::WithoutQuorum
     }
 
+    /// It lacks a quorum, and too few other servers answer for it to go on with those.
+    pub fn cannot_roll(&self) -> bool {
+        self.lacks_quorum() && !self.machine.log().progress().has_servers_to_roll_to
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.throttle.is_stopped() || (self.throttle.is_limiting() && !self.admission.is_empty())
     }

@@ -330,6 +330,18 @@ fn load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_s
     });
 }
 
+/// As above, but the owner has the registry. Too few of its links are bad for a verdict.
+#[test]
+fn load_soon_leaves_a_host_that_has_no_log_servers_to_roll_to_while_a_log_server_is_down() {
+    at_seeds(3, async |trial| {
+        let host = trial.host(trial.victim()).node.clone();
+        trial.log_server(2).pause();
+        [1, 3, 4, 5].iter().for_each(|&server| trial.world.cut(&host, &trial.log_server(server)));
+        trial.world.sleep(8 * SECOND).await;
+        trial.require_no_stall(&trial.since(HEALS_WITHIN));
+    });
+}
+
 /// Cuts the victim off from the standbys and `more`, and a little later kills the leader.
 async fn leave_behind_by_a_new_leader(trial: &Trial, more: &[Node]) {
     let (host, leader) = (trial.host(trial.victim()).node.clone(), trial.rig.leader().await);
