@@ -246,6 +246,25 @@ fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it
     });
 }
 
+/// The leader could roll its log to servers that a standby reaches, and let that lead.
+#[test]
+#[should_panic(expected = "every container is on a host without storage")] // Known bug 67
+fn a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers() {
+    at_seeds(1, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let only = trial.host(trial.victim());
+        trial.all("host").iter().filter(|it| **it != only.node).for_each(|it| world.cut(it, &leader));
+        trial.all("files").iter().for_each(|it| world.cut(it, &only.node));
+        for standby in trial.all("controller").iter().filter(|it| **it != leader) {
+            [0, 1].iter().for_each(|&server| world.cut(standby, &trial.log_server(server)));
+        }
+        world.sleep(LASTS).await;
+        let hosts = trial.status().await.hosts;
+        let has_moved = hosts.iter().any(|it| it.name != only.name() && !it.containers.is_empty());
+        trial.require(has_moved, || "every container is on a host without storage".into());
+    });
+}
+
 /// Only one of the survivors can serve the container's readers. The seeds take turns at which that is.
 #[test]
 fn a_container_soon_leaves_a_new_owner_without_storage_though_most_hosts_lack_it() {
