@@ -196,3 +196,8 @@ Another review checked that against the diff: the same bytes go in the same reco
 ### Bugs 108 and 111: sorted pages
 - Their two tests lost their marks, and are otherwise the same.
 - In `state/tests/old_numbers.rs`, the helper `store` now also runs the sorts that are due, as a container does in the background. The state alone does no I/O. A new test in `pipeline` has the container do it.
+### Bugs 67, 100 and 103: heartbeats, surges of work, and room for deletions
+- `a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear` and `an_administrator_can_delete_hundreds_of_streams_on_a_full_log` have lost their marks, and are otherwise the same.
+- `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` judged one probe with no history. So judged, its figures are those of a slow machine, which `work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu` requires to be blamed.
+  It now first gives the node the load that was measured before the floods. The flood's figures and the limit are the same, and must hold for 10,000 probes.
+- Two made-up log records fill in a new field.

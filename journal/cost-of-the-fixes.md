@@ -71,6 +71,9 @@ Some things take longer:
 - That grace lasts for up to 10 s after the shortage, where it could end after 5 s ([63](bugs/63-cluster-short-of-cpu.md)).
 - A takeover makes one more round trip to the log servers before it fences, and a new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call ([73](bugs/73-no-witness.md)).
 - A standby that lacks a quorum of the controller's ledger claims the log 5 s later, also where those servers have been declared lost. A leader has one more standing to tell ([67](bugs/67-slow-failovers.md)).
+- A leader that has lost the registry is replaced up to 30 s later if the standby cannot reach some host. A standby that has never heard a leader waits 1.6 s longer if that wrote heartbeats. There is a new record in the registry, a new call and a new verdict ([67](bugs/67-slow-failovers.md)).
+- A host on a crowded machine keeps its containers while it uses over twice its usual CPU time, and twice its peers' ([100](bugs/100-busy-node-found-sick.md)).
+- With 64 streams or more in a container, its log servers keep up to 8 KB for each from events, and a quarter of the budget at most. Surveys and logs' records have a new field ([103](bugs/103-many-deletions-on-a-full-log.md)).
 - The reply to a probe says how long the node has been awake, and a busy node's slow link is partly excused ([100](bugs/100-busy-node-found-sick.md)).
 - After a watch on the registry has failed, a host whose next read takes over 250 ms is given no container until that is answered ([67](bugs/67-slow-failovers.md)).
 - Each host keeps a connection to every other, and makes up to ten more calls a second. The reply to a probe has a new field ([67](bugs/67-slow-failovers.md)).

@@ -40,7 +40,7 @@ An independent review listed what it had only read of, what the documents admitt
 ## Not settled
 
 - **A flood of `OpenStream` on a machine that is short of CPU.** With a load average of 220 on 32 cores, the audit's `hostile-client` scenario had the leader replaced four times during that flood, at seed 329224. No event was lost or repeated.
-  The flood is part of the cause. That is [bug 100](bugs/100-busy-node-found-sick.md), which is open.
+  The flood is part of the cause. That is [bug 100](bugs/100-busy-node-found-sick.md).
 - **A million shadows in one container.** A client's quota allows that many, if the host has 2 GB and the log servers 4 GB. Each snapshot then encodes some 50 MB, and each sweep goes through them all, on the thread that serves.
   The pause has not been measured, and may get the host replaced. A lower quota of `shadows` bounds it.
 - **TLS connections that stall.** That is [bug 105](bugs/105-stalled-tls-connections.md). What they keep is now counted.

@@ -1,6 +1,6 @@
 # Bug 100: a node that one client keeps busy is found sick
 
-It breaks P18 of [the promises](../../docs/promises.md), and lets a token that may only read have others' containers or the lead moved. It is **open**. A node's bursts of work are now excused, but one that is both flooded and starved is still replaced.
+It broke P18 of [the promises](../../docs/promises.md), and let a token that may only read have others' containers or the lead moved.
 
 ## How it showed
 
@@ -28,23 +28,29 @@ An independent review probed nodes during floods, at a load of 80 to 120 on 32 c
 ## Fix
 
 A node's reply to a probe says how long ago its thread was last idle. Only work since then can have kept the probe waiting, and that work is taken off the wait. If it is over two thirds of the wait, all is excused.
-Time spent waiting for a CPU is still held against the node, and so is a slow link to one that was idle.
+That alone was not enough: the scenario was run once with it, and still failed.
 
-## What is left
+A flooded node and one whose machine has become slow both wait for a CPU. But the first uses far more CPU time than it did, and the second no more. So each observer keeps the mean use of both ends of a link, over the last minute in which they had rests.
+A wait is excused if an end was awake for most of it, and is using over twice its mean. A host must also use twice as much as the other end, so that one which was idle is not excused for failing to bear an ordinary load.
+The observer's own end counts too, since a host is also blamed for its own late probes. A slow link to a node that was idle is still held against it.
 
-A node that is flooded and starved looks like one whose machine has become too slow for its honest load, and which should be relieved. To tell them apart, it would have to say how much of its work is for a client that takes more than its share. That has not been tried.
-The scenario that showed the bug was run once with the fix, in a debug build at a load of about 75 on 32 cores, and **still failed**: a host's container moved, and the leader was replaced. It has not been run on an idle machine, so only a unit test shows that the fix helps.
+## Limits
+
+The rule does not cover a node that was already busy, so that the flood cannot double its CPU time. Nor does it cover a flood that lets the node rest, once that has lasted for about half a minute and so become usual.
+A node whose machine leaves it without a CPU for long enough is still found silent.
 A node with more than one thread does not say when it was idle, and is judged as before.
 
 ## Tests
 
 In `cargo test --workspace --lib probes`: `no_delay_is_held_against_a_node_that_is_busy_in_bursts`, and `work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu`.
 
-Expected to fail: `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu`, which has the figures of the table above.
+`no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` has the figures of the table above, which the first fix did not excuse.
+`a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers` and `a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link` bound the rule.
 
 ## Cost
 
 The reply to a probe has a new field. A node that never rests for 250 µs has a slow link excused by the share of the time that it works.
+A flooded host on a crowded machine keeps its containers, so their clients bear its delay. So does one whose honest load has doubled, and is twice its peers'.
 
 ## What failed on the way
 
@@ -52,4 +58,4 @@ The leader's time slice was cut from 10 to 2 ms, and its sending of answers was 
 
 ## Attempt to break it
 
-An independent review only read the fix, and found no fault. No more is excused than the CPU time that was used, unless that is most of the wait.
+An independent review only read the first fix, and found no fault. No more is excused than the CPU time that was used, unless that is most of the wait. No one else has tried to break the second.

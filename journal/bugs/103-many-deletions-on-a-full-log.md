@@ -1,6 +1,6 @@
 # Bug 103: repeated deletions on a full log stop being answered
 
-It now takes about ten times as many deletions, and beyond that it is **open**. It loses nothing, and ends when long-term storage returns.
+It lost nothing, and ended when long-term storage returned.
 
 ## How it showed
 
@@ -27,22 +27,31 @@ Only then does a server ask the controller to give files back (`Budget::pinned_b
 
 ## Fix
 
-In part. Servers now [compact](23-reserve.md#events-all-through-a-snapshot) files in which containers have little. So the entries of a deletion no longer keep the files that takeovers have filled,
-and what the controller logged for it is given back. At 2 MB the first deletion with no answer is now about the 360th. Some of that gain is padding, which a journal with files of over 4 MB does not get back, since it charges 4 KB for each entry.
+Servers first came to [compact](23-reserve.md#events-all-through-a-snapshot) files in which containers have little. So the entries of a deletion no longer keep the files that takeovers have filled,
+and what the controller logged for it is given back. At 2 MB the first deletion with no answer was then about the 360th. Some of that gain is padding, which a journal with files of over 4 MB does not get back, since it charges 4 KB for each entry.
 
-**What is left.** A container must log a deletion before that is answered, or it could acknowledge a later write. Its log is truncated only from the front, where events wait for storage, so those entries stay.
-Any reserve therefore holds only so many deletions. A fix needs logs that can drop entries from the middle, in ledgers, repair and takeover alike, and has not been tried.
+A container must log a deletion before that is answered, or it could acknowledge a later write. Its log is truncated only from the front, where events wait for storage, so those entries stay, and no fixed reserve is enough.
+But there can be no more deletions than streams. So each container now tells its log servers how many streams it has, in steps of 64, and they keep room for those deletions on top of the reserve.
+Only an administrator's calls, and entries that free room, may use it. The number is in the log's record too, so a server that restarts knows it before it takes any events.
+
+**Limits.** That room is a quarter of the budget at most. With three containers on a server and 8 KB for each deletion, a budget of 1 GB covers all 10,000 streams that a cluster may have.
+A smaller budget can have more streams than it covers, and so can a server that was full before a log rolled to it. Deletions can then still come to wait for storage. Neither case was run.
+
 Letting all deletions use the whole reserve could leave no room for the entries that tiering needs, as in [bug 23](23-reserve.md), which is worse.
 
 ## Tests
 
 In `control`, `an_administrator_can_delete_many_streams_on_a_full_log` and `an_administrator_can_go_on_deleting_streams_on_a_full_log_while_hosts_restart` failed before.
-`an_administrator_can_delete_hundreds_of_streams_on_a_full_log` is expected to fail. It first requires that the deletion is answered and that writes resume with storage back, and the mark does not excuse a failure of that.
+`an_administrator_can_delete_hundreds_of_streams_on_a_full_log` deletes 600, and failed until room was kept for them.
 
 ## Cost
 
-That of compaction.
+That of compaction. Events have less room by what is kept, which is from 400 bytes to 8 KB for each stream in each container, and the largest event shrinks with it. Surveys and logs' records have a new field.
+
+## What failed on the way
+
+With steps of 8, the test of power cuts during compaction no longer filled the reserve, and failed for want of compactions. The usual reserve has room for 63 deletions, so the step is 64.
 
 ## Attempt to break it
 
-See the attack on [compaction](23-reserve.md#attempt-to-break-it). It did not measure again how many deletions are answered.
+See the attack on [compaction](23-reserve.md#attempt-to-break-it). It did not measure again how many deletions are answered. No one else has tried to break the room that is kept for deletions.

@@ -29,29 +29,34 @@ Most of the stalls were one timeout that began only when another had ended.
 | A standby that reached some quorum of log servers, but not the log's own, deposed a leader that was about to roll, and then could not take over | It holds back for 5 s |
 | A container stayed for 1.6 s with a new owner that had no registry, because the leader had lately lacked a quorum | That allowance is not made for a host that cannot even claim the log |
 | A host that had been down for over 3 s came up under a new leader and got a container, and a gateway had forgotten that it could not reach it | It is silent again until it answers |
+| Two controllers that reached neither each other nor any one host took turns to lead, though only one could serve | One that has been deposed by such a rival writes a heartbeat to the registry in its next term, for 5 s and then while all containers are served. The rival does not claim meanwhile |
+| A leader that had lost only the registry was replaced after 9 s by a standby that lacked some host, whose containers then failed over blindly | The standby first has the leader hand those over, and waits up to 30 s for that |
+| A container failed over to a host that was known to have lost log servers | Hosts that have lost the fewest are tried first |
+| Only hosts with a verdict reached a container's log, and they were tried after 5 s | They are tried as soon as the others have failed, if the owner cannot take the log over |
+| An owner without a quorum was given 5 s to roll, though too few other servers answered it | It says so, and is not waited for |
 
 ## What is left
 
-In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 4 of 240 before the last four. With three of those four, 5 of 400 did, and the fourth fix is for one of them. The others have no test:
+In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes. Before the last four, 4 of 600 did (167, 227, 249 and 468), and those four fixes come from them. These cases remain:
 
-- Only hosts with a verdict reach a container's log. They are tried after 5 s.
-- Three or four failovers follow each other, each promptly, and a write or a stage's output is up to 40 ms late.
-- The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches.
+- The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches. This has a test.
+- If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
+- A leader that lacks both the registry and an owner for some container tells standbys only the first, so it is replaced some seconds later. This is from reading.
 
 With half of all links broken, 20 of 400 runs were still stalled after 120 s. Each was checked against the ledgers that were open at the end.
 
 - In 19, there was no controller that reached the registry and a quorum of its ledger, and also, for each container, a host that reached the registry, storage and a quorum of that one's. Three other log servers that work are no help, since the missing members may hold acknowledged entries.
   Six of them were traced. The test's "working set" is therefore not enough for progress once a cluster has more log servers than copies.
-- In one, two controllers reached neither each other nor any one host, and only one had hosts that could serve every container. Neither can tell whether the other serves, so they take turns to lead, for up to 102 s each. This has a test.
+- In one, two controllers reached neither each other nor any one host, and only one had hosts that could serve every container. The heartbeat is for that.
 
 `work_goes_on_whenever_a_working_set_is_left` has three log servers, so its working set is enough. It breaks up to half of the links for good, and passed at 400 seeds.
-`work_goes_on_among_distant_racks_after_long_outages_of_storage` adds racks, outages of storage, lost writes to the registry and security, and passed at 60 fresh seeds before the last four fixes.
+`work_goes_on_among_distant_racks_after_long_outages_of_storage` adds racks, outages of storage, lost writes to the registry and security, and passed at 60 fresh seeds before the last nine fixes.
 
 ## Tests
 
 In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
-Expected to fail: `a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear`.
+Expected to fail: `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers`.
 
 These were written with the fixes:
 
@@ -67,12 +72,17 @@ These were written with the fixes:
 - `a_container_that_has_failed_over_stays_when_long_term_storage_is_slow_for_all`
 - `a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it`
 
-The last four fixes have these, in the table's order:
+The last nine fixes have these, in the table's order:
 
 - `a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one`
 - `a_standby_that_could_not_take_the_log_over_does_not_depose_a_leader_that_is_rolling`
 - `a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_has_had_to_roll`
 - `a_host_that_was_long_down_stalls_no_client_of_a_gateway_that_cannot_reach_it`
+- `a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear`
+- `a_leader_without_the_registry_is_replaced_without_a_stall_by_a_standby_that_lacks_a_host`
+- `a_container_fails_over_to_a_host_that_has_lost_no_log_server`
+- `a_container_soon_goes_to_a_host_with_a_verdict_if_no_other_reaches_its_log`
+- `load_soon_leaves_a_host_that_has_no_log_servers_to_roll_to_while_a_log_server_is_down`
 
 The fix for pulls has no test of its own.
 
@@ -80,6 +90,8 @@ The fix for pulls has no test of its own.
 
 Each host makes up to ten more calls a second, and keeps a connection to every other host. Every move makes each host read one small object. A client may have six watches where it had three. The reply to a probe has a new field, and a leader one more standing.
 If a quorum of the controller's ledger has been declared lost, the takeover that gives it up begins up to 5 s later.
+A leader that has had a rival writes to the registry every 0.8 s for the rest of its term. If it dies, a standby that never heard it claims 1.6 s later. Clients that reach only the rival's hosts get no turns.
+A leader without the registry is replaced up to 30 s later, and a host that the standby lacks gets a verdict meanwhile. The record, the call `Vacate` and that verdict are new.
 
 ## What failed on the way
 
@@ -97,7 +109,7 @@ It found five faults, and mended them. No one else has tried to break those chan
 - A terminal on a congested network opened one connection too many, and an older test failed. Its watch at a host to which it was still connecting had been replaced.
 - Where storage was slow for all, a container that had failed over was moved again, because its host was the last to be answered.
 
-The tests of the last four fixes each fail without theirs. No one else has tried to break those fixes.
+The tests of the last nine fixes each fail without theirs. No one else has tried to break those fixes.
 
 Each of the first four tests in the first list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
 Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.

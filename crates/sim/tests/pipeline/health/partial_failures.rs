@@ -183,28 +183,31 @@ fn a_leader_without_the_registry_is_replaced_without_a_stall_by_a_standby_that_l
         let host = trial.host(trial.victim()).node.clone();
         world.cut(&leader, &world.node("registry"));
         trial.all("controller").iter().filter(|it| **it != leader).for_each(|it| world.cut(it, &host));
-        world.sleep(LASTS).await;
+        while world.count("controller_took_over") == 1 && trial.since(LASTS).is_empty() {
+            world.sleep(SECOND / 100).await;
+        }
+        trial.require(world.count("container_moved") == 1, || "its container was left to fail over".into());
+        world.sleep(HEALS_WITHIN).await;
         trial.require(world.count("controller_took_over") == 2, || "it was not replaced once".into());
         trial.require_no_stall(&trial.since(HEALS_WITHIN));
     });
 }
 
-/// The leader cannot hear the victim, so no successor is ready. Only one other host reaches a quorum of the victim's log.
+/// The leader cannot hear the victim, so no successor is ready. The others have lost too little for a verdict.
 #[test]
 fn a_container_fails_over_to_a_host_that_has_lost_no_log_server() {
     at_seeds(3, async |trial| {
         let (world, controllers) = (&trial.world, trial.all("controller"));
-        let [lost, spared] =
-            [0, 1 + trial.victim()].map(|next| trial.host(trial.victim() + next).node.clone());
-        for host in trial.all("host").iter().filter(|it| ![&lost, &spared].contains(it)) {
-            [0, 1].iter().for_each(|&server| world.cut(host, &trial.log_server(server)));
+        let [lost, spared] = [0, 1 + trial.victim()].map(|next| trial.host(trial.victim() + next));
+        for host in trial.all("host").iter().filter(|it| ![&lost.node, &spared.node].contains(it)) {
+            world.cut(host, &trial.log_server(0));
         }
         world.sleep(2 * SECOND).await;
-        let moves = world.count("container_moved");
-        controllers.iter().for_each(|it| world.cut(it, &lost));
+        controllers.iter().for_each(|it| world.cut(it, &lost.node));
         world.sleep(HEALS_WITHIN).await;
-        let moves = world.count("container_moved") - moves;
-        trial.require(moves == 1, || format!("it took {moves} moves"));
+        let hosts = trial.status().await.hosts;
+        let has_moved = hosts.iter().any(|it| it.name == spared.name() && it.containers.len() == 2);
+        trial.require(has_moved, || "the container went to a host that has lost a log server".into());
     });
 }
 
