@@ -27,4 +27,4 @@ Nothing. Raising the number of free entries was rejected, since that would only 
 
 ## Attempt to break it
 
-None yet.
+An independent review only read the fix. It followed both counts through every record, and found no way for them to drift, or for a burst to get another name's opening refused.

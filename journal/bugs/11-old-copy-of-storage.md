@@ -114,3 +114,6 @@ A fifth review ran the manifests under [power cuts and pauses of the registry](1
 - **The manifests caused [bug 113](113-index-fills-without-the-registry.md),** which is open.
 - By arithmetic, a container with 200 busy streams can write 70 MB of manifests an hour, which etcd keeps until it compacts. Thirty such containers would fill its default quota of 2 GB. That was [bug 115](115-manifests-fill-the-registry.md), which is fixed.
 - A manifest does not name an object's maker. So a replaced owner's leftover of the same number would pass for it, until that is collected.
+
+A sixth review found that the checks left out [the objects behind a partly truncated page](120-objects-behind-a-cut-page.md), and that [a half-written file passed for its object](124-half-written-file-passes.md). Both are fixed.
+It ran the headers and the manifests on S3 that failed and gave bad reads, and no object was wrongly called missing. It only read the volumes.

@@ -112,5 +112,5 @@ A fourth review attacked compaction, and found no way to lose an entry.
 - `nothing_promised_is_lost_while_files_are_compacted`, in the log server's own tests, keeps the reserve low under reads, fences, rolls, truncations and changes of budget. It cuts the power or fails a sync during a copy, crashes again during recovery, and flips bits.
   On 2,100 seeds it compacted about 580,000 files. It fails if a file is given up before its copies are durable. The test of a whole cluster passed on 60 more seeds.
 - Real log servers with budgets of 64 and 256 MB were killed 571 times while 8 GB went through them, with a container's small entries all through it. Each start gave back every entry.
-- **The fix had caused a small bug.** A read stopped short of an entry that was intact, if that was copied and its old file used again meanwhile. Callers then tried another server. The read now begins again, and the test requires whole replies. No one else has attacked this repair.
+- **The fix had caused a small bug.** A read stopped short of an entry that was intact, if that was copied and its old file used again meanwhile. Callers then tried another server. The read now begins again, and the test requires whole replies. A later review only read this repair: a read begins again only if the entry has moved, so it cannot spin.
 - From reading: a file is not compacted while the server lacks an entry within the range that a ledger has there, such as one that a crash cut in two. That keeps room until the log is truncated, and loses nothing.

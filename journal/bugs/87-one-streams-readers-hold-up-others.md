@@ -32,4 +32,4 @@ At first the shares were only by stream, since a relayed subscription did not sa
 An independent review found that readers at the tail got round the lines, which is [bug 98](98-followers-woken-together.md).
 
 A later review ran two clients on one stream. The second was served after 4,882 of the first one's 5,000 subscriptions. With shares by client it is served after 10, or 18 through a relay:
-`a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_stream`. No one else has attacked this repair.
+`a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_stream`. A further review only read this repair, and saw that a client cannot give another's id.

@@ -158,7 +158,7 @@ impl Host {
         flow: Flow,
         appends: Vec<Pending>,
     ) -> impl Future<Output = ()> + use<> {
-        let held_bytes = appends.iter().map(Pending::held_bytes).sum();
+        let sizes = Vec::from_iter(appends.iter().map(Pending::held_bytes));
         let write = Write {
             relayed: true,
             from_relay: true,
@@ -175,7 +175,7 @@ impl Host {
                 reply.await.inspect_err(|error| host.note_relay_failure(peer, error, sent))
             };
             let reply = reply.await;
-            host.relay.backlog.lock().remove(way, flow, held_bytes);
+            host.relay.backlog.lock().remove_each(way, flow, &sizes);
             match reply {
                 Ok((written, _)) => pass_back(written, slots),
                 Err(error) => slots.into_iter().for_each(|slot| slot.fail(error.clone())),

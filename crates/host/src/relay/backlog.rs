@@ -9,7 +9,7 @@ use anabranch_model::{ClientId, SegmentId};
 
 use super::Way;
 use crate::state::Holdings;
-use crate::tuning::{MAX_RELAY_LANE_BYTES, RELAY_OVERDRAFT};
+use crate::tuning::{MAX_RELAY_LANE_BYTES, RELAY_OVERDRAFT, SMALL_BYTES};
 
 /// Appends that wait for the same things, and count against the same client.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +23,8 @@ pub(super) struct Backlog {
     /// A lane stays once it has been used, so that one which is stuck cannot take the room of those that are idle.
     lanes: BTreeMap<Way, LaneBacklog>,
     clients: Holdings,
+    /// The part of that which is small appends. They have room that a client's large ones cannot use up.
+    small: Holdings,
 }
 
 #[derive(Default)]
@@ -34,13 +36,14 @@ struct LaneBacklog {
 
 impl Backlog {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, lanes: BTreeMap::new(), clients: Holdings::default() }
+        Self { limit_bytes, lanes: BTreeMap::new(), clients: Holdings::default(), small: Holdings::default() }
     }
 
     /// Counts an append, or gives `false` if it must be turned away.
     pub fn try_add(&mut self, way: Way, flow: Flow, bytes: u64) -> bool {
         // A flow that holds nothing is always within its share, so only this bounds a client that has very many.
-        let is_overdrawn = self.clients.has_its_share(flow.client, RELAY_OVERDRAFT * self.limit_bytes);
+        let is_overdrawn = self.clients.has_its_share(flow.client, RELAY_OVERDRAFT * self.limit_bytes)
+            && (!is_small(bytes) || self.small.has_its_share(flow.client, self.limit_bytes));
         let share_bytes = (self.limit_bytes / (self.lanes.len() as u64).max(1)).min(MAX_RELAY_LANE_BYTES);
         let lane = self.lanes.entry(way).or_default();
         if lane.clients.total() > share_bytes && (is_overdrawn || lane.is_over_its_share(flow, share_bytes)) {
@@ -49,10 +52,19 @@ impl Backlog {
         *lane.flows.entry(flow.client).or_default().entry(flow.segment).or_default() += bytes;
         lane.clients.change(flow.client, 0, bytes);
         self.clients.change(flow.client, 0, bytes);
+        if is_small(bytes) {
+            self.small.change(flow.client, 0, bytes);
+        }
         true
     }
 
-    pub fn remove(&mut self, way: Way, Flow { client, segment }: Flow, bytes: u64) {
+    /// For a call's appends, each with the size that it was added with.
+    pub fn remove_each(&mut self, way: Way, flow: Flow, sizes: &[u64]) {
+        self.small.change(flow.client, sizes.iter().filter(|it| is_small(**it)).sum(), 0);
+        self.remove(way, flow, sizes.iter().sum());
+    }
+
+    fn remove(&mut self, way: Way, Flow { client, segment }: Flow, bytes: u64) {
         const ADDED: &str = "only what was added is removed";
         let lane = self.lanes.get_mut(&way).expect(ADDED);
         let segments = lane.flows.get_mut(&client).expect(ADDED);
@@ -67,6 +79,10 @@ impl Backlog {
         lane.clients.change(client, bytes, 0);
         self.clients.change(client, bytes, 0);
     }
+}
+
+fn is_small(bytes: u64) -> bool {
+    bytes < SMALL_BYTES
 }
 
 impl LaneBacklog {
