@@ -55,7 +55,9 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - A takeover waits if one member of a log's open ledger stays away and another has restarted, as after a power cut from which one machine does not return ([1](bugs/01-believed-after-a-wait.md)).
 - It also waits if two other log servers stay away, and either all the members have restarted, or the owner was lost while every server that answers lacked the registry, or before the wall clock of each leapt forward. One that is declared lost counts as away, until all of them are ([73](bugs/73-no-witness.md)).
 - A log's first ledger waits for all log servers but one, unless a quorum have neither restarted nor lacked the registry since they first started. A takeover without a witness waits for the entries of an unfinished roll, while their server answers ([73](bugs/73-no-witness.md)).
-- While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost ([73](bugs/73-no-witness.md)).
+- Both waits also apply if the registry has restarted since the owner was last heard, or for a first ledger, since the first servers started. With etcd, that means that every connection of those servers to it has broken. A ledger that was opened on too few servers then needs a quorum of its own members ([73](bugs/73-no-witness.md#a-witness-without-clocks)).
+- While a quorum of log servers is away and fewer than a quorum run, a new one cannot join until the missing ones are declared lost ([73](bugs/73-no-witness.md), [119](bugs/119-late-server-cannot-join.md)).
+- A salvage waits if the servers have part of a log that began after the backup, but neither its first entry nor a snapshot ([116](bugs/116-salvage-misses-added-containers.md)).
 - A host does not start on storage that is newer than the registry. A node that is cut off from the registry counts as down towards nodes that start later, unless a log server vouches for the caller, by a new call. So they cannot take over a log while all log servers are cut off ([74](bugs/74-copy-of-a-running-cluster.md), [109](bugs/109-log-server-without-the-registry.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
@@ -69,7 +71,7 @@ Some things take longer:
 - A node that cannot read the registry cannot reach a host or log server that has restarted ([10](bugs/10-restored-copy.md)).
 - While most hosts are short of CPU, a host that freezes or is cut off is replaced up to 2 s later, so writes can stall for over 3 s ([63](bugs/63-cluster-short-of-cpu.md)).
 - That grace lasts for up to 10 s after the shortage, where it could end after 5 s ([63](bugs/63-cluster-short-of-cpu.md)).
-- A takeover makes one more round trip to the log servers before it fences, and a new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call ([73](bugs/73-no-witness.md)).
+- A takeover makes one more round trip to the log servers and one to the registry before it fences. Each log server makes one more read a second of each member of the registry. Surveys and their answers have new fields, log servers two new calls, and the embedded registry one ([73](bugs/73-no-witness.md)).
 - A standby that lacks a quorum of the controller's ledger claims the log 5 s later, also where those servers have been declared lost. A leader has one more standing to tell ([67](bugs/67-slow-failovers.md)).
 - A leader that has lost the registry is replaced up to 30 s later if the standby cannot reach some host. A standby that has never heard a leader waits 1.6 s longer if that wrote heartbeats. There is a new record in the registry, a new call and a new verdict ([67](bugs/67-slow-failovers.md)).
 - A host on a crowded machine keeps its containers while it uses over twice its usual CPU time, and twice its peers' ([100](bugs/100-busy-node-found-sick.md)).

@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are two of three that a later review found. **[Other cases are open](#what-is-open),** and can lose acknowledged events.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open),** and for which no fix is possible.
 
 ## How it showed
 
@@ -79,26 +79,58 @@ It now waits as others do, until fewer than a quorum of the servers are silent o
 A first start does not wait for absent servers. It is enough that a quorum are in their first boot and have kept reading the registry, since they would have seen the marks of a log that had begun.
 A server's first lineage is now the number of its first boot, which shows that with no new field. The takeover judges by the survey that it makes anyway, so a healthy start sends no more messages.
 
+## A witness without clocks
+
+Four cases were left, and each lost acknowledged entries without a sign.
+
+1. Both clocks of the ledger's servers stood still from the backup on, as in paused virtual machines. They passed for witnesses.
+2. A roll left no mark, and the restore took under two seconds. The former members passed for witnesses, so nothing of the later ledger was kept.
+3. A quorum of new servers was started on a backup from before the first ledger. They passed for a first start.
+4. A server began its first start before any log did, and ended it after the backup. It joined without the others' marks, and the restored registry did not name it.
+
+**The first three have one cause:** a witness was judged by clocks alone. But a restore restarts the registry. An *incarnation* is a random name for a span in which it was not restarted.
+The embedded registry draws one as it starts. etcd has nothing of the kind, since a restored cluster can have the original's id and term. So each connection to a member is one, which only the process that holds it can check.
+
+- Each log server reads the present incarnations once a second. The owner quotes them when it says that the ledger is still open, so each began before that was said.
+- After its claim, a takeover asks the registry and the members whether one of those still lasts. If so, the registry has every roll since. A member's incarnations at its start count too, since the ledger was opened after that.
+- For a log's first ledger, it takes the incarnations of a server that started while fewer than a quorum had. No log can have begun before then.
+
+The rule of clocks stays as a second condition, since a registry can also be set back while it runs. So nothing passes for a witness that did not before.
+
+**For the fourth,** the exception is gone. It had been there to keep a first start from stalling, which the fix of [bug 119](119-late-server-cannot-join.md) now does.
+A new server makes its own first mark before it looks for ledgers or asks for marks, and a takeover counts a server that has a mark and has never registered as silent.
+So every backup with a ledger either names it, or is older than the marks that were made for it. That also covers a backup between those marks and its registration, which had been a limit.
+
+The tests of 1, 2 and 4 in `unwitnessed.rs` have lost their marks, and are otherwise unchanged. `cargo test -p anabranch-sim --test log_hazards witnesses::` has 3, more forms of 1 and 4, and servers whose incarnations are their own, as with etcd.
+`cargo test -p anabranch-cli --test registry incarnation` restarts a real etcd and a real embedded registry. No whole cluster on etcd has been run through these cases.
+
+The simulator's tests of the four cases failed before the fix. With it, 6,000 new seeds of the `ledger` scenario passed. No one else has tried to break it yet.
+
+It costs a read of the registry before each takeover fences, and each log server one more read a second of each of the registry's members. The protocol changed.
+If the registry restarts between an owner's last word and the takeover, that waits while a quorum of log servers is away. With etcd, one unbroken connection of one member is enough to avoid that.
+A log's first ledger waits in the same way once the registry has restarted, or with etcd, the first servers have.
+A new server that is stopped for good before it has joined counts as away until it is declared lost.
+
 ## What is open
 
-Each loses acknowledged entries without a sign, and has a test that is expected to fail.
+**A backup has no ledger at all, and names fewer than a quorum of the servers that the logs then began on.** If it is restored and run without those, the logs begin again, empty.
+The test is `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own`, which is expected to fail.
 
-- **A first start that outlasts the backup.** A server that began to start before any log existed joins without the others' marks, however late. If the log's members are down from the backup on, it can make a quorum with one other server.
-  The restored registry does not name it, so only one server seems silent, and the takeover goes on. The repair of the first start's stall opened this case: without it, the test loses nothing.
-  The repair stays, since that stall was met in ordinary first starts and could last for good, while this needs a backup that is taken during a first start.
-  No fix was tried. Such a server could register before it prepares its disk, so that every backup with a ledger names it.
-- **Both clocks stood still,** as in a paused virtual machine. The members then pass for witnesses. Counting the wall clock mended only a suspended machine.
-  If clocks may disagree, this looks just like a sound failover with the other servers down. Only the rule that every takeover waits for all servers but one would cover it, and [that was dropped](#what-failed-on-the-way).
+No fix is possible. Take two runs, which are the same until the backup.
 
-Two narrower forms of the lost roll and the lost first ledger remain. They were found by reading, and each now has such a test too.
+- In the first, servers A start, a log begins on them, and an entry is acknowledged. Before anything is tiered, every node stops, and the backup is restored. Servers B and an owner start, on machines that were off.
+- In the second, every node stops at the moment of the backup, and the registry restarts. The same servers B and the same owner start.
 
-- The servers that a log first began on are not in the backup at all, or a quorum of brand-new servers is started on it. That looks just like a first start.
-- A roll left no mark, but a server outside the new ledger read the registry throughout, and the restore took under two seconds. The takeover then has a witness, and keeps nothing of the later ledger.
+In both, the registry has the same contents and a new incarnation, the disks of B are the same, and no message comes from A. So every node that runs does the same in both.
+The second is a sound first start with fewer than a quorum of its named servers away. It must make progress, and if the backup names none, there is not even a server to wait for. So the log begins in the first too.
+
+Long-term storage cannot tell them apart either, since the backup can be from after the hosts wrote their badge. If the storage has moved on by two generations, hosts do stop ([bug 74](74-copy-of-a-running-cluster.md)).
+The entries are still on the disks of A.
 
 ## Limits
 
 - A loss of under two seconds can still go unnoticed, as the [guarantees](../../docs/guarantees.md) say. The check of later ledgers narrows that, but a server learns that an entry was acknowledged only with the next.
-  The same goes for a backup that is made in the moment between a new server's witnesses' marks and its registration, if those witnesses go away at once.
+- A registry that is set back without a restart, or behind a proxy that hides one, is noticed only by the marks and the clocks.
 - `--believe-after` opts out of the wait for a witness, and of the check of later ledgers. So does declaring a member lost, of the latter.
 
 ## Tests
@@ -115,9 +147,9 @@ Availability: if all of a ledger's servers restart and two other log servers sta
 It also waits if as many are away, and the owner was lost while every log server that the new owner reaches lacked the registry, or before the wall clock of each leapt forward. The former has been seen with half of all links broken.
 A log's first ledger waits in the same way, unless a quorum of servers have neither restarted nor lacked the registry since they first started.
 A takeover without a witness also waits while a server that answers cannot give the entries of an unfinished roll. Stopping that server ends the wait.
-While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost.
+While a quorum of log servers is away and fewer than a quorum run, a new one cannot join until the missing ones are declared lost.
 
-Every takeover fences one round trip later. A new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call.
+Every takeover fences one round trip later. Surveys and their answers have new fields, and log servers a new call.
 
 An answer to a transaction's append has one more number, a receipt one for each container, and a host's report one. The controller's log does not keep them, but its format changed.
 
@@ -169,4 +201,4 @@ Another review attacked the fixes of the roll without a mark and of the backup f
 - Takeovers on four servers kept unfinished rolls of up to 40 MB, with budgets of 64 MB. No run had servers too full for the copies.
 - Of 7,500 new seeds of the `ledger` scenario, three stalled. They stall without these fixes too: the rule for new servers causes that ([bug 119](119-late-server-cannot-join.md)).
 - By reading, servers learn a ledger's end only from a record that the registry has taken, so a sound takeover's copies are not refused.
-- By reading, a takeover asks only one server for the entries of an unfinished roll, and picks the same one each time. If that one answers surveys but its reads hang, the takeover waits until it is stopped, though others have the entries. This was not run.
+- By reading, a takeover asks only one server for the entries of an unfinished roll, and picks the same one each time. If that one answers surveys but its reads hang, the takeover waits until it is stopped, though others have the entries. A test then showed that, and it now asks every server that has them.

@@ -34,7 +34,8 @@ pub(crate) struct Rediscovered {
 /// Consecutive entries of one ledger, each of which some server holds.
 type Stretch = (LedgerNumber, Range<Lsn>);
 
-/// Gives `None` if the servers still have the log from where `record` starts, or have no snapshot to start from.
+/// Gives `None` if the servers still have the log from where `record` starts, or have no snapshot to start from. A log
+/// without a ledger on record would then begin again, empty, so that waits for as long as any server holds part of it.
 pub(crate) async fn rediscover(
     client: &LogClient,
     log: LogId,
@@ -70,6 +71,10 @@ pub(crate) async fn rediscover(
             )),
             None if answers.is_empty() => waiting("log servers".into()),
             None => match find_checkpoint(client, log, &line, &answers, beginning).await {
+                Ok(None) if is_unrecorded && !line.is_empty() => waiting(format!(
+                    "a log server with its first entry or a whole snapshot: those that answer have only entries from {} on",
+                    line[0].1.start
+                )),
                 Ok(found) => return Ok(found),
                 Err(error) => waiting(error.to_string()),
             },

@@ -26,7 +26,7 @@ use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::vigil::Vigil;
-use crate::witnesses::{Stray, await_witness, find_lost_ledger, find_strays, may_begin};
+use crate::witnesses::{Heard, Stray, await_witness, find_lost_ledger, find_strays};
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -75,16 +75,19 @@ pub(crate) async fn open_next_ledger(
     let (((first, stand_ins), mut witnesses), answers) = futures::try_join!(settle, survey)?;
     let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
     let (mut members, mut answers) = takeover.choose_members(recent).await;
-    if record.ledgers.is_empty() && takeover.needs_witnesses() && !may_begin(client, &answers) {
+    if record.ledgers.is_empty() && takeover.needs_witnesses() {
+        let chosen = client.env.now();
         witnesses = takeover.await_witness(None).await?;
-        (members, answers) = takeover.choose_members(None).await;
+        if client.env.now() >= chosen + ANSWERS_KEPT {
+            (members, answers) = takeover.choose_members(None).await;
+        }
     }
     // A stale registry would have the log end where an older ledger did. One that goes back after this loses the claim,
     // and so refuses the next write.
     let ((), mut salvage) =
         futures::try_join!(client.witnesses.require_current(&client.registry), client.find_salvage())?;
     if salvage.is_none() {
-        salvage = takeover.declare_if_ledger_is_lost(first, answers.iter().chain(&witnesses)).await?;
+        salvage = takeover.declare_if_ledger_is_lost(first, answers.iter().chain(&witnesses.answers)).await?;
     }
     if salvage.is_some() {
         // The stale registry may have been accepted only while this takeover waited for a witness.
@@ -153,7 +156,7 @@ impl Takeover<'_> {
     }
 
     /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
-    async fn settle(&self, witnesses: &mut Answers) -> Result<(Lsn, Vec<NodeName>), Stopped> {
+    async fn settle(&self, witnesses: &mut Heard) -> Result<(Lsn, Vec<NodeName>), Stopped> {
         let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };
         let LogClient { env, settings, .. } = self.client;
         self.client.roster_known().await;
@@ -225,14 +228,14 @@ impl Takeover<'_> {
         self.client.settings.believe_after.is_none()
     }
 
-    async fn find_witnesses(&self) -> Result<Answers> {
+    async fn find_witnesses(&self) -> Result<Heard> {
         match self.record.ledgers.last() {
             Some(open) if self.needs_witnesses() => self.await_witness(Some(open)).await,
-            _ => Ok(Answers::new()),
+            _ => Ok(Heard::default()),
         }
     }
 
-    async fn await_witness(&self, ledger: Option<&Ledger>) -> Result<Answers> {
+    async fn await_witness(&self, ledger: Option<&Ledger>) -> Result<Heard> {
         let waiting = |silent: Vec<NodeName>| {
             let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
             (self.waiting)(want_of_proof(&format!(
@@ -364,7 +367,7 @@ impl Takeover<'_> {
         let mut servers: Vec<_> = ledger.servers().cloned().collect();
         servers.sort_by_key(|server| std::cmp::Reverse(evidence.tail(server).map(|tail| tail.end)));
         let own = (ledger.number, servers, strays.first().map_or(entries.end, |first| first.entries.start));
-        let strays = strays.iter().map(|it| (it.ledger, vec![it.server.clone()], it.entries.end));
+        let strays = strays.iter().map(|it| (it.ledger, it.servers.clone(), it.entries.end));
         let mut read = Vec::new();
         for (ledger, servers, end) in Vec::from_iter(std::iter::once(own).chain(strays)) {
             let source = LedgerRead { client: self.client, log: self.log, ledger, servers };

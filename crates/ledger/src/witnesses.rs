@@ -6,16 +6,24 @@
 //!
 //! A ledger's members may have been down or cut off for all the time that the registry lacks, while the log went on with
 //! others. So a takeover that finds no witness of that time must hear from enough other servers to meet one of those.
+//!
+//! A witness shows that the registry has not been restarted since the ledger was last known to be open, which needs no
+//! clock. A registry can also be set back while it runs, so some server must have kept reading it, too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{Ledger, Member};
-use anabranch_registry::{Marks, Registry};
-use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, Recency, StillOpen, Survey};
+use anabranch_registry::records::{Ledger, LogServerRecord, Member};
+use anabranch_registry::{Incarnation, Marks, Registry};
+use anabranch_wire::calls::log_server::{
+    CheckIncarnations, ConfirmedMarks, Holdings, Recency, StillOpen, Survey,
+};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use crate::LogClient;
@@ -24,12 +32,14 @@ use crate::settings::quorum;
 use crate::survey::Answers;
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A witness is usually confirmed within this, and then no more servers need be asked.
+const WITNESS_HEAD_START: Duration = Duration::from_millis(50);
 
 /// What each log server last said. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Witnesses {
     marks: Arc<Mutex<BTreeMap<NodeName, ConfirmedMarks>>>,
-    uptimes: Arc<Mutex<BTreeMap<NodeName, (BootId, Duration)>>>,
+    recencies: Arc<Mutex<BTreeMap<NodeName, (BootId, Recency)>>>,
 }
 
 impl Witnesses {
@@ -39,13 +49,17 @@ impl Witnesses {
 
     pub fn note_holdings(&self, server: &NodeName, holdings: &Holdings) {
         self.note(server, holdings.confirmed);
-        self.uptimes.lock().insert(server.clone(), (holdings.identity.boot, holdings.recency.uptime));
+        self.recencies.lock().insert(server.clone(), (holdings.identity.boot, holdings.recency.clone()));
     }
 
     pub fn still_open(&self, ledger: &Ledger) -> StillOpen {
-        let uptimes = self.uptimes.lock();
-        let as_of = ledger.members.iter().filter_map(|member| uptimes.get(&member.server).copied());
-        StillOpen { ledger: ledger.number, as_of: as_of.collect() }
+        let recencies = self.recencies.lock();
+        let heard = ledger.members.iter().filter_map(|member| recencies.get(&member.server));
+        StillOpen {
+            ledger: ledger.number,
+            as_of: heard.clone().map(|(boot, recency)| (*boot, recency.uptime)).collect(),
+            incarnations: distinct(heard.flat_map(|(_, recency)| &recency.incarnations)),
+        }
     }
 
     /// Fails if the registry lacks something that it has confirmed. Waits for it for as long as it takes.
@@ -57,75 +71,169 @@ impl Witnesses {
     }
 }
 
-/// Whether some server has kept reading the registry since `ledger` was last known to be open. Had the log gone on in
-/// a time that the registry lacks, that server would have seen the marks of that time.
-fn is_witnessed(ledger: &Ledger, answers: &Answers) -> bool {
-    let age = |member: &Member| {
-        let recency = answers.get(&member.server).filter(|now| now.identity == member.identity)?.recency;
-        // The ledger is bound to this boot, so it was open at some time since.
-        Some(recency.still_open.filter(|it| it.0 == ledger.number).map_or(recency.uptime, |it| it.1))
-    };
-    let read_for = answers.values().map(|it| it.recency.registry_read_for).max().unwrap_or_default();
-    ledger.members.iter().filter_map(age).any(|age| age <= read_for.saturating_add(Recency::LONGEST_GAP))
+fn distinct<'a>(incarnations: impl Iterator<Item = &'a Incarnation>) -> Vec<Incarnation> {
+    BTreeSet::from_iter(incarnations.copied()).into_iter().collect()
 }
 
-/// Whether a `quorum` of servers have kept reading the registry ever since they first started. Had a log begun in a time
-/// that the registry lacks, they would have seen the marks of that time.
-fn is_first_start(quorum: usize, answers: &Answers) -> bool {
-    let has_seen_all = |Holdings { identity, recency, .. }: &&Holdings| {
-        identity.is_first_boot()
-            && recency.uptime <= recency.registry_read_for.saturating_add(Recency::LONGEST_GAP)
-    };
-    answers.values().filter(has_seen_all).count() >= quorum
+/// Incarnations of the registry. If any of them still lasts, the registry has lost nothing of the log.
+#[derive(Default)]
+struct Testimony {
+    incarnations: Vec<Incarnation>,
+    /// An incarnation of etcd is a connection, which only its own server can check.
+    servers: Vec<NodeName>,
 }
 
-/// Whether `answers` are enough for a log to begin, so that [`await_witness`] need ask no one.
-pub(crate) fn may_begin(client: &LogClient, answers: &Answers) -> bool {
-    let needed = quorum(client.settings.copies);
-    is_first_start(needed, answers)
-        || client.roster().keys().filter(|it| !answers.contains_key(*it)).count() < needed
+impl Testimony {
+    /// Those that had begun when `ledger` was last known to be open, if some server has kept reading the registry since.
+    fn for_ledger(ledger: &Ledger, answers: &Answers) -> Option<Self> {
+        let read_for = answers.values().map(|it| it.recency.registry_read_for).max()?;
+        let (mut testimony, mut is_recent) = (Self::default(), false);
+        for Member { server, identity } in &ledger.members {
+            let Some(now) = answers.get(server).filter(|now| now.identity == *identity) else { continue };
+            let word = now.recency.still_open.as_ref().filter(|(open, ..)| *open == ledger.number);
+            // The ledger is bound to this boot, so it was open at some time since.
+            let age = word.map_or(now.recency.uptime, |(_, age, _)| *age);
+            is_recent |= age <= read_for.saturating_add(Recency::LONGEST_GAP);
+            testimony.add(server, &now.recency.incarnations_at_boot);
+            testimony.incarnations.extend(word.iter().flat_map(|(.., incarnations)| incarnations));
+        }
+        is_recent.then_some(testimony)
+    }
+
+    /// Those that had begun before a `quorum` of servers had started, and so before any log, if a quorum have kept reading
+    /// the registry ever since they first started.
+    fn for_first_start(quorum: usize, answers: &Answers) -> Option<Self> {
+        let has_seen_all = |Holdings { identity, recency, .. }: &&Holdings| {
+            identity.is_first_boot()
+                && recency.uptime <= recency.registry_read_for.saturating_add(Recency::LONGEST_GAP)
+        };
+        let mut testimony = Self::default();
+        for (server, now) in answers.iter().filter(|(_, it)| it.recency.servers_at_boot < quorum) {
+            testimony.add(server, &now.recency.incarnations_at_boot);
+        }
+        let is_enough = answers.values().filter(has_seen_all).count() >= quorum;
+        (is_enough && !testimony.servers.is_empty()).then_some(testimony)
+    }
+
+    fn add(&mut self, server: &NodeName, incarnations: &[Incarnation]) {
+        self.servers.push(server.clone());
+        self.incarnations.extend(incarnations);
+    }
+
+    /// The log has been claimed by now. A restore after this check loses the claim, and so stops the takeover.
+    async fn holds(&self, client: &LogClient) -> bool {
+        let check = CheckIncarnations(distinct(self.incarnations.iter()));
+        let peers = self.servers.iter().filter_map(|server| client.prompt_peer(server).ok());
+        let theirs = peers.map(|peer| peer.call(&check).map(|answer| answer == Ok(true)).boxed());
+        let checks = FuturesUnordered::from_iter(theirs);
+        checks.push(client.registry.is_still_in_any(&check.0).boxed());
+        checks.any(ready).await
+    }
 }
 
-/// Returns once `ledger` [is witnessed](is_witnessed), or the log has none in a [first start](is_first_start), or too few servers are silent to have acknowledged an entry by
-/// themselves, or all of those are declared lost. Until then it tells `waiting` which are awaited. A server that knows
-/// the registry to be stale does not start, and so stays among them. Gives the answers that it has had.
+/// What a takeover has heard before it fences.
+#[derive(Default)]
+pub(crate) struct Heard {
+    pub answers: Answers,
+    has_witness: bool,
+}
+
+/// Returns once a [`Testimony`] holds, or the log [cannot have gone on unheard](await_enough_servers). Until then it tells
+/// `waiting` which servers are awaited.
 pub(crate) async fn await_witness(
     client: &LogClient,
     log: LogId,
     ledger: Option<&Ledger>,
     waiting: impl Fn(Vec<NodeName>),
-) -> Result<Answers> {
+) -> Result<Heard> {
     let (env, needed) = (&client.env, quorum(ledger.map_or(client.settings.copies, |it| it.copies)));
-    let suffice = |it: &_| ledger.map_or_else(|| is_first_start(needed, it), |open| is_witnessed(open, it));
-    let mut heard = Answers::new();
-    // Only if the prompt answers are not enough does it wait for the slow ones.
-    let mut enough = needed;
-    loop {
+    let testimony = |answers: &Answers| match ledger {
+        Some(open) => Testimony::for_ledger(open, answers),
+        None => Testimony::for_first_start(needed, answers),
+    };
+    let survey = |enough| {
         let servers = client.roster().keys().cloned().collect();
-        let answers = client.survey_until(Survey::of(log), servers, enough, suffice).await;
-        let has_witness = suffice(&answers);
-        heard.extend(answers);
-        let silent = Vec::from_iter(client.roster().keys().filter(|it| !heard.contains_key(*it)).cloned());
-        // A process that has yet to read the list of servers has heard none.
-        if has_witness || (silent.len() < needed && !client.roster().is_empty()) {
-            return Ok(heard);
-        }
-        if std::mem::replace(&mut enough, usize::MAX) == usize::MAX {
-            let silent = not_declared_lost(&client.registry, silent).await?;
-            // A server that is declared lost may have made a quorum with any that is not.
-            // A cluster that can only be read is known to have a stale registry.
-            if (silent.is_empty() && !heard.is_empty()) || client.find_salvage().await?.is_some() {
-                return Ok(heard);
+        client.survey_until(Survey::of(log), servers, enough, |it| testimony(it).is_some())
+    };
+    let first = survey(needed).await;
+    let with_witness = async {
+        let mut answers = first.clone();
+        loop {
+            if let Some(testimony) = testimony(&answers)
+                && testimony.holds(client).await
+            {
+                return Heard { answers, has_witness: true };
             }
-            waiting(silent);
             env.sleep(RETRY_AFTER).await;
+            answers = survey(usize::MAX).await;
         }
+    };
+    let without = async {
+        if testimony(&first).is_some() {
+            env.sleep(WITNESS_HEAD_START).await;
+        }
+        await_enough_servers(client, log, ledger, first.clone(), waiting).await
+    };
+    tokio::select! {
+        biased;
+        heard = with_witness => Ok(heard),
+        answers = without => Ok(Heard { answers: answers?, has_witness: false }),
     }
 }
 
-/// Entries that a server has in a ledger which the registry lacks.
+/// Returns once too few servers are silent to have acknowledged an entry by themselves, or all of those are declared lost.
+/// A server that knows the registry to be stale does not start, and so stays among them. Gives all that it has `heard`.
+///
+/// The log may also have gone on with servers that came after the registry's time. Then a quorum of the named ones is
+/// silent, or less than a quorum of the ledger's members answers: see the log server's `join`.
+async fn await_enough_servers(
+    client: &LogClient,
+    log: LogId,
+    ledger: Option<&Ledger>,
+    mut heard: Answers,
+    waiting: impl Fn(Vec<NodeName>),
+) -> Result<Answers> {
+    let (registry, needed) =
+        (&client.registry, quorum(ledger.map_or(client.settings.copies, |it| it.copies)));
+    let has_enough_members = |silent: &[NodeName]| {
+        let members = ledger.map(|open| open.members.iter().filter(|it| !silent.contains(&it.server)));
+        members.is_none_or(|members| members.count() >= needed)
+    };
+    let (marks, registered) =
+        futures::try_join!(Marks::read(registry), registry.ever_registered::<LogServerRecord>())?;
+    // A server that was in its first start may have joined in a time that the registry lacks.
+    let mut joining = Vec::from_iter(marks.servers().filter(|it| !registered.contains(it)));
+    let mut has_asked_all = false;
+    loop {
+        let roster = client.roster();
+        let named = BTreeSet::from_iter(roster.keys().chain(&joining));
+        let silent = Vec::from_iter(named.into_iter().filter(|it| !heard.contains_key(*it)).cloned());
+        // A process that has yet to read the list of servers has heard none.
+        if silent.len() < needed && has_enough_members(&silent) && !roster.is_empty() {
+            return Ok(heard);
+        }
+        if std::mem::replace(&mut has_asked_all, true) {
+            let awaited = not_declared_lost(registry, silent.clone()).await?;
+            // A server that is declared lost may have made a quorum with any that is not. One that has not joined did not.
+            joining.retain(|it| awaited.contains(it));
+            let are_few = silent.len() < needed && has_enough_members(&awaited);
+            // A cluster that can only be read is known to have a stale registry.
+            if ((awaited.is_empty() || are_few) && !heard.is_empty())
+                || client.find_salvage().await?.is_some()
+            {
+                return Ok(heard);
+            }
+            waiting(awaited);
+            client.env.sleep(RETRY_AFTER).await;
+        }
+        heard.extend(client.survey_all(Survey::of(log), usize::MAX).await);
+    }
+}
+
+/// Entries that servers have in a ledger which the registry lacks.
 pub(crate) struct Stray {
-    pub server: NodeName,
+    /// The first has them all, and the others some.
+    pub servers: Vec<NodeName>,
     pub ledger: LedgerNumber,
     pub entries: Range<Lsn>,
 }
@@ -134,18 +242,20 @@ pub(crate) struct Stray {
 ///
 /// Either the registry never took the roll, or it has lost it and they may have been acknowledged. Keeping them is right
 /// in both cases, since an owner gives every ledger the same entries. If the log is known to have gone back, none is kept.
-pub(crate) fn find_strays(open: &Ledger, mut end: Lsn, answers: &Answers) -> Vec<Stray> {
+pub(crate) fn find_strays(open: &Ledger, mut end: Lsn, Heard { answers, has_witness }: &Heard) -> Vec<Stray> {
     let mut latest = answers.values().filter_map(|holdings| holdings.latest);
-    if is_witnessed(open, answers) || latest.any(|latest| shows_loss(open, end, latest)) {
+    if *has_witness || latest.any(|latest| shows_loss(open, end, latest)) {
         return Vec::new();
     }
     let runs = answers.iter().flat_map(|(server, it)| it.held.iter().map(move |run| (server, run)));
     let later = runs.filter(|(_, (ledger, _))| *ledger > open.number);
     let next = || {
-        let holders = later.clone().filter(|(_, (_, run))| run.contains(&end));
-        let (server, (ledger, run)) = holders.max_by_key(|(_, (_, run))| run.end)?;
+        let mut holders = Vec::from_iter(later.clone().filter(|(_, (_, run))| run.contains(&end)));
+        holders.sort_by_key(|(_, (_, run))| std::cmp::Reverse(run.end));
+        let (_, (ledger, run)) = *holders.first()?;
+        let servers = holders.iter().filter(|(_, (of, _))| of == ledger).map(|(server, _)| (*server).clone());
         let entries = std::mem::replace(&mut end, run.end)..run.end;
-        Some(Stray { server: server.clone(), ledger: *ledger, entries })
+        Some(Stray { servers: servers.collect(), ledger: *ledger, entries })
     };
     std::iter::from_fn(next).collect()
 }

@@ -24,6 +24,7 @@ use crate::index::Index;
 use crate::join::await_witnesses;
 use crate::journal::{Geometry, Journal, Manifest, Position};
 use crate::mark::{MarkFile, Noted, is_about};
+use crate::recency::AtBoot;
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
 use crate::store::Store;
@@ -38,6 +39,7 @@ pub struct Booted {
     /// The number of the last mark that was on the disk before this boot.
     pub earlier_mark: MarkNumber,
     pub mark_file: MarkFile,
+    pub at_boot: AtBoot,
 }
 
 pub async fn boot(
@@ -64,10 +66,13 @@ pub async fn boot(
     manifest.require_owner(cluster, &settings.name)?;
     let (manifest_bytes, max_files) = divide_budget(settings, &manifest, found.bytes)?;
 
-    let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
+    let (mark, incarnations) =
+        futures::join!(registry.get_patiently::<JournalMark>(&settings.name), registry.incarnations());
+    let mark = mark?;
     let confirmed = MarkFile::read(&*disk).await;
     let found_mark = mark.as_ref().map(|mark| mark.value);
     let marks = Marks::read(registry).await?;
+    let at_boot = AtBoot { incarnations, servers: marks.servers().count() };
     accept_if_told(marks.require(&settings.name, confirmed), registry, settings).await?;
     if found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot)) {
         await_clearance(env, registry, cluster, settings, waiting).await?;
@@ -75,14 +80,13 @@ pub async fn boot(
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
-    let (mut logs, mut is_founder) = (Vec::new(), true);
+    let mut logs = Vec::new();
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.log_start());
         accept_if_told(require_known_ledgers(&mut recovered.index, log, &record), registry, settings).await?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
         logs.push((log, record.snapshot_bytes, record.deletions));
-        is_founder &= record.ledgers.is_empty();
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed.own).await?;
@@ -96,10 +100,10 @@ pub async fn boot(
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter()
         .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
-    await_witnesses(env, registry, cluster, settings, is_founder, waiting).await?;
+    await_witnesses(env, registry, cluster, settings, waiting).await?;
     register(registry, settings, identity, disk.identity()).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
-    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file })
+    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
 }
 
 /// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.

@@ -1,7 +1,10 @@
-//! Keeps a new server out of the cluster until a quorum of the others would refuse a registry from before it came.
+//! Keeps a new server out of the cluster until enough of the others would refuse a registry from before it came.
 //!
 //! Such a registry does not name it, so a takeover would not miss it, though a log had gone on there. But a takeover
-//! that has no witness does wait to hear from one of any quorum of the servers that are named.
+//! that has no witness waits while a quorum of the named servers is silent, or less than a quorum of its ledger's members
+//! answers. So it is enough that a quorum would refuse, or that less than a quorum would not.
+//!
+//! The new server has made its own first mark by now, and a takeover on any later registry does miss it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,26 +16,27 @@ use anabranch_registry::records::{LogRecord, LogServerRecord, LostDisk};
 use anabranch_registry::{Marks, Registry};
 use anabranch_wire::calls::log_server::MakeMark;
 use anabranch_wire::rpc::{PeerSettings, Peers};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use crate::Settings;
 use crate::rejoin::is_declared_lost;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How often, and how far apart, a server that answers is asked before the list of servers is read again.
+const ASKS: usize = 5;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// A server that runs makes a mark well within this.
 const USUAL_WAIT: Duration = Duration::from_secs(5);
 
-/// Returns once a quorum of the other servers, or all that are not declared lost, have made a new mark. Calls `waiting`
-/// if that takes long.
-///
-/// A server `is_founder` if no log had a ledger as it began to start. It does not wait, though others were quicker.
+/// Returns once enough of the other servers, or all that are not declared lost, have made a new mark. Calls `waiting` if
+/// that takes long. It does not wait if no log has a ledger.
 pub async fn await_witnesses(
     env: &Env,
     registry: &Registry,
     cluster: ClusterId,
     Settings { name, address, .. }: &Settings,
-    is_founder: bool,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<()> {
     if registry.get_patiently::<LogServerRecord>(name).await?.is_some() {
@@ -40,22 +44,34 @@ pub async fn await_witnesses(
     }
     let logs = registry.list_patiently::<LogRecord>().await?.entries;
     let quorums = logs.iter().filter_map(|(_, log)| log.value.ledgers.last()).map(|it| it.copies / 2 + 1);
-    let Some(quorum) = quorums.max().filter(|_| !is_founder) else { return Ok(()) };
+    let Some((least_quorum, quorum)) = quorums.clone().min().zip(quorums.max()) else { return Ok(()) };
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());
     let makes_mark = async |LogServerRecord { name, address, identity, .. }: &LogServerRecord| {
-        let mark = peers.node(name, address).expect_boot(identity.boot).call(&MakeMark).await;
-        mark.is_ok_and(|mark| before.of(name).is_none_or(|before| mark > before.number)).then(|| name.clone())
+        for _ in 0..ASKS {
+            let mark = peers.node(name, address).expect_boot(identity.boot).call(&MakeMark).await.ok()?;
+            if before.of(name).is_none_or(|before| mark > before.number) {
+                return Some(name.clone());
+            }
+            env.sleep(ASK_AGAIN_AFTER).await;
+        }
+        None
     };
     let (mut witnesses, mut last_awaited) = (BTreeSet::new(), Vec::new());
     loop {
         let servers = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
         let servers = Vec::from_iter(servers.map(|it| it.1.value).filter(|it| !witnesses.contains(&it.name)));
-        witnesses.extend(join_all(servers.iter().map(&makes_mark)).await.into_iter().flatten());
-        if witnesses.len() >= quorum {
-            return Ok(());
+        let (mut marks, mut others) =
+            (FuturesUnordered::from_iter(servers.iter().map(&makes_mark)), servers.len());
+        while let Some(witness) = marks.next().await {
+            others -= usize::from(witness.is_some());
+            witnesses.extend(witness);
+            if witnesses.len() >= quorum || others < least_quorum {
+                return Ok(());
+            }
         }
+        drop(marks);
         let mut awaited = Vec::new();
         for LogServerRecord { name, .. } in servers {
             if !witnesses.contains(&name) && !is_declared_lost(registry, &name).await? {
@@ -76,7 +92,7 @@ pub async fn await_witnesses(
 
 fn report_wait(env: &Env, awaited: &[NodeName]) {
     let obstacle = format!(
-        "it is new, and joins once a quorum of the other log servers has noted that. Start {}, or run `{}` for one \
+        "it is new, and joins once enough of the other log servers have noted that. Start {}, or run `{}` for one \
          that is gone for good",
         Vec::from_iter(awaited.iter().map(NodeName::as_str)).join(", "),
         LostDisk::COMMAND

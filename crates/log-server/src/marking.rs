@@ -27,7 +27,11 @@ pub async fn note_marks(
     let mut due = shared.env.now() + MARK_INTERVAL;
     loop {
         let pause = due.saturating_duration_since(shared.env.now());
-        let is_last = shared.env.timeout(pause, stopping.notified()).await.is_some();
+        let is_last = tokio::select! {
+            biased;
+            () = stopping.notified() => true,
+            _ = shared.env.timeout(pause, shared.mark_wanted.notified()) => false,
+        };
         let (durable, has_news) = {
             let store = &mut shared.state.lock().store;
             (store.journal.durable(), std::mem::take(&mut store.has_news))
@@ -53,6 +57,15 @@ pub async fn note_marks(
             }
         }
         shared.confirmed.send_if_modified(|known| std::mem::replace(known, confirmed) != confirmed);
+    }
+}
+
+/// The logs' owners quote these, so that a takeover can tell whether the registry has been restarted since.
+pub async fn note_incarnations(shared: &Shared, registry: &Registry) -> Infallible {
+    loop {
+        shared.env.sleep(MARK_INTERVAL).await;
+        let incarnations = registry.incarnations().await;
+        shared.state.lock().contacts.note_incarnations(incarnations);
     }
 }
 

@@ -2,16 +2,24 @@
 //!
 //! A server that was cut off or paused has not seen what the registry held meanwhile, and cannot tell if that is lost.
 //! The monotonic clock stands still while a machine is suspended, so uptime also counts the wall clock's leaps forward.
+//! In a paused virtual machine both stand still, so the server also notes the registry's incarnations, which need no clock.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{BootId, LedgerNumber, LogId, Timestamp};
 use anabranch_platform::Env;
+use anabranch_registry::Incarnation;
 use anabranch_wire::calls::log_server::{Recency, StillOpen};
 
 /// The two clocks differ by less than this for want of precision, or while one is being slewed.
 const LEAST_LEAP: Duration = Duration::from_millis(500);
+
+/// The registry as the server began to start.
+pub struct AtBoot {
+    pub incarnations: Vec<Incarnation>,
+    pub servers: usize,
+}
 
 /// Its times are uptimes.
 pub struct Contacts {
@@ -24,15 +32,24 @@ pub struct Contacts {
     /// The time between the last two reads.
     pace: Duration,
     back_at: Option<Duration>,
-    still_open: BTreeMap<LogId, (LedgerNumber, Duration)>,
+    still_open: BTreeMap<LogId, (LedgerNumber, Duration, Vec<Incarnation>)>,
+    at_boot: AtBoot,
+    incarnations: Vec<Incarnation>,
 }
 
 impl Contacts {
     /// A server has just written to the registry when it starts.
-    pub fn new(env: &Env, boot: BootId) -> Self {
+    pub fn new(env: &Env, boot: BootId, at_boot: AtBoot) -> Self {
         let (uptime, registry_reads, pace, back_at, still_open) = Default::default();
         let clocks = (env.now(), env.wall_clock());
-        Self { env: env.clone(), boot, clocks, uptime, registry_reads, pace, back_at, still_open }
+        let (env, incarnations) = (env.clone(), at_boot.incarnations.clone());
+        Self { env, boot, clocks, uptime, registry_reads, pace, back_at, still_open, at_boot, incarnations }
+    }
+
+    pub fn note_incarnations(&mut self, incarnations: Vec<Incarnation>) {
+        if !incarnations.is_empty() {
+            self.incarnations = incarnations;
+        }
     }
 
     pub fn note_registry_read(&mut self) {
@@ -52,14 +69,24 @@ impl Contacts {
     pub fn note_still_open(&mut self, log: LogId, word: &StillOpen) {
         if let Some(&(_, uptime)) = word.as_of.iter().find(|(boot, _)| *boot == self.boot) {
             let known = self.still_open.entry(log).or_default();
-            *known = (word.ledger, uptime).max(*known);
+            if (word.ledger, uptime) >= (known.0, known.1) {
+                *known = (word.ledger, uptime, word.incarnations.clone());
+            }
         }
     }
 
     pub fn recency(&mut self, log: LogId) -> Recency {
         let uptime = self.uptime();
-        let still_open = self.still_open.get(&log).map(|&(ledger, at)| (ledger, uptime.saturating_sub(at)));
-        Recency { uptime, registry_read_for: uptime - self.reading_since(uptime), still_open }
+        let word = self.still_open.get(&log).cloned();
+        Recency {
+            uptime,
+            registry_read_for: uptime - self.reading_since(uptime),
+            still_open: word
+                .map(|(ledger, at, incarnations)| (ledger, uptime.saturating_sub(at), incarnations)),
+            incarnations: self.incarnations.clone(),
+            incarnations_at_boot: self.at_boot.incarnations.clone(),
+            servers_at_boot: self.at_boot.servers,
+        }
     }
 
     fn uptime(&mut self) -> Duration {

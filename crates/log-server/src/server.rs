@@ -20,7 +20,7 @@ use crate::compaction::compact_files;
 use crate::company::Company;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
-use crate::marking::{note_marks, remember_marks, require_current_registry};
+use crate::marking::{note_incarnations, note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
 use crate::recency::Contacts;
@@ -70,7 +70,7 @@ impl LogServer {
         settings: Settings,
         waiting: &(dyn Fn() + Sync),
     ) -> Result<Self> {
-        let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file } =
+        let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot } =
             boot(env, disk, &registry, &settings, waiting).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
@@ -78,7 +78,7 @@ impl LogServer {
             state: Mutex::new(State {
                 store,
                 company: Company::default(),
-                contacts: Contacts::new(env, noted.mark.identity.boot),
+                contacts: Contacts::new(env, noted.mark.identity.boot, at_boot),
                 lasting_mark: earlier_mark,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
@@ -87,6 +87,7 @@ impl LogServer {
             file_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
             batch_written: Notify::new(),
+            mark_wanted: Notify::new(),
             write_limit: watch::Sender::new(None),
             confirmed: watch::Sender::new(confirmed),
             reads: Semaphore::new(READS_AT_ONCE),
@@ -106,6 +107,7 @@ impl LogServer {
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let boots = KnownBoots::follow(&env, &registry);
+        let checked = registry.clone();
         let server = Server::new(&env, Some(cluster))
             .with_boot(noted.mark.identity.boot)
             .with_membership(Arc::new(AskingOtherServers::new(
@@ -115,7 +117,7 @@ impl LogServer {
                 &name,
                 boots.clone(),
             )))
-            .serve(move |call| serving.handle(call, &boots));
+            .serve(move |call| serving.handle(call, &boots, &checked));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
         let stopping = Notify::new();
@@ -128,6 +130,7 @@ impl LogServer {
             Err(error) = &mut marks => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
+            never = note_incarnations(&shared, &registry) => match never {},
             never = compact_files(&shared) => match never {},
         };
         // A failing disk is the likeliest to spoil its last batch, and only a mark tells that from a torn write.
@@ -145,6 +148,7 @@ pub(crate) struct Shared {
     pub file_wanted: Notify,
     pub compaction_wanted: Notify,
     pub batch_written: Notify,
+    pub mark_wanted: Notify,
     pub write_limit: watch::Sender<Option<u64>>,
     pub confirmed: watch::Sender<ConfirmedMarks>,
     reads: Semaphore,
@@ -181,7 +185,7 @@ impl Shared {
         result
     }
 
-    fn handle(self: &Arc<Self>, call: LogServerCall, boots: &Arc<KnownBoots>) {
+    fn handle(self: &Arc<Self>, call: LogServerCall, boots: &Arc<KnownBoots>, registry: &Registry) {
         match call {
             LogServerCall::Append(Inbound { request, body, responder }) => {
                 self.state.lock().company.note_arrival(request.log, request.entry.body_bytes, self.env.now());
@@ -205,7 +209,13 @@ impl Shared {
             LogServerCall::MakeMark(call) => {
                 let state = &mut *self.state.lock();
                 state.store.has_news = true;
+                self.mark_wanted.notify_one();
                 call.responder.reply(&state.lasting_mark);
+            }
+            LogServerCall::CheckIncarnations(Inbound { request, responder, .. }) => {
+                let registry = registry.clone();
+                let check = async move { responder.reply(&registry.is_still_in_any(&request.0).await) };
+                self.env.spawn(check).detach();
             }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");

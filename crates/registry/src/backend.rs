@@ -1,9 +1,10 @@
 //! What a store must offer to serve as the registry.
 
 use anabranch_model::{Error, Result};
-use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
+use anabranch_wire::calls::registry::{Incarnation, Listing, Revision, Swap, Versioned};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::{self, BoxStream};
 
 /// Well within what etcd takes in one request.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
@@ -30,6 +31,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Waits until a key under `prefix` has been written or deleted later than `since`. It may return early.
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()>;
+
+    /// Asks the store for its present incarnations, and gives each as it is learnt. It gives none if it cannot tell.
+    ///
+    /// If two calls give the same one, in any processes, the store has not been restarted between them.
+    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        Box::pin(stream::empty())
+    }
 }
 
 pub(crate) fn check_size(value: Option<&Bytes>) -> Result<()> {

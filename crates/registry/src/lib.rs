@@ -15,7 +15,7 @@ pub mod records;
 mod registry;
 mod tokens;
 
-pub use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
+pub use anabranch_wire::calls::registry::{Incarnation, Listing, Revision, Swap, Versioned};
 pub use backend::{Backend, MAX_VALUE_BYTES};
 pub use boots::KnownBoots;
 pub use location::Location;

@@ -26,6 +26,11 @@ impl Marks {
         self.0.get(server.as_str()).copied()
     }
 
+    /// Every server that has got far enough in a start to make one.
+    pub fn servers(&self) -> impl Iterator<Item = NodeName> {
+        self.0.keys().filter_map(|name| name.parse().ok())
+    }
+
     pub fn total(&self) -> u64 {
         self.0.values().fold(0, |total, mark| total.saturating_add(mark.number.0))
     }

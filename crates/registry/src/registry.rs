@@ -1,8 +1,11 @@
 //! Typed records, and writes whose outcome is always known.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anabranch_model::formats::{REGISTRY, STORED};
 use anabranch_model::{ClusterId, NodeName, Result, codec};
@@ -10,15 +13,18 @@ use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::health::PROBE_PADDING;
 use anabranch_wire::rpc::OwnRegistration;
 use bytes::Bytes;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::records::{Cluster, Drainable, WriteProbe};
 use crate::tokens::Following;
-use crate::{Backend, Listing, Revision, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
 
 /// Takes the place of a deleted record. No record is empty, since each begins with its version.
 const TOMBSTONE: Bytes = Bytes::new();
+/// How long after the first of a store's members has answered the others are waited for.
+const STRAGGLERS_WAIT: Duration = Duration::from_millis(100);
 
 /// A kind of value, kept under `FOLDER` by its key.
 pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -84,6 +90,26 @@ impl Registry {
     /// As [`Registry::list`], but waits for the registry for as long as it takes.
     pub async fn list_patiently<R: Record>(&self) -> Result<Listing<R>> {
         self.persevere(|| self.list()).await
+    }
+
+    /// The names of all nodes that have ever registered, deleted or not. Waits for the registry for as long as it takes.
+    pub async fn ever_registered<R: Drainable>(&self) -> Result<BTreeSet<NodeName>> {
+        let listing = self.persevere(|| self.backend.list(R::FOLDER)).await?;
+        listing.entries.iter().map(|(key, _)| key[R::FOLDER.len()..].parse()).collect()
+    }
+
+    /// See [`Backend::incarnations`]. There are none if the registry does not answer.
+    pub async fn incarnations(&self) -> Vec<Incarnation> {
+        let mut answers = self.backend.incarnations();
+        let Some(first) = answers.next().await else { return Vec::new() };
+        let mut all: Vec<_> = answers.take_until(self.env.sleep(STRAGGLERS_WAIT)).collect().await;
+        all.push(first);
+        all
+    }
+
+    /// Whether the registry shows that it has not been restarted since it gave one of these.
+    pub async fn is_still_in_any(&self, incarnations: &[Incarnation]) -> bool {
+        self.backend.incarnations().any(|present| ready(incarnations.contains(&present))).await
     }
 
     /// Compares and sets, trying for as long as it takes to learn the outcome.

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::Env;
-use anabranch_registry::{Backend, Listing, Location, Registry, Revision, Swap, Versioned};
+use anabranch_registry::{Backend, Incarnation, Listing, Location, Registry, Revision, Swap, Versioned};
 use anabranch_world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use crate::Chance;
@@ -121,5 +122,9 @@ impl Backend for Path {
 
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
         self.real.watch(prefix, since).await
+    }
+
+    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        self.real.incarnations()
     }
 }

@@ -3,4 +3,5 @@
 mod conformance;
 mod deployment;
 mod etcd_faults;
+mod incarnations;
 mod race;

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::registry::{CompareAndSet, Get, List, ListChanges, Watch};
+use anabranch_wire::calls::registry::{CompareAndSet, Get, GetIncarnation, List, ListChanges, Watch};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 
 use crate::backend::check_size;
-use crate::{Backend, Listing, Revision, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -55,5 +56,9 @@ impl Backend for Client {
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
         let mut replies = self.peer.subscribe(&Watch { prefix: prefix.into(), since }, u32::MAX);
         replies.next().await.transpose().map(drop)
+    }
+
+    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        stream::once(self.peer.call(&GetIncarnation)).flat_map(stream::iter).boxed()
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::{Env, Listener};
-use anabranch_wire::calls::registry::{CompareAndSet, RegistryCall, Revision, Watch};
+use anabranch_wire::calls::registry::{CompareAndSet, Incarnation, RegistryCall, Revision, Watch};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -21,7 +21,8 @@ pub async fn serve(env: &Env, store: impl Store, listener: Box<dyn Listener>) ->
     let table = Table::new(store.load().await?);
     let state = Arc::new(Mutex::new(State { table, watched: BTreeMap::new() }));
     let (writes, waiting_writes) = mpsc::channel(MAX_WAITING_WRITES);
-    let handler = Handler { env: env.clone(), state: state.clone(), writes };
+    let handler =
+        Handler { env: env.clone(), incarnation: Incarnation(env.secret()), state: state.clone(), writes };
     let server = Server::new(env, None).serve(move |call| handler.handle(call));
     tokio::select! {
         biased;
@@ -46,6 +47,7 @@ impl State {
 
 struct Handler {
     env: Env,
+    incarnation: Incarnation,
     state: Arc<Mutex<State>>,
     writes: mpsc::Sender<Inbound<CompareAndSet>>,
 }
@@ -68,6 +70,7 @@ impl Handler {
                 }
             }
             RegistryCall::Watch(call) => self.watch(call),
+            RegistryCall::GetIncarnation(call) => call.responder.reply(&self.incarnation),
         }
     }
 

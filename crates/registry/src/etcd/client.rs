@@ -7,11 +7,12 @@ use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 
 use super::members::{Members, NEXT_TRY_AFTER_FAILURE};
 use super::messages::{Compare, KeyValue, Operation, Range, Txn, Watch};
 use crate::backend::check_size;
-use crate::{Backend, Listing, Revision, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
 
 /// The revision of an empty etcd. No key has it, and none has a lower one.
 const EMPTY_REVISION: u64 = 1;
@@ -100,6 +101,10 @@ impl Backend for Client {
             }
             self.env.sleep(NEXT_TRY_AFTER_FAILURE).await;
         }
+    }
+
+    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        self.members.incarnations(Txn::reading([Range::one(self.kept(""))]))
     }
 }
 

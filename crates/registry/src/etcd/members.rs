@@ -3,12 +3,13 @@
 //! A request goes to the member that answered last, and then to one after another until one answers. Earlier
 //! tries stay open, so a frozen member or a dropped proposal costs one short wait, yet a slow etcd still works.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 use futures::StreamExt;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
 use super::messages::{TXN_PATH, Txn, TxnReply, WATCH_PATH, Watch, WatchReply};
+use crate::Incarnation;
 
 const NEXT_TRY_AFTER_SILENCE: Duration = Duration::from_millis(250);
 pub const NEXT_TRY_AFTER_FAILURE: Duration = Duration::from_millis(50);
@@ -89,6 +91,14 @@ impl Members {
         }
     }
 
+    /// Names each connection on which a member answers `probe`. A restart ends a connection, and nothing in etcd's replies
+    /// is sure to show one: a restored cluster can have the original's id and term.
+    pub fn incarnations(&self, probe: Txn) -> BoxStream<'_, Incarnation> {
+        let answers = self.members.iter().map(|member| member.answering_connection(probe.clone()));
+        let answers = FuturesUnordered::from_iter(answers).flat_map(stream::iter);
+        answers.take_until(self.env.sleep(GIVE_UP_AFTER)).boxed()
+    }
+
     fn prefer(&self, index: usize) {
         self.preferred.send_if_modified(|preferred| std::mem::replace(preferred, index) != index);
         *self.probe_due.lock() = self.env.now() + PROBE_EVERY;
@@ -119,6 +129,8 @@ fn is_refusal(status: &Status) -> bool {
 struct Member {
     address: Address,
     channel: Channel,
+    /// Drawn again whenever the channel dials.
+    connection: Arc<Mutex<Incarnation>>,
 }
 
 impl Member {
@@ -126,15 +138,28 @@ impl Member {
     fn new(env: &Env, address: &Address) -> Self {
         let endpoint = Endpoint::from_shared(format!("http://{address}")).expect("host:port makes a URL");
         let endpoint = endpoint.connect_timeout(GIVE_UP_AFTER).http2_keep_alive_interval(PING_EVERY);
-        let way = (env.clone(), address.clone());
+        let connection = Arc::new(Mutex::new(Incarnation(env.secret())));
+        let way = (env.clone(), address.clone(), connection.clone());
         let connector = tower::service_fn(move |_| {
-            let (env, address) = way.clone();
+            let (env, address, connection) = way.clone();
+            *connection.lock() = Incarnation(env.secret());
             async move {
                 env.connect(&address).await.map(|it| TokioIo::new(tokio::io::join(it.reader, it.writer)))
             }
         });
         let channel = endpoint.keep_alive_timeout(GIVE_UP_AFTER).connect_with_connector_lazy(connector);
-        Self { address: address.clone(), channel }
+        Self { address: address.clone(), channel, connection }
+    }
+
+    /// A request that has to dial is made again, since it cannot tell which connection its answer came by.
+    async fn answering_connection(&self, probe: Txn) -> Option<Incarnation> {
+        loop {
+            let before = *self.connection.lock();
+            self.run(probe.clone()).await.ok()?;
+            if *self.connection.lock() == before {
+                return Some(before);
+            }
+        }
     }
 
     async fn run(&self, txn: Txn) -> Result<TxnReply, Status> {

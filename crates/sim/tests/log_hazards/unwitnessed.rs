@@ -381,7 +381,7 @@ fn control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has
 }
 
 /// The servers of the log's open ledger, and the others.
-async fn members_and_others(scene: &Scene) -> (Vec<&Arc<Process>>, Vec<&Arc<Process>>) {
+pub async fn members_and_others(scene: &Scene) -> (Vec<&Arc<Process>>, Vec<&Arc<Process>>) {
     let registry = Location::Embedded(scene.world.node("registry").address(7400)).connect(&scene.world.env());
     let record = registry.get_patiently::<LogRecord>(&LOG).await.unwrap().unwrap().value;
     let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
@@ -389,7 +389,7 @@ async fn members_and_others(scene: &Scene) -> (Vec<&Arc<Process>>, Vec<&Arc<Proc
 }
 
 /// Stops every process that is not `spared`, and starts the registry from the backup.
-fn restore(scene: &Scene, backup: &MemoryStore, spared: &[&Arc<Process>]) {
+pub fn restore(scene: &Scene, backup: &MemoryStore, spared: &[&Arc<Process>]) {
     let processes = scene.cluster.processes();
     processes.iter().filter(|it| spared.iter().all(|one| one.node != it.node)).for_each(|it| it.crash());
     scene.world.env().count("fault_registry_restored");
@@ -398,7 +398,7 @@ fn restore(scene: &Scene, backup: &MemoryStore, spared: &[&Arc<Process>]) {
 }
 
 /// A takeover may wait, or make the cluster read-only, but must not go on without an entry.
-async fn require_no_silent_loss(scene: &Scene, entries: usize) {
+pub async fn require_no_silent_loss(scene: &Scene, entries: usize) {
     if let Ok(log) = scene.take_over(&scene.client("successor").await, 2, 60 * SECOND).await
         && scene.world.count("logs_out_of_step") == 0
     {
@@ -441,7 +441,6 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_suspen
 }
 
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_whose_clocks_all_stood_still() {
     restore_beside_servers_that_were_suspended(true);
 }
@@ -556,7 +555,6 @@ fn a_log_server_that_is_slow_in_a_clusters_first_start_waits_for_no_other() {
 /// A fifth server begins its first start before the log does, and ends it after the backup. The log goes on with that one
 /// and another.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_takeover_does_not_go_on_from_a_stale_registry_that_lacks_a_server_whose_first_start_was_slow() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 4).await;
@@ -684,7 +682,6 @@ fn a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own
 
 /// The log rolls to servers that lack the registry. Its former members keep reading that, and miss the restore.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_lost_roll_that_left_no_mark_is_noticed_though_the_registry_is_replaced_at_once() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 6).await;
@@ -752,7 +749,6 @@ fn unfinished_rolls_and_abandoned_takeovers_leave_one_history() {
 
 /// The registry is sound. A log begins on two of three servers, and one of those is lost before the third first starts.
 #[test]
-#[should_panic(expected = "the log goes on")] // Known bug 119
 fn a_log_goes_on_with_two_of_three_servers_though_one_of_them_first_starts_late() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 2).await;

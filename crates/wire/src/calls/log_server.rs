@@ -10,6 +10,7 @@ use anabranch_model::{BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::calls::registry::Incarnation;
 use crate::rpc::Registration;
 
 crate::service! {
@@ -23,8 +24,13 @@ crate::service! {
         7: GetAcknowledged -> Lsn,
         8: Vouch -> bool,
         9: MakeMark -> MarkNumber,
+        10: CheckIncarnations -> bool,
     }
 }
+
+/// Has the server ask the registry, now, whether any of these still lasts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckIncarnations(pub Vec<Incarnation>);
 
 /// Has the server make a mark in the registry soon, even if it is idle. The reply is the last one that it
 /// will require of any registry.
@@ -293,16 +299,24 @@ pub struct StillOpen {
     pub ledger: LedgerNumber,
     /// Each member's boot, and its last [`Recency::uptime`]. The word is no older than that, however late it arrives.
     pub as_of: Vec<(BootId, Duration)>,
+    /// The members' last [`Recency::incarnations`]. Each began before the word was given.
+    pub incarnations: Vec<Incarnation>,
 }
 
 /// What a takeover needs to tell whether the log can have gone on in a time that the registry has lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recency {
     pub uptime: Duration,
     /// For how long the server has kept reading the registry, with no gap over [`Recency::LONGEST_GAP`].
     pub registry_read_for: Duration,
-    /// The ledger of the latest [`StillOpen`], and that word's age.
-    pub still_open: Option<(LedgerNumber, Duration)>,
+    /// The ledger of the latest [`StillOpen`], that word's age, and its incarnations.
+    pub still_open: Option<(LedgerNumber, Duration, Vec<Incarnation>)>,
+    /// The registry's, as the server last read them.
+    pub incarnations: Vec<Incarnation>,
+    /// The registry's, as the server began to start.
+    pub incarnations_at_boot: Vec<Incarnation>,
+    /// How many servers had made a mark there by then.
+    pub servers_at_boot: usize,
 }
 
 impl Recency {

@@ -10,8 +10,16 @@ crate::service! {
         3: CompareAndSet -> Swap<Bytes>,
         4: Watch -> (),
         5: ListChanges -> Listing<Bytes>,
+        6: GetIncarnation -> Incarnation,
     }
 }
+
+/// A random name for a span of time in which the registry was not restarted, and so not restored from a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetIncarnation;
 
 /// Counts the writes to the whole registry. It never goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,0 +1,59 @@
+//! An incarnation lasts while any server that gave it runs, and never outlasts a restart of them all.
+
+use anabranch_platform::Backoff;
+use anabranch_processes::Process;
+use anabranch_registry::{Incarnation, Registry};
+
+use crate::deployment::Deployment;
+
+async fn learn(deployment: &Deployment, registry: &Registry, wanted: usize) -> Vec<Incarnation> {
+    let (mut all, mut backoff) = (Vec::new(), Backoff::default());
+    while all.len() < wanted {
+        all.extend(registry.incarnations().await);
+        all.sort();
+        all.dedup();
+        backoff.wait(&deployment.env).await;
+    }
+    all
+}
+
+async fn await_still_in(deployment: &Deployment, registry: &Registry, incarnations: &[Incarnation]) {
+    let mut backoff = Backoff::default();
+    while !registry.is_still_in_any(incarnations).await {
+        backoff.wait(&deployment.env).await;
+    }
+}
+
+async fn a_restart_ends_every_incarnation(deployment: &mut Deployment) {
+    let registry = Registry::new(&deployment.env, deployment.connect());
+    let before = learn(deployment, &registry, 1).await;
+    await_still_in(deployment, &registry, &before).await;
+    deployment.for_each_process(Process::kill);
+    assert!(!registry.is_still_in_any(&before).await);
+    deployment.for_each_process(Process::restart);
+    let after = learn(deployment, &registry, 1).await;
+    await_still_in(deployment, &registry, &after).await;
+    assert!(!registry.is_still_in_any(&before).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_ends_the_incarnation_of_the_embedded_registry() {
+    Deployment::embedded().within_reason(a_restart_ends_every_incarnation).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_of_all_members_ends_every_incarnation_of_etcd() {
+    Deployment::etcd().within_reason(a_restart_ends_every_incarnation).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_incarnation_of_etcd_outlasts_its_leader() {
+    let test = async |deployment: &mut Deployment| {
+        let registry = Registry::new(&deployment.env, deployment.connect());
+        let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
+        let leader = deployment.cluster().leader().unwrap();
+        deployment.cluster().member(leader).kill().unwrap();
+        await_still_in(deployment, &registry, &before).await;
+    };
+    Deployment::etcd().within_reason(test).await;
+}
