@@ -164,6 +164,7 @@ pub async fn run(
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
         never = host.surroundings.verdicts.follow(env) => Ok(never),
+        never = host.surroundings.verdicts.check_at_start(env, &storage) => Ok(never),
         never = host.surroundings.verdicts.stand_in(env, &storage) => Ok(never),
         never = host.surroundings.verdicts.check_after_swaps(env, &storage) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),

@@ -42,6 +42,7 @@ struct View {
     /// After how many swaps the storage was last found whole, and what it has been found to lack since.
     checked_swaps: u64,
     lack_since_swap: Option<String>,
+    is_start_checked: bool,
 }
 
 impl View {
@@ -60,7 +61,7 @@ impl View {
     }
 
     fn has_all_but(&self, own: ContainerId) -> bool {
-        self.verdicts.is_some() && self.containers().all(|id| id == own || self.is_current(id))
+        self.is_start_checked && self.containers().all(|id| id == own || self.is_current(id))
     }
 
     fn is_vouched_for(&self, id: ContainerId) -> bool {
@@ -145,6 +146,25 @@ impl Verdicts {
         }
     }
 
+    /// The verdicts that a host finds as it starts may be about other storage. Their owners may have stopped with it, and
+    /// the controller learns that only as each comes back. So new owners here wait until it has looked for itself.
+    pub async fn check_at_start(&self, env: &Env, storage: &Badged) -> Infallible {
+        let mut changes = self.view.subscribe();
+        let read = changes.wait_for(|view| view.verdicts.is_some());
+        let is_new_cluster = read.await.expect("this has the sender").verdicts.iter().all(BTreeMap::is_empty);
+        if !is_new_cluster {
+            let mut backoff = Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL);
+            let find_whole = async {
+                while self.first_lack(storage).await != Ok(None) {
+                    backoff.wait(env).await;
+                }
+            };
+            env.timeout(crate::tuning::LONGEST_WAIT_FOR_CHECK, find_whole).await;
+        }
+        self.view.send_modify(|view| view.is_start_checked = true);
+        std::future::pending().await
+    }
+
     /// Looks for every container's objects.
     async fn first_lack(&self, storage: &Badged) -> Result<Option<String>> {
         let keys = self.registry.list::<ObjectManifest>().await?.entries.into_iter();
@@ -189,7 +209,7 @@ impl Verdicts {
         }
     }
 
-    /// Returns once every other container's present owner has given a verdict.
+    /// Returns once every other container's present owner has given a verdict, and [`Verdicts::check_at_start`] is over.
     pub async fn await_others(&self, own: ContainerId) {
         self.view.subscribe().wait_for(|view| view.has_all_but(own)).await.expect("this has the sender");
     }
