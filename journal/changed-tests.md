@@ -201,3 +201,7 @@ Another review checked that against the diff: the same bytes go in the same reco
 - `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` judged one probe with no history. So judged, its figures are those of a slow machine, which `work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu` requires to be blamed.
   It now first gives the node the load that was measured before the floods. The flood's figures and the limit are the same, and must hold for 10,000 probes.
 - Two made-up log records fill in a new field.
+
+### Bugs 73 and 119
+
+- Four tests in `unwitnessed.rs` lost their marks as expected to fail, and three of its helpers are now shared with `witnesses.rs`. Nothing else in it changed.
