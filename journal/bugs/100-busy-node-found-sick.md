@@ -47,6 +47,8 @@ In `cargo test --workspace --lib probes`: `no_delay_is_held_against_a_node_that_
 `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` has the figures of the table above, which the first fix did not excuse.
 `a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers` and `a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link` bound the rule.
 
+The scenario that showed the bug passed with the second fix, at its seed, in a debug build at a load of 77 to 115 on 32 cores. That was one run, and it was not run without the fix at that load.
+
 ## Cost
 
 The reply to a probe has a new field. A node that never rests for 250 µs has a slow link excused by the share of the time that it works.

@@ -20,6 +20,14 @@ A stream's head now also moves on to a later epoch that has no events, or an idl
 in three years, and four in ten months. Scales are then refused with an error that names the limit, and everything else goes on. Giving the stream a retention frees the room, and so does raising the limit.
 A fix would move old epochs out of the controller's state and into long-term storage, and do the same in containers. That has not been tried.
 
+Two smaller designs were worked out from the code, and neither was built.
+
+- **Pack old segments,** at about 10 bytes each where 60 are charged. That would pass the test, but only puts the refusal off to about five years.
+- **Let the controller forget segments that still have events,** since readers learn successors from containers. A group that starts at the head would then commit positions which the controller cannot check,
+  and a later retention would need an order that truncates by age of segment.
+
+Both leave a container's 45 bytes for each segment, and `metadata-bytes` is what bounds those. One client could then outgrow a container's snapshot by scaling, which is worse than a refusal. So containers must page their old segments out first.
+
 ## Tests
 
 All are in `cargo test -p anabranch-sim --test control`.

@@ -37,8 +37,9 @@ Most of the stalls were one timeout that began only when another had ended.
 
 ## What is left
 
-In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes. Before the last four, 4 of 600 did (167, 227, 249 and 468), and those four fixes come from them. These cases remain:
+In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes. Before the last four, 4 of 600 did (167, 227, 249 and 468), and those four fixes come from them. Those seeds now pass. Of 200 fresh ones, one still misses (1017), which is too few to show that the rate has fallen. These cases remain:
 
+- At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. Heartbeats in every term would prevent that, and have not been tried. This has no test.
 - The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches. This has a test.
 - If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
 - A leader that lacks both the registry and an owner for some container tells standbys only the first, so it is replaced some seconds later. This is from reading.
