@@ -7,7 +7,7 @@ use std::{env, fmt, fs, io};
 use anabranch_model::{Address, Error, Result, Secret};
 use anabranch_platform::{Caller, Shield, Socket};
 use async_trait::async_trait;
-use rustls::client::WantsClientCert;
+use rustls::client::{WantsClientCert, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -15,6 +15,7 @@ use rustls::{ClientConfig, ConfigBuilder, NamedGroup, RootCertStore};
 use tokio::io::AsyncWriteExt;
 use tokio_rustls::TlsConnector;
 
+use crate::short_chains::ShortChains;
 use crate::stream::{join, split};
 use crate::unusable;
 
@@ -101,7 +102,9 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
 
 pub(crate) fn trusting(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
-    builder.expect("ring has the default versions").with_root_certificates(roots)
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider()).build();
+    let verifier = Arc::new(ShortChains(verifier.expect("there is a root, and no list of revocations")));
+    builder.expect("ring has the default versions").dangerous().with_custom_certificate_verifier(verifier)
 }
 
 pub(crate) fn roots(path: &Path) -> Result<Arc<RootCertStore>> {

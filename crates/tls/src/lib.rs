@@ -8,6 +8,7 @@ mod authority;
 mod credentials;
 mod node;
 mod records;
+mod short_chains;
 mod stream;
 
 pub use authority::Authority;

@@ -17,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::accepted::{self, by_record};
 use crate::credentials::{certificates, provider, roots, trusting};
+use crate::short_chains::ShortChains;
 use crate::stream::{join, split};
 use crate::{Credentials, unusable};
 
@@ -60,7 +61,7 @@ impl NodeCerts {
         Ok(Self {
             own: Credentials { config: Arc::new(own), token: None },
             for_bearers: Arc::new(trusting(roots).with_no_client_auth()),
-            calls: acceptor(verifier).map_err(unusable(folder))?,
+            calls: acceptor(Arc::new(ShortChains(verifier))).map_err(unusable(folder))?,
             https: acceptor(WebPkiClientVerifier::no_client_auth()).map_err(unusable(folder))?,
         })
     }
@@ -107,8 +108,10 @@ impl Shield for NodeCerts {
 mod tests {
     use std::sync::atomic::Ordering::Relaxed;
 
+    use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer};
     use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
     use rustls::crypto::cipher::OutboundPlainMessage;
+    use rustls::sign::{CertifiedKey, SingleCertAndKey};
     use rustls::{CipherSuite, ConnectionTrafficSecrets, ContentType, NamedGroup, ProtocolVersion};
     use tokio::io::AsyncWriteExt;
     use tokio_rustls::TlsConnector;
@@ -131,6 +134,69 @@ mod tests {
             let key = KeyPair::from_pem(&std::fs::read_to_string(path).unwrap()).unwrap();
             assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
         }
+    }
+
+    /// Certificates that anyone can make. They lead to no authority, by a quarter of a million paths.
+    fn maze() -> Arc<SingleCertAndKey> {
+        let named = |name: &str| {
+            let mut params = CertificateParams::new(["a".to_owned()]).unwrap();
+            params.distinguished_name = DistinguishedName::new();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.is_ca = if name == "leaf" { IsCa::NoCa } else { IsCa::Ca(BasicConstraints::Unconstrained) };
+            (params, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).unwrap())
+        };
+        let issue = |(params, key): &(CertificateParams, KeyPair), layer: usize| {
+            let (issuer, issuer_key) = named(&layer.to_string());
+            params.signed_by(key, &Issuer::new(issuer, issuer_key)).unwrap().der().clone()
+        };
+        let leaf = named("leaf");
+        let layers = (0..48).map(|it| issue(&named(&(it / 8).to_string()), it / 8 + 1));
+        let others = (0..100).map(|_| issue(&named("other"), 9));
+        let chain = [issue(&leaf, 0)].into_iter().chain(layers).chain(others).collect();
+        let key = PrivateKeyDer::try_from(leaf.1.serialize_der()).unwrap();
+        Arc::new(CertifiedKey::from_der(chain, key, &provider()).unwrap().into())
+    }
+
+    /// The search would take seconds, in one step, on the thread that serves everyone.
+    #[tokio::test]
+    async fn no_path_is_searched_for_among_a_strangers_many_certificates() {
+        let folder = tempfile::tempdir().unwrap();
+        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+        let mut caller = ClientConfig::clone(&certs.for_bearers);
+        caller.client_auth_cert_resolver = maze();
+        let server = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+        let server = server.unwrap().with_no_client_auth().with_cert_resolver(maze());
+        let hostile_caller = (Arc::new(caller), certs.calls.clone());
+        let hostile_server = (certs.own.config.clone(), TlsAcceptor::from(Arc::new(server)));
+        for (caller, server) in [hostile_caller, hostile_server] {
+            let (near, far) = tokio::io::duplex(1 << 20);
+            let connect = TlsConnector::from(caller).connect("a".try_into().unwrap(), near);
+            let error = tokio::try_join!(connect, server.accept(far)).unwrap_err().to_string();
+            assert!(error.contains("too many certificates"), "{error}");
+        }
+    }
+
+    /// A record of one byte costs far more than its bytes do, and a caller can have megabytes of them waiting.
+    #[tokio::test]
+    async fn a_flood_of_tiny_records_is_read_a_few_at_a_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+        let (near, far) = tokio::io::duplex(1 << 22);
+        let send = async {
+            let connector = TlsConnector::from(certs.for_bearers.clone());
+            let mut client = connector.connect("a".try_into().unwrap(), near).await?;
+            for _ in 0..32 + 50_000 {
+                client.write_all(&[1]).await?;
+            }
+            client.shutdown().await.map(|()| client)
+        };
+        let (_client, (mut server, _)) = tokio::try_join!(send, certs.accept(split(far))).unwrap();
+        let (mut buffer, mut records) = (vec![0; 1 << 20], 0);
+        while let bytes @ 1.. = server.reader.read(&mut buffer).await.unwrap() {
+            assert!(bytes <= 256, "{bytes} records were read before any other task could run");
+            records += bytes;
+        }
+        assert_eq!(records, 50_000);
     }
 
     /// Has a client send its token and then these records, and hang up. Gives why the server stops reading.

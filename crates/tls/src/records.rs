@@ -1,10 +1,14 @@
 //! Gives TLS no more than one record at a time, so that it is known how much TLS has been given and has made no data of.
+//!
+//! A record costs much the same however small it is. So each counts against its task's budget, as a read of the socket does,
+//! and other tasks run however many are waiting.
 
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
+use tokio::task::coop;
 
 use crate::stream::Buffered;
 
@@ -70,7 +74,9 @@ impl AsyncRead for Records {
             let reason = "the caller has sent more than two TLS records without any data";
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, reason)));
         }
+        let budget = if place.is_some() { Some(ready!(coop::poll_proceed(context))) } else { None };
         let ready = ready!(Pin::new(&mut *reader).poll_fill_buf(context))?;
+        budget.inspect(|budget| budget.made_progress());
         let ready = &ready[..ready.len().min(out.remaining())];
         let bytes = place.as_mut().map_or(ready.len(), |place| place.advance(ready));
         out.put_slice(&ready[..bytes]);

@@ -165,7 +165,7 @@ impl Server {
     /// A caller that cannot be judged just now is dropped without a word, and so tries again.
     async fn admit(&self, socket: Socket) -> Option<(Socket, Admitted)> {
         let failed = |error: &std::io::Error| tracing::debug!(%error, "a handshake failed");
-        let (mut socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
+        let (socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
         let admitted = match (caller, self.gate.clone()) {
             (Caller::Node, _) => Ok(Admitted::default()),
             (Caller::Anyone, _) => Ok(self.seat(None)?),
@@ -180,10 +180,14 @@ impl Server {
             (Caller::Bearer(_), None) => Err(Denial::NodesOnly),
             (Caller::Stranger, _) => Err(Denial::NoCredentials),
         };
-        let denial = match admitted {
-            Ok(admitted) => return Some((socket, admitted)),
-            Err(denial) => denial,
-        };
+        match admitted {
+            Ok(admitted) => Some((socket, admitted)),
+            // The caller chooses how much there is to read, so this shares the time that handshakes have.
+            Err(denial) => self.env.pace_handshake(socket.peer, self.deny(socket, denial)).await.ok().and(None),
+        }
+    }
+
+    async fn deny(&self, mut socket: Socket, denial: Denial) -> std::io::Result<()> {
         self.env.count("connection_denied");
         tracing::debug!(error = %denial.error(), "turning a caller away");
         // A caller takes these denials as final. One that wants another cluster must learn only that this is not it.
@@ -193,11 +197,10 @@ impl Server {
             }
             _ => denial.encode().to_vec(),
         };
-        socket.writer.write_all(&answer).await.ok()?;
-        socket.writer.shutdown().await.ok()?;
+        socket.writer.write_all(&answer).await?;
+        socket.writer.shutdown().await?;
         // Closing with bytes unread would reset the connection, and might destroy the denial.
-        tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.ok();
-        None
+        tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.map(drop)
     }
 
     async fn is_wrong_cluster_for(&self, caller: &mut Socket) -> bool {
