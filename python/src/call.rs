@@ -5,12 +5,13 @@
 //! cancel in Rust is safe to interrupt in Python.
 //!
 //! A signal handler runs inside the wait of the call that it interrupts, and that call may hold something which the
-//! handler wants too: the turn at an object, or room in the client's buffer. So the handler's own wait polls it as well.
+//! handler wants too: the turn at an object, or room in the client's buffer. The handler may also wait for another thread
+//! that wants it. So while a handler runs, every wait in the process polls the interrupted call as well.
 
-use std::cell::RefCell;
+use std::sync::TryLockError::WouldBlock;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
+use std::thread::{self, Thread, ThreadId};
 use std::time::Duration;
 
 use anabranch_client::Result;
@@ -30,8 +31,13 @@ type Work = Box<dyn FnMut(Python<'_>, &mut Context<'_>) -> Poll<Outcome> + Send>
 
 thread_local! {
     static UNPARK: Waker = Arc::new(Unpark(thread::current())).into();
-    /// The calls inside whose waits this thread is running signal handlers.
-    static INTERRUPTED: RefCell<Vec<Py<Call>>> = RefCell::default();
+}
+
+/// The calls inside whose waits signal handlers are running, each with its thread.
+fn interrupted(_: Python<'_>) -> MutexGuard<'static, Vec<(ThreadId, Py<Call>)>> {
+    /// Locked only with the GIL held, and so never during a fork.
+    static INTERRUPTED: Mutex<Vec<(ThreadId, Py<Call>)>> = Mutex::new(Vec::new());
+    INTERRUPTED.lock().expect("nothing panics with this lock")
 }
 
 #[pyclass(frozen, generic, module = "anabranch._native")]
@@ -88,18 +94,20 @@ impl Call {
 
     /// Polls the interrupted calls, which this one may be waiting for. Each keeps its outcome for its own caller.
     fn help_interrupted(&self, py: Python<'_>, waker: &Waker) -> PyResult<()> {
-        let interrupted =
-            INTERRUPTED.with_borrow(|calls| Vec::from_iter(calls.iter().map(|it| it.clone_ref(py))));
-        for call in interrupted.iter().map(Py::get) {
+        let calls =
+            Vec::from_iter(interrupted(py).iter().map(|(thread, call)| (*thread, call.clone_ref(py))));
+        for (thread, call) in calls.iter().map(|(thread, call)| (*thread, call.get())) {
             if let Some(turn) = call.turn.filter(|turn| turn.takes_events) {
-                if self.turn.is_some_and(|own| own.address == turn.address) {
+                if thread == thread::current().id()
+                    && self.turn.is_some_and(|own| own.address == turn.address)
+                {
                     return Err(PyRuntimeError::new_err(
                         "a signal handler cannot use what it interrupted in a read",
                     ));
                 }
                 continue;
             }
-            // It was made before a fork, or is being polled further up this thread's stack.
+            // It was made before a fork, or is being polled already.
             if call.work().is_err() {
                 continue;
             }
@@ -126,11 +134,20 @@ impl Call {
                 return Err(PyTimeoutError::new_err(()));
             }
             py.detach(|| thread::park_timeout(left.min(CHECK_SIGNALS_EVERY)));
-            INTERRUPTED.with_borrow_mut(|calls| calls.push(this.clone().unbind()));
-            let handled = py.check_signals();
-            INTERRUPTED.with_borrow_mut(Vec::pop);
-            handled?;
+            Self::run_handlers(this)?;
         }
+    }
+
+    fn run_handlers(this: &Bound<'_, Self>) -> PyResult<()> {
+        let py = this.py();
+        interrupted(py).push((thread::current().id(), this.clone().unbind()));
+        let handled = py.check_signals();
+        interrupted(py).retain(|(_, call)| !call.is(this));
+        // Another thread may have lost the GIL in the middle of polling it.
+        while this.get().work.get().is_ok_and(|work| matches!(work.try_lock(), Err(WouldBlock))) {
+            py.detach(thread::yield_now);
+        }
+        handled
     }
 }
 
