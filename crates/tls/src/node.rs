@@ -142,7 +142,8 @@ mod tests {
             let mut params = CertificateParams::new(["a".to_owned()]).unwrap();
             params.distinguished_name = DistinguishedName::new();
             params.distinguished_name.push(DnType::CommonName, name);
-            params.is_ca = if name == "leaf" { IsCa::NoCa } else { IsCa::Ca(BasicConstraints::Unconstrained) };
+            params.is_ca =
+                if name == "leaf" { IsCa::NoCa } else { IsCa::Ca(BasicConstraints::Unconstrained) };
             (params, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).unwrap())
         };
         let issue = |(params, key): &(CertificateParams, KeyPair), layer: usize| {

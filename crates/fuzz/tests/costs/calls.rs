@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 
-use crate::allocator::growth_mib;
+use crate::allocator::{growth_mib, held_bytes};
 use crate::http::{MIB, SECOND, fill};
 
 async fn owner_of(gateway: &Gateway, stream: &Stream) -> Peer {
@@ -44,6 +44,58 @@ fn a_small_call_that_waits_does_not_keep_the_buffer_of_the_large_frame_before_it
             }
         };
         assert!(growth_mib(attack).await < 32);
+    });
+}
+
+/// Each is charged under 1 KiB, and a read buffer has 4 KiB at least.
+#[test]
+fn tiny_calls_that_arrive_one_by_one_and_wait_do_not_each_keep_a_read_buffer() {
+    World::run(0, async |world| {
+        let gateway = Gateway::start(&world).await;
+        let host = owner_of(&gateway, &fill(&gateway, 1, 0, b"").await).await;
+        let attack = async {
+            for _ in 0..3000 {
+                drop(
+                    host.call_with(&WatchRoutes { known: u64::MAX, wait: true }, &[Bytes::from_static(b"x")]),
+                );
+                world.sleep(Duration::from_micros(200)).await;
+            }
+        };
+        assert!(growth_mib(attack).await < 8);
+    });
+}
+
+/// Every other event has the key, so each is a part of its own in the connection's queue.
+#[test]
+fn an_idle_connection_keeps_no_room_for_its_longest_queue_of_replies() {
+    World::run(0, async |world| {
+        let gateway = Gateway::start(&world).await;
+        let stream = fill(&gateway, 1, 0, b"").await;
+        let mut writer = stream.writer();
+        for key in ["wanted", "other"].iter().cycle().take(256) {
+            writer.write(key, [1; 2100]).await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        let hash = u64::from(KeyHash::of(b"wanted").0);
+        let search = subscription(&stream, KeyRange::new(hash, hash + 1).unwrap());
+        let mut idle = Vec::new();
+        for _ in 0..10 {
+            let host = owner_of(&gateway, &stream).await;
+            host.call(&GetRoutes).await.unwrap();
+            let mut replies = Vec::from_iter((0..32).map(|_| host.subscribe(&search, MIB as u32)));
+            world.sleep(Duration::from_millis(1)).await;
+            join_all(replies.iter_mut().map(StreamExt::next)).await;
+            drop(replies);
+            host.call(&GetRoutes).await.unwrap();
+            idle.push(host);
+        }
+        world.sleep(SECOND).await;
+        let before_bytes = held_bytes();
+        drop(idle);
+        world.sleep(Duration::from_millis(10)).await;
+        let each_kib = ((before_bytes - held_bytes()) / 10) >> 10;
+        println!("both ends of each held {each_kib} KiB");
+        assert!(each_kib < 48);
     });
 }
 

@@ -91,7 +91,7 @@ impl Inbox {
 
     /// A call is charged for its own bytes, so it must not keep a much larger buffer for as long as it waits.
     fn detach(&self, frame: Frame) -> Frame {
-        if self.seat.is_none() || self.buffer_bytes <= UNCOUNTED_BYTES.max(MOST_KEPT_FACTOR * frame.bytes()) {
+        if self.seat.is_none() || self.buffer_bytes <= MOST_KEPT_FACTOR * frame.bytes() {
             return frame;
         }
         Frame {

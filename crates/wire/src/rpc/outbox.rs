@@ -28,6 +28,8 @@ const MAX_PARTS_PER_WRITE: usize = 256;
 const MAX_BYTES_BEFORE_YIELD: usize = 512 << 10;
 /// A buffer that has grown beyond this is not kept for use again, since there may be thousands of them.
 const MAX_KEPT_BYTES: usize = 16 << 10;
+/// Nor does a client's connection keep room for more parts than this, once they have been sent.
+const MAX_KEPT_PARTS: usize = 32;
 /// A connection that has charged replies among this much, and sends nothing for this long, is given up.
 const JAMMED_BYTES: usize = 256 << 10;
 const JAMMED_FOR: Duration = Duration::from_secs(5);
@@ -211,6 +213,9 @@ impl Outbox {
         let (mut bytes_since_yield, mut alarm) = (0, None);
         loop {
             if parts.is_empty() {
+                if self.seat.is_some() {
+                    parts.shrink_to(MAX_KEPT_PARTS);
+                }
                 let mut queue = self.queue.lock();
                 queue.cut();
                 std::mem::swap(&mut parts, &mut queue.parts);

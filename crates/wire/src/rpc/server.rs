@@ -183,7 +183,9 @@ impl Server {
         match admitted {
             Ok(admitted) => Some((socket, admitted)),
             // The caller chooses how much there is to read, so this shares the time that handshakes have.
-            Err(denial) => self.env.pace_handshake(socket.peer, self.deny(socket, denial)).await.ok().and(None),
+            Err(denial) => {
+                self.env.pace_handshake(socket.peer, self.deny(socket, denial)).await.ok().and(None)
+            }
         }
     }
 
