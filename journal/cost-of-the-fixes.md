@@ -145,6 +145,7 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).
 - A proxy that passes another name on to a node without security needs `--http-name` ([51](bugs/51-web-page.md)).
 - A salvage usually waits until every log server has answered or is declared lost ([68](bugs/68-accepted-stale-registry.md)), and `salvage` fails at its end if any container does not answer ([65](bugs/65-old-segments.md)).
+- A certificate may be followed by three others at most ([131](bugs/131-one-handshake-freezes-a-node.md)). A client's small calls are copied once more ([134](bugs/134-connections-keep-uncounted-buffers.md)).
 - With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short. What TLS keeps of an unfinished record counts too, and clients' records are decrypted one at a time ([105](bugs/105-stalled-tls-connections.md)).
 - Where snapshots take much of a log server's budget, throttling begins later and more abruptly, and a busy log has less room for large events. That changed the protocol ([110](bugs/110-large-snapshots.md)).
 - The containers share 70 KB a second of writes to the registry for their manifests. With 80 busy containers, an object can wait about 1 s to count if each has 200 streams, and a minute if 10,000 ([115](bugs/115-manifests-fill-the-registry.md)).

@@ -8,6 +8,7 @@ An independent review listed what it had only read of, what the documents admitt
 | suspicion | bug, whose file names the tests |
 | --- | --- |
 | A flood of TLS handshakes gets a node found sick | [57](bugs/57-unknown-tokens-cost-much.md) |
+| One handshake does, with made-up certificates. No review had suspected that | [131](bugs/131-one-handshake-freezes-a-node.md) |
 | A detour's voucher can be had for false keys | [83](bugs/83-voucher-for-other-keys.md) |
 | The recovery from a stolen folder leaves the thief's tokens valid | [58](bugs/58-revocation-needs-the-registry.md) |
 | A host that is cut off from the registry honours revoked tokens, and one that is cut off from the controller keeps its master keys | [58](bugs/58-revocation-needs-the-registry.md) |

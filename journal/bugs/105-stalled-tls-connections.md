@@ -44,4 +44,5 @@ Only closing the connection left the 41 KiB above. And while TLS could read past
 An independent review sent requests of up to 500 KB to a real host's HTTP port with OpenSSL: in TLS 1.2 and 1.3, a byte at a time, slowly, in small records, and between updates of the key. All were answered.
 
 **The fix had caused a bug.** The limit was 17 KiB, so a client that pads every record to 16 KiB was closed after an update of its key. It now allows two records, which `a_padded_record_without_data_may_come_before_a_large_one` requires.
-So a hostile connection to the HTTP port can keep twice as much. A client that sends two such records without data in a row is still closed. No one else has attacked this repair. The review only read the charges.
+So a hostile connection to the HTTP port can keep twice as much. A client that sends two such records without data in a row is still closed. The review only read the charges.
+[Another](../review-connections.md) only read this repair, and the TLS library, and found no way to make that keep more.

@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+[An independent review](../review-connections.md) tried irregular numbers, large events, and keys in up to 128 segments. An idle writer kept 25 KiB at most.

@@ -26,4 +26,5 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+[An independent review](../review-connections.md) ran about 950 handlers, some nested and some raising, inside writes, flushes, openings, commits, stages and reads. None hung, and each event was stored once.
+But a handler that waited for another thread did hang, which is [bug 135](135-signal-handler-joins-a-thread.md).

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+[An independent review](../review-connections.md) gave five huge spans to the other timeouts, a retention, a reader's linger and each mode of commit, in Rust. Nothing panicked.

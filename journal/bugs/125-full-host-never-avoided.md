@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+[An independent review](../review-connections.md) made 84 simulated runs, with a quota of one connection, with some or all hosts full, with a host that crashed or froze, and with hosts that could not look the token up. All got through.

@@ -34,4 +34,4 @@ The first fix counted CPU time. On a busy machine a thread gets less than half a
 
 ## Attempt to break it
 
-None yet.
+[An independent review](../review-connections.md) found that one step of a handshake could take seconds, which is [bug 131](131-one-handshake-freezes-a-node.md). Hellos that were huge, or in tiny records, held no one up. It only read the limit on lookups.

@@ -48,3 +48,5 @@ It only read the exchanges between nodes, the answer of `token revoke` and the r
 
 A second review revoked 300 tokens on 60 seeds, with five hosts, up to 60% of the links cut one way, and a host restarting at about the same moment.
 Each host that was not named refused the token at once, on old and new connections (899 cases), and the 601 that were named did so once the links were mended. It did not attack the rotation of keys.
+
+[A third](../review-connections.md) revoked 240 tokens that were in use at real hosts with four threads. No call or write that began after the answer succeeded.

@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+[An independent review](../review-connections.md) found that tiny calls still kept small buffers, which is [bug 134](134-connections-keep-uncounted-buffers.md). It only read the copying of replies.

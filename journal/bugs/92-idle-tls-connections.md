@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review only read it.
+An independent review only read it. [Another](../review-connections.md) found that an idle connection kept room for its longest queue of replies, which is [bug 134](134-connections-keep-uncounted-buffers.md).
