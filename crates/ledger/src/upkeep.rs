@@ -11,7 +11,7 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Holdings, Survey};
 
 use crate::Stopped;
-use crate::log::{Progress, Shared};
+use crate::log::Shared;
 use crate::ranges::missing_from;
 use crate::window::{Follower, Health};
 
@@ -20,8 +20,11 @@ const HEADROOM_SHARE: u64 = 8;
 /// A write to the registry costs as much as hundreds of appends, so truncations wait while the room is sure to last.
 const FASTEST_FILLING_BYTES_PER_S: f64 = 3e9;
 
-/// A log that is over half full is surveyed again whenever it has lost one part in this many of its room.
-const SURVEYS_PER_FILLING: u64 = 32;
+/// Servers that are short of room, and keep asking for truncations, are surveyed so many times as often. They ask for
+/// their older half, so a small log could otherwise take no more than that in each interval.
+const HURRIED_SURVEYS: u32 = 10;
+/// That ends so many intervals after their last new request, so a log that stays full costs no more than any other.
+const HURRIED_INTERVALS: u32 = 3;
 
 /// Servers hear of a truncation only once the registry has it, since a takeover goes by the registry.
 pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stopped> {
@@ -51,7 +54,7 @@ pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stoppe
 pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> {
     let client = &log.client;
     let mut records = log.record.subscribe();
-    let mut last_surveyed = BTreeSet::new();
+    let (mut last_surveyed, mut hurried_until) = (BTreeSet::new(), client.env.now());
     loop {
         let record = records.borrow_and_update().clone();
         let (ledger, first, followers) = {
@@ -95,30 +98,22 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             });
         }
         let pinned_before = answers.values().filter_map(|holdings| holdings.pinned_before).max();
-        log.progress.send_if_modified(|progress| {
+        let is_new = log.progress.send_if_modified(|progress| {
             std::mem::replace(&mut progress.pinned_before, pinned_before) != pinned_before
         });
+        let (now, interval) = (client.env.now(), client.settings.upkeep_interval);
+        if is_new && answers.values().any(|it| it.room.free_bytes < it.room.total_bytes / 2) {
+            hurried_until = now + interval * HURRIED_INTERVALS;
+        }
+        let pause = if now < hurried_until { interval / HURRIED_SURVEYS } else { interval };
         *log.silent.lock() = holders.iter().filter(|server| !answers.contains_key(server)).cloned().collect();
         last_surveyed = holders;
         tokio::select! {
             biased;
-            _ = client.env.timeout(client.settings.upkeep_interval, records.changed()) => {}
+            _ = client.env.timeout(pause, records.changed()) => {}
             () = log.outgrown.notified() => {}
-            () = await_less_room(log) => {}
         }
     }
-}
-
-/// Returns once a log that is over half full has filled further, so that its servers want more of it truncated. A small
-/// log that heard of that only once a second could not take more than half of its room in a second.
-async fn await_less_room(log: &Shared) {
-    let mut most_free_bytes = 0;
-    let has_less = |&Progress { room, .. }: &Progress| {
-        most_free_bytes = room.free_bytes.max(most_free_bytes);
-        room.free_bytes < room.total_bytes / 2
-            && most_free_bytes - room.free_bytes > room.total_bytes / SURVEYS_PER_FILLING
-    };
-    log.progress.subscribe().wait_for(has_less).await.expect("the log has the sender");
 }
 
 /// What a survey's answer says of a member, as it was when the survey was sent.

@@ -1,12 +1,14 @@
 //! Snapshots that fit the budget, as the guarantees ask, leave writers enough of a busy log.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anabranch_client::{ScalePlan, Stream};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::{join, join_all, try_join_all};
 
 use crate::rig::Rig;
 
@@ -40,8 +42,9 @@ async fn write_and_flush(stream: &Stream, events: u32, keys: u32) {
     writer.flush().await.unwrap();
 }
 
-/// Storage takes any amount, and other streams' writers send all that they can.
-fn time_a_backlog(has_large_snapshots: bool) -> Duration {
+/// Storage takes any amount, and other streams' writers send all that they can. Also gives how many rounds those made
+/// in the first five seconds.
+fn time_a_backlog(has_large_snapshots: bool) -> (Duration, u32) {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 3, ..Tuning::default() };
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, 256 << 10);
@@ -58,25 +61,33 @@ fn time_a_backlog(has_large_snapshots: bool) -> Duration {
 
         let create =
             async |name: String| rig.client.create_stream(&name, 6, Default::default()).await.unwrap();
+        let rounds = Cell::new(0);
         let others = join_all((0..OTHER_WRITERS).map(async |number| {
             let stream = create(format!("other-{number}")).await;
             loop {
                 write_and_flush(&stream, 20, 20).await;
+                rounds.update(|it| it + 1);
             }
         }));
         let (stream, began) = (create("bursts".into()).await, world.elapsed());
+        let backlog = write_and_flush(&stream, 500, 2).map(|()| world.elapsed() - began);
         tokio::select! {
             biased;
-            () = write_and_flush(&stream, 500, 2) => world.elapsed() - began,
+            both = join(backlog, world.sleep(Duration::from_secs(5)).map(|()| rounds.get())) => both,
             _ = others => unreachable!(),
         }
     })
 }
 
-/// The rate is the one that small snapshots allowed when this was found. That has since risen more than the other.
+/// One stream's share varies widely from run to run. So its backlog has a fixed limit, and all writers' rates are compared.
 #[test]
 fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
-    let [before, after] = [false, true].map(time_a_backlog);
+    let [(before, rounds_before), (after, rounds)] = [false, true].map(time_a_backlog);
+    println!("{before:.1?} and {rounds_before} rounds, and then {after:.1?} and {rounds}");
+    assert!(
+        2 * rounds > rounds_before,
+        "writers made {rounds} rounds, and {rounds_before} with small snapshots"
+    );
     assert!(before < BACKLOG_TIME, "a backlog took {before:.1?} with small snapshots");
     assert!(after < 2 * BACKLOG_TIME, "a backlog took {after:.1?} with large snapshots");
 }
