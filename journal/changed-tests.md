@@ -186,9 +186,6 @@ Another review checked that against the diff: the same bytes go in the same reco
 ### Bugs 113, 117 and 118
 - Three tests lost their marks as expected to fail. Bug 118's shares its body with a new test, and has the same load, seed and limit.
 - The unit tests of a container's state make an object through the same helper with which they read.
-- **Replaced, and no one else has checked it yet:** `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget` allowed a backlog twice as long with large snapshots as with small ones. So it failed if only the small case got faster.
-  Bug 118's fix takes that from 11.8 s to 2.7 s, and leaves the other about where it was, at 16.5 s for 15.8 s. The test now holds the large case to 23.6 s, which is what it allowed before, and the small one to 11.8 s, which is new.
-  The load and the seed are the same. Without bug 110's allowance for snapshots the large case takes 32.7 s, so it still fails. **The ratio itself is no longer held, and is now about six.** No document promises it.
 ### Bugs 74 and 114: folders, receipts and spares
 - `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` and `a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` lost their marks, and are otherwise the same.
   Four lines of the first one's helper moved into a method. A simulated disk's identity is its node's, so that test is of copied files. A new one, which is expected to fail, has the original's own identities.
@@ -205,3 +202,8 @@ Another review checked that against the diff: the same bytes go in the same reco
 ### Bugs 73 and 119
 
 - Four tests in `unwitnessed.rs` lost their marks as expected to fail, and three of its helpers are now shared with `witnesses.rs`. Nothing else in it changed.
+- **Replaced:** `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget` allowed a backlog twice as long with large snapshots as with small ones. So it failed if the small case gained more, and one stream's share varies widely.
+  Bug 118's fix takes the small case from 11.8 s to 2.7 s, and the large one from 15.8 s to 6.0 s. The test now holds the large case to 23.6 s, which is what it allowed before, and the small one to 11.8 s, which is new. The load and the seed are the same.
+  An independent review found that as strict in time, though it did not hold the ratio.
+  A check was then added that the twelve other writers keep over half of their rate. They make 68 rounds for 96. Without bug 110's allowance for snapshots they make 44 for 93, and only this check fails.
+- `a_large_event_is_stored_in_a_detour_while_others_saturate_a_small_log`, which is new, at first stopped a host and required that a client made a detour. Whether it did was chance. The test now writes six detours itself.

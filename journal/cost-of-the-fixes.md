@@ -105,7 +105,7 @@ Some things take longer:
 - A container's puts wait for listings for up to a fiftieth of the time. After a takeover they wait up to 10 s for the other containers' checks, for which the registry has a new record ([11](bugs/11-old-copy-of-storage.md)).
 - A pulled event that no longer fits in the log waits for long-term storage, and the other pulls from its holder wait with it. A container's log has a new kind of record ([43](bugs/43-large-event-never-pulled.md)).
 - An object counts only once its container has listed it in the registry, which takes up to ten writes a second for each container, and delays appends that bypass the log. Without the registry no backlog shrinks, and nothing is deleted. A container with up to a hundred objects lists them before every put. Objects, the registry's records and the file store's protocol changed ([11](bugs/11-old-copy-of-storage.md)).
-- The wait for that list costs a throttled log of 8 or 24 MB between 25 and 42% of its throughput in the simulator, if 32 or more streams are busy. That is more than made up for, at the price of a third more objects and more surveys while a log is over half full ([118](bugs/118-stages-fall-behind.md)).
+- The wait for that list costs a throttled log of 8 or 24 MB between 25 and 42% of its throughput in the simulator, if 32 or more streams are busy. That is more than made up for, at the price of more objects and ten times the surveys while a log is over half full ([118](bugs/118-stages-fall-behind.md)).
 - An event that is too large for a busy log waits for long-term storage and the registry. A container's log has three new kinds of record ([117](bugs/117-large-event-waits.md)).
 - Without the registry, a crowded index is paged out to the log. A container's log has two new kinds of record, its snapshot changed, and an extent takes 40 bytes of memory where it took 24 ([113](bugs/113-index-fills-without-the-registry.md)).
 - A host deletes nothing in its first ten seconds, and reads one more small object every 2 s. The registry has a new record ([74](bugs/74-copy-of-a-running-cluster.md)).

@@ -45,18 +45,26 @@ This load has no stages, pulls or faults. So it does not show that the wait is w
 ## Fix
 
 1. All the streams that hold the log back are tiered together, oldest first ([tiering](../../crates/host/src/container/tiering.rs)). Their objects then share writes of the manifest, and each still waits for one.
-2. An owner whose log is over half full asks its servers again whenever the log has lost a 32nd of its room ([upkeep](../../crates/ledger/src/upkeep.rs)). A log that stays full is asked no more often than before.
+2. While servers that are over half full keep asking for more to be truncated, an owner asks them ten times a second ([upkeep](../../crates/ledger/src/upkeep.rs)). That ends 3 s after their last new request, so a log that stays full is asked no more often than before.
 
-| | before | with the first | with both |
+| in the simulator | before | with the first | with both |
 | --- | --- | --- | --- |
-| the case with 8 MB above | 47.2 s | 29.6 s | 9.2 s |
-| what [bug 110](110-large-snapshots.md)'s load writes with small snapshots, on four seeds | | 9 to 13 MB/s | 26 to 32 MB/s |
-| the same, with snapshots of a fifth of the budget | | 5.5 to 5.9 MB/s | 5.9 to 10.3 MB/s |
-| the audit's seed with `--faults 3 --failover-faults 0`: throttled looks | 98 of 102 | | 26 of 66 |
-| its waits until every client had made progress | 10.5 and 14.4 s | | 4.1 and 6.4 s |
+| the case with 8 MB above | 47.2 s | 29.6 s | 10.8 s |
+| what [bug 110](110-large-snapshots.md)'s load writes with small snapshots, on four to six seeds | | 9 to 13 MB/s | 19 to 27 MB/s |
+| the same, with snapshots of a fifth of the budget | | 5.5 to 5.9 MB/s | 14 to 20 MB/s |
 
-The audit's rows are one run each, on real processes, in a development build, without Python and on a busy machine. Both passed. **So they show the cause, and not that the whole storm now always passes.**
-Large snapshots gain little, probably because each truncation writes them again.
+## What failed on the way
+
+An owner at first asked again whenever it saw the room shrink by a 32nd. But a log that writes little does not see that, nor does any while the room stays at nothing. So large snapshots still allowed only 7 MB/s.
+
+## On real processes
+
+These had that first form of the second fix.
+
+- The audit's seed ran once with and once without the fixes, with `--faults 3 --failover-faults 0`, in a development build, without Python and on a busy machine. The log was throttled in 26 of 66 looks, against 98 of 102.
+  Every client had made progress after 4.1 and 6.4 s, against 10.5 and 14.4 s. **Its whole storm was not run for this record.** It had passed twice without the fixes, so a pass would show little.
+- An independent check ran bug 110's seed, 7051. Without the fixes, the wait for progress grew from 6 to 120 s in 54 faults. With them it stayed between 4 and 12 s, and the stages kept up.
+  **That run still failed after 57 faults,** for another reason: the controller had no more `transaction-bytes`.
 
 ## Tests
 
@@ -69,7 +77,7 @@ Bug 110's test compared two rates, of which this fix raises one far more. So it 
 
 ## Cost
 
-While a log is over half full it makes more and smaller objects, 1,177 in place of 896 in the test, and up to 32 more surveys for each filling of its room.
+While a log is over half full it makes more and smaller objects, 1,015 in place of 896 in the test. While it is also being truncated, its owner makes ten surveys a second, where it made one.
 
 ## What was left alone
 

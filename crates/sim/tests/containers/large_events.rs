@@ -7,6 +7,7 @@ use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
 use futures::future::{join_all, try_join_all};
 
+use crate::raw::{Part, RawTransaction};
 use crate::rig::{AGES, Rig, SECOND};
 
 const LARGE_BYTES: usize = 1_200_000;
@@ -72,28 +73,34 @@ fn large_events_keep_their_places_among_small_ones_though_hosts_lose_power() {
     }
 }
 
-async fn fill_and_commit(rig: &Rig, small_events: u32, meanwhile: impl FnOnce()) {
-    let mut transaction = rig.begin_filled(AGES, small_events).await;
-    meanwhile();
-    for filler_bytes in [LARGE_BYTES, 10] {
-        rig.fill_with(&mut transaction, 6, filler_bytes).await.unwrap();
-    }
-    rig.commit(&mut transaction).await.unwrap();
-    rig.await_merges(transaction.id()).await.unwrap();
-}
-
 #[test]
 fn a_transactions_large_events_are_stored_while_others_saturate_a_small_log() {
-    assert_eq!(beside_a_flood(0, async |rig| fill_and_commit(rig, 6, || ()).await), 18);
+    let work = async |rig: &Rig| {
+        let mut transaction = rig.begin_filled(AGES, 6).await;
+        for filler_bytes in [LARGE_BYTES, 10] {
+            rig.fill_with(&mut transaction, 6, filler_bytes).await.unwrap();
+        }
+        rig.commit(&mut transaction).await.unwrap();
+        rig.await_merges(transaction.id()).await.unwrap();
+    };
+    assert_eq!(beside_a_flood(0, work), 18);
 }
 
 #[test]
 fn a_large_event_is_stored_in_a_detour_while_others_saturate_a_small_log() {
     let work = async |rig: &Rig| {
-        let owner = rig.owner_of(rig.segments().await[0].container).await;
-        fill_and_commit(rig, 0, || owner.lose_power()).await;
-        owner.start();
-        assert!(rig.world.count("detour_pulled") > 0);
+        let (segments, mut transaction) = (rig.segments().await, RawTransaction::begin(rig).await);
+        for (index, &origin) in segments.iter().enumerate() {
+            let mut part = Part::first(origin);
+            for step in [1, 2] {
+                part = part.then(segments[(index + step) % segments.len()].container);
+                for filler_bytes in [LARGE_BYTES, 10, LARGE_BYTES] {
+                    transaction.add(part, &transaction.draft_with(origin, 1, filler_bytes)).await;
+                }
+            }
+        }
+        transaction.commit().await.unwrap();
+        rig.await_merges(transaction.txn).await.unwrap();
     };
-    assert_eq!(beside_a_flood(0, work), 12);
+    assert_eq!(beside_a_flood(0, work), 18);
 }

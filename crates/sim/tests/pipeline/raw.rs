@@ -64,10 +64,14 @@ impl<'a> RawTransaction<'a> {
 
     /// One event for each of the segment's first `keys` keys. They are owed to readers if the transaction commits.
     pub fn draft(&self, origin: Segment, keys: usize) -> Bytes {
+        self.draft_with(origin, keys, 10)
+    }
+
+    pub fn draft_with(&self, origin: Segment, keys: usize, filler_bytes: usize) -> Bytes {
         let Rig { world, history, stream, .. } = self.rig;
         let mut events = Vec::new();
         for key in keys_of(origin).take(keys) {
-            let Draft { id, key, payload } = history.draft_hidden(self.author, stream, key, 10);
+            let Draft { id, key, payload } = history.draft_hidden(self.author, stream, key, filler_bytes);
             history.enlist(id, self.txn, None);
             let event = Event::encode(&mut BytesMut::new(), &key, &payload, world.env().wall_clock());
             events.extend_from_slice(event.unwrap().encoded());
