@@ -17,6 +17,7 @@ Only the tests of those three bugs were kept.
 | Five huge spans of time, as timeouts, deadlines, a retention, a reader's linger, an expected flush, and in each mode of commit | No panic. Timeouts over 30 days are refused. |
 | About 950 Python signal handlers, some nested and some raising, that used writers and transactions while they interrupted writes, flushes, openings, commits, stages and reads | Each event was stored once. A handler that joins a thread: bug 135. |
 | Memory of tiny waiting calls, and of connections that are idle after a backlog | Bug 134. |
+| 100 more seeds of the `redelivery` storms, which showed bug 106 | All passed. |
 
 ## Only read
 
