@@ -16,6 +16,7 @@ An independent review went through every open failure, limit and caveat in the d
 | Appends do not go on without the registry once a host pauses | [31](bugs/31-stranded-by-a-verdict.md) |
 | A host whose uploads fail while its reads succeed is not relieved | [71](bugs/71-read-only-storage.md) |
 | Two controllers that are cut off from each other change places | [28](bugs/28-duelling-takeovers.md) |
+| Standbys ask only the first seven hosts whether the leader answers | [126](bugs/126-seven-witnesses.md) |
 | Hosts that are short of CPU are taken for dead in turn | [63](bugs/63-cluster-short-of-cpu.md) |
 | Old segments are never forgotten | [65](bugs/65-old-segments.md) |
 | An event that no longer fits a lowered budget stalls its segment | [43](bugs/43-large-event-never-pulled.md) |
@@ -37,13 +38,14 @@ An independent review went through every open failure, limit and caveat in the d
 | An anonymous writer stops with "unknown" once its mark has expired | That answer is true, and nothing is stored twice |
 | An HTTP request without an id can take effect late | The store cannot tell a caller's retry from a new request unless the caller says so. [The API has ids for it](../docs/http.md#requests-that-arrive-late) |
 | `rotate-key` was in no test of late calls | `rotated_key_voids_undecided_receipts_once_and_outlives_the_leader` sends the same request again to the next leader |
-| Standbys ask only the first seven hosts whether the leader answers | If those are down, the standby's own timeout finds a frozen leader after a second |
 | Nothing scrubs a log server's disk, and damage to the last batch looks like a torn write | Every entry is checked when it is read, and another copy is used. A server that has restarted cannot prove that an entry is absent until all members have answered ([bug 1](bugs/01-believed-after-a-wait.md)). Loss takes damage to a majority of one entry's copies before it is tiered |
 | Merges that must read a tiered piece wait while long-term storage is down | The promises allow commits to be delayed while storage lags, and they resume unaided |
+| A member of etcd once ended with a panic | The cause is unknown, and [it has not happened again](audit-runs.md). To the store it is a crash of one member |
 | A container that meets a bug halts | It acknowledges nothing more, and the others go on. Any halt that is seen counts as a bug |
 | The guard for a shadow that a late append makes again had lost its test | It has one again: `a_pull_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_merge` |
 
 ## Those that remain, and are not promised
 
 `--memory` is not a hard limit, so a host with no room above it can be killed by the kernel. That is a crash like any other, and loses nothing.
+[suspected-security.md](suspected-security.md) has the limits on forged datagrams and on copies of a running process, and [suspected-host.md](suspected-host.md) those on barriers and sweeps.
 Nothing on disk is encrypted, and there is no quota on events. Real S3, torn blocks on real disks, and the present code on 80 hosts have not been tested.

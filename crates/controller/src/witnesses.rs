@@ -1,11 +1,13 @@
 //! A standby's view of the leader through a few hosts, its *witnesses*.
 //!
 //! The standby's own connection to the leader may be good while hosts are kept waiting, or broken while they are not.
+//!
+//! The witnesses may all be down, or of no use. So a question that any one host can settle is put to the other hosts too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, Error, LogId, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
@@ -14,8 +16,8 @@ use anabranch_wire::calls::health::{Component, Probe, Verdict};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::Peer;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::leader::{Surroundings, follow_links, host_records};
@@ -25,9 +27,16 @@ use crate::policy::Health;
 const WITNESSES: usize = 7;
 
 /// Every controller chooses the same. So two cannot each find a majority that reaches it and not the other.
-fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address)> {
-    let staying = hosts.into_iter().filter(|host| !host.draining);
-    staying.take(WITNESSES).map(|host| (host.name, host.address)).collect()
+fn choose(hosts: &[HostRecord]) -> Vec<(NodeName, Address)> {
+    let staying = hosts.iter().filter(|host| !host.draining);
+    staying.take(WITNESSES).map(|host| (host.name.clone(), host.address.clone())).collect()
+}
+
+/// The hosts that are not witnesses.
+fn others(hosts: &[HostRecord]) -> Vec<(NodeName, Address)> {
+    let witnesses = choose(hosts);
+    let all = hosts.iter().map(|host| (host.name.clone(), host.address.clone()));
+    all.filter(|host| !witnesses.contains(host)).collect()
 }
 
 /// Waits until most witnesses find that the leader should be replaced, and says why.
@@ -36,6 +45,70 @@ fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address
 /// If this controller, or a leader that it heard, `lacked_an_owner` for some container in the last term, the majority
 /// that it reaches is likely to be of little use. Then a leader that may reach the other hosts is spared too.
 pub async fn find_fault(
+    around: &Surroundings,
+    leader: &Address,
+    standing: watch::Receiver<Standing>,
+    slow_from: Instant,
+    lacked_an_owner: bool,
+) -> Verdict {
+    tokio::select! {
+        biased;
+        verdict = hear_witnesses(around, leader, standing.clone(), slow_from, lacked_an_owner) => verdict,
+        () = find_needed_host(around, leader, standing, slow_from) => Verdict::CutOffFromHosts,
+    }
+}
+
+/// Waits until the leader lacks hosts that can serve, and a host that is no witness reaches this controller and not it.
+async fn find_needed_host(
+    around: &Surroundings,
+    leader: &Address,
+    mut standing: watch::Receiver<Standing>,
+    slow_from: Instant,
+) {
+    let Surroundings { env, settings, snapshot_bytes, .. } = around;
+    let subject = Component::Controller(leader.clone());
+    loop {
+        let present = *standing.borrow_and_update();
+        let search = async {
+            let from = match present {
+                Standing::WithoutHosts => env.now() + settings.patience,
+                Standing::WithoutOwner => slow_from,
+                _ => return std::future::pending().await,
+            };
+            let (mut records, (sender, mut reports)) =
+                (pin!(host_records(around.clone())), mpsc::unbounded_channel());
+            let have_probed = |(host, address): (NodeName, Address)| {
+                let (sender, peer) = (sender.clone(), around.peers.node(&host, &address));
+                let deliver = move |links| drop(sender.send(links));
+                env.spawn(follow_links(around.clone(), peer, Some(leader.clone()), deliver))
+            };
+            let mut _probes = Vec::new();
+            loop {
+                let links = tokio::select! {
+                    biased;
+                    Some(records) = records.next() => {
+                        _probes = others(&records).into_iter().map(have_probed).collect();
+                        continue;
+                    }
+                    Some(links) = reports.recv() => links,
+                };
+                let long = Some(2 * settings.silence_timeout(snapshot_bytes.load(Relaxed)));
+                let is_needed = present == Standing::WithoutHosts
+                    || links.iter().any(|it| it.subject == subject && it.unanswered_age >= long);
+                if is_needed && env.now() >= from {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            true = standing.wait_for(|it| *it != present).map(|it| it.is_ok()) => {}
+            () = search => return,
+        }
+    }
+}
+
+async fn hear_witnesses(
     around: &Surroundings,
     leader: &Address,
     standing: watch::Receiver<Standing>,
@@ -55,12 +128,13 @@ pub async fn find_fault(
     };
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
     let (mut health, mut isolated_since, mut cut_since) = (Health::new(settings), None, None);
-    let mut heard_at = BTreeMap::new();
+    let (mut heard_at, mut has_others) = (BTreeMap::new(), false);
     loop {
         let (host, links) = tokio::select! {
             biased;
             Some(records) = records.next() => {
-                let chosen = choose(records);
+                let chosen = choose(&records);
+                has_others = records.len() > chosen.len();
                 if chosen != witnesses {
                     heard_at = chosen.iter().map(|(host, _)| (host.clone(), env.now())).collect();
                     (_leader_probes, own_probes, witnesses) = (have_probed(leader, &chosen), None, chosen);
@@ -83,7 +157,8 @@ pub async fn find_fault(
             let (since, _) = own_probes.get_or_insert_with(|| (now, have_probed(logs.address(), &witnesses)));
             let is_quicker =
                 now > *since + 2 * settings.report_interval && is_majority(evidence.votes(&itself).in_favour);
-            let may_serve_a_few = evidence.is_answering(&leader) || evidence.observers() < witnesses.len();
+            let may_serve_a_few =
+                has_others || evidence.is_answering(&leader) || evidence.observers() < witnesses.len();
             match evidence.verdict(&leader) {
                 Some(Verdict::Silent) if lacked_an_owner && may_serve_a_few && now < slow_from => {}
                 Some(Verdict::Silent) if lacked_an_owner && may_serve_a_few => {
@@ -118,11 +193,10 @@ pub async fn find_fault(
     }
 }
 
-/// Judges a leader that serves by the status that it gives through a witness, for which it needs the registry.
+/// Judges a leader that serves by the status that it gives through a host, for which it needs the registry.
 pub async fn infer_standing(around: &Surroundings) -> Standing {
-    let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
-    let ask = |(host, address): (NodeName, Address)| around.peers.node(&host, &address).call(&GetStatus);
-    let answers = FuturesUnordered::from_iter(choose(hosts).into_iter().map(ask));
+    let ask = async |host: Peer| host.call(&GetStatus).await;
+    let answers = ask_all(around, around.settings.takeover_patience / 2, &ask).await;
     let mut statuses = answers.filter_map(|answer| std::future::ready(answer.ok()));
     let status = around.env.timeout(around.settings.takeover_patience, statuses.next()).await.flatten();
     let Some(status) = status.filter(|it| !it.leader_lacks_registry) else {
@@ -135,7 +209,7 @@ pub async fn infer_standing(around: &Surroundings) -> Standing {
     if status.logs.iter().all(|it| is_owned(it.log)) { Standing::Sound } else { Standing::WithoutOwner }
 }
 
-/// Waits until a question through some witness is answered. Only a leader that can write its log answers one.
+/// Waits until a question through some host is answered. Only a leader that can write its log answers one.
 pub async fn reach_leader(around: Surroundings) {
     let ask = async |witness: Peer| {
         let answer = witness.call(&GetOutcome { txn: TxnId::default() }).await;
@@ -144,19 +218,35 @@ pub async fn reach_leader(around: Surroundings) {
     ask_until_one_agrees(&around, ask).await
 }
 
-/// Waits until some witness answers. That needs nothing of the leader, whose log may be full.
+/// Waits until some host answers. That needs nothing of the leader, whose log may be full.
 pub async fn reach_a_witness(around: &Surroundings) {
     ask_until_one_agrees(around, async |witness: Peer| witness.call(&Probe).await.is_ok()).await
 }
 
 async fn ask_until_one_agrees<F: Future<Output = bool>>(around: &Surroundings, ask: impl Fn(Peer) -> F) {
-    let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
-    let keep_asking = async |(host, address): (NodeName, Address)| {
-        while !ask(around.peers.node(&host, &address)).await {
+    let keep_asking = async |host: Peer| {
+        while !ask(host.clone()).await {
             around.env.sleep(around.settings.tick).await;
         }
     };
-    if FuturesUnordered::from_iter(choose(hosts).into_iter().map(keep_asking)).next().await.is_none() {
+    if ask_all(around, around.settings.tick / 4, &keep_asking).await.next().await.is_none() {
         std::future::pending().await
     }
+}
+
+/// The witnesses have a `head_start`, so that the other hosts are seldom troubled.
+async fn ask_all<F: Future>(
+    around: &Surroundings,
+    head_start: Duration,
+    ask: &impl Fn(Peer) -> F,
+) -> FuturesUnordered<impl Future<Output = F::Output>> {
+    let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
+    let witnesses = choose(&hosts).into_iter().map(|host| (host, None));
+    let all = witnesses.chain(others(&hosts).into_iter().map(|host| (host, Some(head_start))));
+    FuturesUnordered::from_iter(all.map(|((host, address), wait)| async move {
+        if let Some(wait) = wait {
+            around.env.sleep(wait).await;
+        }
+        ask(around.peers.node(&host, &address)).await
+    }))
 }
