@@ -7,6 +7,7 @@ mod accounts;
 mod groups;
 mod merging;
 mod queues;
+mod random_stories;
 mod requests;
 mod retention;
 mod scales;
