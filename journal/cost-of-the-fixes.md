@@ -155,5 +155,6 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - In S3, each put and listing takes one more round trip. An object that the manifest lists over 4 s after its put began waits for one more read ([11](bugs/11-old-copy-of-storage.md)).
 - One bit of the badge's nonce says whether its host had passed the challenge ([114](bugs/114-no-deletions-from-full-storage.md)).
 - The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).
+- If most hosts have lacked long-term storage for 30 s, the few that reach it get all the load ([129](bugs/129-most-hosts-without-storage.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -73,6 +73,5 @@ rebase and with more seeds, one in five still stalled, some until the links were
 - Probes and reports cost about 5% of the score on three hosts, where one was expected. A guess is that waking a sleeping thread is what costs, so probes that rode on the log's 10 ms interval might be nearly free.
 - A host more than about 6 ms further away than its peers counts as slow for good.
 - The simulator gives work no CPU time, so only runs on real processes exercise the excuse for busy nodes. A burst of work under 100 ms is not excused, so a client that can cause many might have a host found slow.
-- A host whose uploads fail while its reads succeed is not found cut off from storage.
 - A successor's copy of the state is not counted toward `--memory`.
 - Standbys ask the first seven hosts by name. If four of those are down, a frozen leader is found only by the standby's own timeout, after a second.

@@ -26,6 +26,8 @@ const CALM_COMPLAINTS: f64 = 1.0;
 pub const SUSPICIONS_PER_TIMEOUT: u32 = 3;
 /// Storage that is overloaded for all may fail one host's probe, or two, by chance.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(6);
+/// After this long, one host that storage answers is proof enough. The others' logs would in time stop all writes.
+const LONG_STORAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Timers that are later than this on average have met stalls.
 const TIMER_NOISE: Duration = Duration::from_millis(2);
 /// A probe waits through the stalls of both its ends, which may alternate, and a timer only through a part of one.
@@ -58,6 +60,11 @@ impl<'a> Edge<'a> {
 
     fn complaints(&self) -> f64 {
         self.link.complaints.len() as f64
+    }
+
+    /// One that has lately been stalled itself is no witness, since after an outage they come back one by one.
+    fn is_answered_after(&self, moment: Instant) -> bool {
+        self.link.stalled.is_none() && self.ago(self.link.report.answered_age) >= Some(moment)
     }
 
     fn ago(&self, age: Option<Duration>) -> Option<Instant> {
@@ -225,7 +232,7 @@ impl<'a> Evidence<'a> {
             Some(Verdict::Silent)
         } else if is_cut_off(LinkKind::Appends, 2 * self.silence_timeout) {
             Some(Verdict::CutOffFromLogServers)
-        } else if is_cut_off(LinkKind::Storage, STORAGE_TIMEOUT) {
+        } else if is_cut_off(LinkKind::Storage, STORAGE_TIMEOUT) || self.has_long_lacked_storage(node) {
             Some(Verdict::CutOffFromStorage)
         } else {
             self.slowness(node)
@@ -260,6 +267,15 @@ impl<'a> Evidence<'a> {
         self.outbound.get(node).into_iter().flatten().filter(is_lost).count()
     }
 
+    fn has_long_lacked_storage(&self, node: &Component) -> bool {
+        most(&self.outbound(node, LinkKind::Storage), 1, |edge| {
+            let age = edge.link.report.unanswered_age.filter(|age| *age >= LONG_STORAGE_TIMEOUT);
+            let Some(since) = edge.ago(age) else { return false };
+            let witnesses = self.inbound(&Component::Storage);
+            witnesses.iter().any(|it| it.is_answered_after(since + LONG_STORAGE_TIMEOUT / 2))
+        })
+    }
+
     /// A few connections can stall by chance, so this takes twice as long unless nothing at all is heard from the node.
     fn is_silent(&self, node: &Component) -> bool {
         let inbound = self.inbound(node);
@@ -270,17 +286,13 @@ impl<'a> Evidence<'a> {
     }
 
     /// Whether a link has waited for `timeout`, while its subject went on answering most of its other observers.
-    ///
-    /// One that has lately been stalled itself is no witness, since after an outage they come back one by one.
     fn waits_alone(&self, edge: &Edge<'_>, timeout: Duration) -> bool {
         let Some(since) = edge.ago(edge.link.report.unanswered_age.filter(|age| *age >= timeout)) else {
             return false;
         };
         let mut witnesses = self.inbound(edge.subject());
         witnesses.retain(|it| it.observer != edge.observer);
-        most(&witnesses, 1, |it| {
-            it.link.stalled.is_none() && it.ago(it.link.report.answered_age) >= Some(since + timeout / 2)
-        })
+        most(&witnesses, 1, |it| it.is_answered_after(since + timeout / 2))
     }
 
     /// A host's own probes count too, since a bad network delays both. Its appends do not: they grow with its load.

@@ -100,3 +100,24 @@ fn a_client_finds_a_drained_host_that_has_been_given_the_containers_back() {
         require_progress(&rig).await
     });
 }
+
+/// The load is three times the budget.
+#[test]
+fn writes_go_on_though_most_hosts_have_lost_long_term_storage() {
+    for (hosts, most) in [(3, 2), (8, 7)] {
+        without_and_with_the_fault(1, async |world, has_fault| {
+            let rig = start(world, with_budget(8 << 20, sized(hosts, 3))).await;
+            let (storage, hosts) = (world.node("files-0"), rig.deployment.hosts());
+            let cut_off = &hosts[..if has_fault { most } else { 1 }];
+            cut_off.iter().for_each(|host| world.cut(&host.node, &storage));
+            for round in 0..250 {
+                let written = world.env().timeout(TEN_MINUTES, rig.write(KEYS, 4000)).await;
+                written.ok_or(format!("round {round} was not acknowledged in 10 minutes"))?.unwrap();
+            }
+            cut_off.iter().for_each(|host| world.mend(&host.node, &storage));
+            rig.deployment.finish("a whole cluster", rig.client.wait_until_whole(3, |_| {})).await;
+            rig.audit().await;
+            Ok(())
+        });
+    }
+}
