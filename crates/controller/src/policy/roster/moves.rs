@@ -70,7 +70,8 @@ impl Roster {
         now: Instant,
     ) -> Option<Plan> {
         let (phase, is_down) = (self.phase(container, seat), !placement.hosts.contains_key(&seat.host));
-        self.track_outage(container, seat, phase.as_ref(), now);
+        let is_makeshift = placement.verdict_on(&seat.host).is_some_and(|it| it.still_serves());
+        self.track_outage(container, seat, phase.as_ref(), is_makeshift, now);
         if let Some(reach) = self.reach_while_awaiting_proof(container, seat).filter(|_| !is_down) {
             return self.plan_search(container, seat, reach, placement, now);
         }
@@ -243,9 +244,21 @@ impl Roster {
         now >= contact.registry_changed_at + self.settings.settle_time
     }
 
-    fn track_outage(&mut self, container: ContainerId, seat: &Seat, phase: Option<&Phase>, now: Instant) {
+    /// Tries go on being counted while the owner `is_makeshift`. The container will soon leave it again, and a takeover that
+    /// is only slow must not be broken off each time as early as the last.
+    fn track_outage(
+        &mut self,
+        container: ContainerId,
+        seat: &Seat,
+        phase: Option<&Phase>,
+        is_makeshift: bool,
+        now: Instant,
+    ) {
         if matches!(phase, Some(Phase::Serving | Phase::Halted(_))) {
-            self.outages.remove(&container);
+            match self.outages.get_mut(&container).filter(|_| is_makeshift) {
+                Some(outage) => (outage.began, outage.unexcused_since) = (now, now),
+                None => _ = self.outages.remove(&container),
+            }
             return;
         }
         let is_in_touch = self.is_in_touch(&seat.host);
