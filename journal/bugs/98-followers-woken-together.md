@@ -29,4 +29,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review only read it, and found nothing.
