@@ -108,7 +108,14 @@ impl Roster {
                     && !(has_owner_failed || is_overdue || self.contacts[&seat.host].lacks_registry)
                     && !self.contacts[&seat.host].out_of_reach.contains(&container)
                     && self.contacts[&successor].reach.get(&container) != Some(&Reach::ALL);
-                Some(if may_recover { Plan::Prepare(successor) } else { hand_over(successor) })
+                let may_be_frozen = !is_overdue
+                    && has_failed(placement, &successor)
+                    && !self.has_reported_during_try(&successor, container);
+                Some(if may_recover || may_be_frozen {
+                    Plan::Prepare(successor)
+                } else {
+                    hand_over(successor)
+                })
             }
             Some(Phase::Serving) if partner.is_some() => partner.cloned().map(Plan::HandOver),
             _ if has_owner_failed && other().is_some_and(|it| is_fit(&it)) => other().map(hand_over),
@@ -225,6 +232,11 @@ impl Roster {
     fn is_takeover_hopeless(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
         matches!(self.phase(container, seat), Some(Phase::TakingOver(_)))
             && self.is_out_of_reach(container, seat, now)
+    }
+
+    /// What a host said of its readiness before that may be its last word.
+    fn has_reported_during_try(&self, host: &NodeName, container: ContainerId) -> bool {
+        self.outages.get(&container).is_some_and(|it| self.contacts[host].reported_at > it.tried_at)
     }
 
     fn lacks_storage(&self, host: &NodeName) -> bool {

@@ -229,3 +229,19 @@ fn container_whose_log_only_a_silent_host_reaches_does_not_go_back_and_forth() {
     hosts.find_sick("b", Verdict::Silent);
     assert!(hosts.after(0).iter().all(|(container, ..)| *container == 1));
 }
+
+#[test]
+fn host_found_silent_gets_a_container_that_no_other_can_take_over_once_it_is_heard_again_and_keeps_it() {
+    let mut hosts = Hosts::new();
+    hosts.report("a", &[(0, 1, Phase::TakingOver(None))]);
+    for host in ["a", "c"] {
+        hosts.roster.record_readiness(&name(host), Vec::new(), vec![ContainerId(0)], hosts.now);
+    }
+    hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[0]);
+    hosts.find_sick("b", Verdict::Silent);
+    assert_eq!((hosts.after(0), hosts.after(1)), (vec![], vec![]));
+    hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[0]);
+    assert_eq!(hosts.after(0), [(0, name("b"), 2)]);
+    hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
+    assert_eq!((hosts.after(0), hosts.after(100)), (vec![], vec![]));
+}
