@@ -12,8 +12,8 @@ impl Container {
     pub(super) fn page_out_to_log(&self, durable: Lsn, planned: impl Fn(StreamId) -> Lsn) {
         let mut core = self.core.lock();
         self.work.notify_one();
-        for (stream, runs) in core.state().runs().logged_by_stream() {
-            let planned = planned(stream).min(durable);
+        for (stream, runs) in core.state().pageable_runs() {
+            let (planned, mut items) = (planned(stream).min(durable), Vec::new());
             for mut rest in [Lsn(0)..planned, planned..durable] {
                 while let Some(shelf) = core.state().shelves().get(&stream)
                     && let Some((entries, _)) = shelf.next_batch(rest.clone(), self.settings.object_bytes)
@@ -23,14 +23,15 @@ impl Container {
                     if shelf.can_join(&entries) && !core.propose_if_room(join, &[]) {
                         return;
                     }
-                    for (run, range) in core.state().due_log_pages(&runs, &entries) {
-                        let (record, page) = core.state().log_page(run, range);
-                        if !core.propose_if_room(record, &page) {
-                            return;
-                        }
-                        self.env.count("index_paged_to_log");
-                    }
+                    items.push(entries);
                 }
+            }
+            for (run, range) in core.state().due_log_pages(&runs, &items) {
+                let (record, page) = core.state().log_page(run, range);
+                if !core.propose_if_room(record, &page) {
+                    return;
+                }
+                self.env.count("index_paged_to_log");
             }
         }
     }

@@ -5,10 +5,11 @@
 //! entries that the stream's backlog has joined into one item, which is planned all at once and released all at once.
 //! That item also keeps the page's own entry, which is later, in the log.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{Lsn, Result, codec};
+use anabranch_model::{Lsn, Result, StreamId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::run::{Extent, Located, RunId, locate_logged};
@@ -73,13 +74,21 @@ impl LogPage {
 }
 
 impl State {
-    /// The extents that are worth a page each, of those that these runs have in `entries`.
-    pub fn due_log_pages(&self, runs: &[RunId], entries: &Range<Lsn>) -> Vec<(RunId, Range<u64>)> {
+    /// The runs that have enough extents for a page. Small commits leave very many that have not.
+    pub fn pageable_runs(&self) -> BTreeMap<StreamId, Vec<RunId>> {
+        self.runs.logged_by_stream(LEAST_EXTENTS)
+    }
+
+    /// The extents that are worth a page each, of those that these runs have in `items`, which are the first of their
+    /// stream's backlog. Each run is looked at once, since there may be a million of them and hundreds of items.
+    pub fn due_log_pages(&self, runs: &[RunId], items: &[Range<Lsn>]) -> Vec<(RunId, Range<u64>)> {
+        let entries = Lsn(0)..items.last().map_or(Lsn(0), |it| it.end);
+        let kind = |it: InLog| (items.partition_point(|item| item.end <= it.first()), it.level());
         let mut due = Vec::new();
         for &id in runs {
             let run = self.runs.get(id);
-            let extents = Vec::from_iter(run.logged.range(run.logged_in(entries)));
-            let alike = extents.chunk_by(|a, b| a.within.level() == b.within.level());
+            let extents = Vec::from_iter(run.logged.range(run.logged_in(&entries)));
+            let alike = extents.chunk_by(|a, b| kind(a.within) == kind(b.within));
             for page in alike.flat_map(|it| it.chunks(MOST_EXTENTS)).filter(|it| it.len() >= LEAST_EXTENTS) {
                 let range = page[0].start..page[page.len() - 1].end();
                 if u32::try_from(range.end - range.start).is_ok() {

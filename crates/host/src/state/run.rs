@@ -167,10 +167,10 @@ impl Runs {
         self.scan().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
     }
 
-    /// Those that have extents in the log, in order.
-    pub fn logged_by_stream(&self) -> BTreeMap<StreamId, Vec<RunId>> {
+    /// Those that have at least so many extents in the log, in order.
+    pub fn logged_by_stream(&self, least_extents: usize) -> BTreeMap<StreamId, Vec<RunId>> {
         let mut streams = BTreeMap::<_, Vec<_>>::new();
-        for (id, run) in self.scan().filter(|(_, run)| !run.logged.is_empty()) {
+        for (id, run) in self.scan().filter(|(_, run)| run.logged.len() >= least_extents) {
             streams.entry(run.stream).or_default().push(*id);
         }
         streams.values_mut().for_each(|runs| runs.sort_unstable());

@@ -87,3 +87,21 @@ fn appends_go_on_without_the_registry_though_each_object_has_little_of_each_of_m
         }
     });
 }
+
+/// Each commit leaves a run with one extent in each segment, and a page covers only one run.
+#[test]
+#[should_panic(expected = "commits stopped")] // Known bug 113
+fn small_commits_go_on_without_the_registry_while_the_log_has_room() {
+    World::run(0, async |world| {
+        let rig = start_without_the_registry(&world, 8, 256 << 10).await;
+        for round in 0..600 {
+            let commit = async {
+                let mut transaction = rig.client.begin(AGES).await?;
+                rig.fill(&mut transaction, 24).await?;
+                rig.commit(&mut transaction).await
+            };
+            let saved = world.env().timeout(120 * SECOND, commit).await;
+            saved.unwrap_or_else(|| panic!("commits stopped in round {round}")).unwrap();
+        }
+    });
+}

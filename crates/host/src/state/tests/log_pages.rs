@@ -39,22 +39,38 @@ impl Bench {
 
     /// Gives the number of pages.
     fn page_out(&mut self, planned: Lsn, limit_bytes: u64) -> usize {
-        let runs = self.state.runs().logged_by_stream().remove(&STREAM).unwrap_or_default();
-        let mut pages = 0;
+        let runs = self.state.pageable_runs().remove(&STREAM).unwrap_or_default();
+        let mut items = Vec::new();
         for mut rest in [Lsn(0)..planned, planned..Lsn(u64::MAX)] {
             while let Some((entries, _)) = self.state.shelves()[&STREAM].next_batch(rest.clone(), limit_bytes)
             {
                 rest.start = entries.end;
                 self.apply(&Record::JoinBacklog { stream: STREAM, entries: entries.clone() }, &[]);
-                for (run, range) in self.state.due_log_pages(&runs, &entries) {
-                    let (record, page) = self.state.log_page(run, range);
-                    self.apply(&record, &page);
-                    pages += 1;
-                }
+                items.push(entries);
             }
         }
-        pages
+        let due = self.state.due_log_pages(&runs, &items);
+        for (run, range) in due.clone() {
+            let (record, page) = self.state.log_page(run, range);
+            self.apply(&record, &page);
+        }
+        due.len()
     }
+}
+
+/// The container serves nothing while it pages, and does so every second for as long as its index is crowded.
+#[test]
+fn paging_does_not_go_through_the_runs_that_small_commits_leave() {
+    let (mut bench, event) = (Bench::with_segments(1), event(b"x"));
+    for txn in 1..=100 {
+        bench.append(1, to_shadow(txn, 0), &event).unwrap();
+        bench.order(merge(txn, 1, event.len()));
+    }
+    for sequence in 1..=4 {
+        bench.append(1, numbered(1, 0, sequence..=sequence, 1), &event).unwrap();
+    }
+    assert_eq!(bench.state.pageable_runs()[&STREAM].len(), 1);
+    assert_eq!(bench.page_out(Lsn(0), u64::MAX), 1);
 }
 
 #[test]
