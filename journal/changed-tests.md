@@ -182,10 +182,32 @@ Another review checked that against the diff: the same bytes go in the same reco
 
 ### Bug 35: a put's limit takes the object's name
 
-`a_put_of_any_length_comes_to_succeed_and_the_limit_falls_when_puts_are_prompt_again` passes a fixed name to `PutTimeouts::limit`. Its times and assertions are the same. Nobody else has checked that yet.
+`a_put_of_any_length_comes_to_succeed_and_the_limit_falls_when_puts_are_prompt_again` passes a fixed name to `PutTimeouts::limit`. Its times and assertions are the same. An independent review checked that against the diff, and agrees.
+A put that succeeds drops its name's own limit, so the later assertions still test the limit for a size.
+
 ### Bugs 113, 117 and 118
 - Three tests lost their marks as expected to fail. Bug 118's shares its body with a new test, and has the same load, seed and limit.
 - The unit tests of a container's state make an object through the same helper with which they read.
+- **Replaced:** `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget` allowed a backlog twice as long with large snapshots as with small ones. So it failed if the small case gained more, and one stream's share varies widely.
+  Bug 118's fix takes the small case from 11.8 s to 2.7 s, and the large one from 15.8 s to 6.0 s. The test now holds the large case to 23.6 s, which is what it allowed before, and the small one to 11.8 s, which is new. The load and the seed are the same.
+  An independent review found that as strict in time, though it did not hold the ratio.
+  A check was then added that the twelve other writers keep over half of their rate. They make 68 rounds for 96. Without bug 110's allowance for snapshots they make 44 for 93, and only this check fails.
+- `a_large_event_is_stored_in_a_detour_while_others_saturate_a_small_log`, which is new, at first stopped a host and required that a client made a detour. Whether it did was chance. The test now writes six detours itself.
+
+A second independent review ran that test with bug 110's allowance for snapshots and without, on six seeds at each of two commits whose draws differ.
+
+| runs that fail | with the allowance | without it |
+| --- | --- | --- |
+| the old ratio | 5 of 12 | 12 of 12 |
+| the limit of 23.6 s | 0 of 12 | 1 of 12 |
+| the other writers' rate, at one commit | 0 of 6 | 5 of 6 |
+
+- **The old test was wrong.** It divided by one run of the small case, which takes from 1.3 to 5.6 s, so it fails by chance and whenever only that case gets faster. The large case takes 2.4 to 8.7 s, where it took 15.8 s when the ratio held.
+  So it was not restored, though seed 0 passes it at both commits. The same ratio over the sums of six seeds was tried, and came to 1.25 and to 2.08. **So one stream does not reliably keep half its rate,** which no document promises.
+- **The fixed limit was weaker,** since it hardly notices that the fix is gone. The review added `a_backlog_is_written_promptly_though_snapshots_take_a_fifth_of_the_budget`, which has the same load and holds the mean of six seeds to half of that limit.
+  Those means were 4.1 and 5.8 s with the allowance, and 15.4 and 18.4 s without. Nobody else has checked that test.
+- The review read the other changes of this section against their diffs, and found them as strict.
+
 ### Bugs 74 and 114: folders, receipts and spares
 - `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` and `a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` lost their marks, and are otherwise the same.
   Four lines of the first one's helper moved into a method. A simulated disk's identity is its node's, so that test is of copied files. A new one, which is expected to fail, has the original's own identities.
@@ -202,8 +224,10 @@ Another review checked that against the diff: the same bytes go in the same reco
 ### Bugs 73 and 119
 
 - Four tests in `unwitnessed.rs` lost their marks as expected to fail, and three of its helpers are now shared with `witnesses.rs`. Nothing else in it changed.
-- **Replaced:** `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget` allowed a backlog twice as long with large snapshots as with small ones. So it failed if the small case gained more, and one stream's share varies widely.
-  Bug 118's fix takes the small case from 11.8 s to 2.7 s, and the large one from 15.8 s to 6.0 s. The test now holds the large case to 23.6 s, which is what it allowed before, and the small one to 11.8 s, which is new. The load and the seed are the same.
-  An independent review found that as strict in time, though it did not hold the ratio.
-  A check was then added that the twelve other writers keep over half of their rate. They make 68 rounds for 96. Without bug 110's allowance for snapshots they make 44 for 93, and only this check fails.
-- `a_large_event_is_stored_in_a_detour_while_others_saturate_a_small_log`, which is new, at first stopped a host and required that a client made a detour. Whether it did was chance. The test now writes six detours itself.
+
+An independent review read the last four sections against their diffs. Marks, helpers and fields changed as described. The flooded node's test claims less than it did, since the node now has a history.
+Without one it cannot be told from a slow machine, so the old test was wrong. The figures and the limit are the same.
+
+### Bug 140
+
+The helper `page_out` of the state's unit tests joins all items before it makes pages, as a container now does. Their seeds, steps and assertions are the same. Nobody else has checked that.

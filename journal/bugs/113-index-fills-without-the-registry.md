@@ -1,6 +1,6 @@
 # Bug 113: without the registry, appends stop when the index is full, though the log has room
 
-**Fixed, but for streams with very many busy segments in one container.** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
+**Fixed, but for streams with very many busy segments in one container, and for very many small commits.** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
 
 ## How it showed
 
@@ -27,6 +27,9 @@ The index keeps at least one extent for each segment or shadow, and each object'
 over about 500 busy segments and shadows in one container. With 256 MB that is about 40. A budget that is ten times smaller allows ten times as many.
 To lift that, tiering would have to divide an item among several objects, by runs. That was designed, and not written for lack of time.
 
+Nor does paging help small commits, such as a stage's. Each leaves a run of its own in every segment that it writes to, and a page covers only one run. So commits stop once there are as many of those as the index holds.
+With ten commits a second to 16 segments of a container, that is by arithmetic after three and a half hours without the registry, or 50 minutes with 256 MB. Pages would have to list a segment's spans. That has not been tried.
+
 ## Cost
 
 - A container's log has two new kinds of record, and its snapshot has one more byte for each extent in the log and each item of a backlog. An extent takes 40 bytes of memory, where it took 24.
@@ -50,3 +53,11 @@ Other ways were only thought through.
 - In `pipeline`, `many_small_appends_go_on_without_the_registry_while_the_log_has_room` was expected to fail, and is otherwise unchanged.
 - Its module `log_pages` reads, merges and tiers what has been paged out, with a small cache and across takeovers. Its test `appends_go_on_without_the_registry_though_each_object_has_little_of_each_of_many_segments` is expected to fail.
 - `cargo test --workspace --lib log_pages` lets pages fall anywhere among plans, records, merges, truncations and takeovers, and empties each entry as soon as the state allows.
+
+## Attempt to break it
+
+An independent review made owners page all the time, from two extents on, and sent one append in twenty straight into an object. The storms then have pages amid truncations, snapshots, retention, deletions, scales and takeovers.
+820 seeds of `pipeline` and 700 of `redelivery` passed, and 200 more of `pipeline` with the fix of bug 140. Salvage was only read.
+
+It found two things. Paging could freeze a host, which is [bug 140](140-paging-freezes-a-host.md). And small commits still stop: `small_commits_go_on_without_the_registry_while_the_log_has_room`
+stops at the 248th of 600, and is expected to fail. With the registry it passes.

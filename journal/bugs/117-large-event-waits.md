@@ -35,3 +35,8 @@ In `cargo test --workspace --test containers large_`:
 - Such an event waits for a put and for the registry, and is not slowed by the throttle. Its sender's later appends to that segment are turned back meanwhile, and sent again.
 - Large events may take half of the memory for appends that bypass the log. Beyond that they are turned back as before.
 - An event whose writer gave up may be stored later, where it was turned back. The guarantees allow that of any event that waits at a host.
+
+## Attempt to break it
+
+An independent review sent one append in twenty this way, whatever its size and the room, and also paged the index all the time. 1,020 seeds of the `pipeline` storm passed, and 700 of `redelivery`. The first 120 held 1,926 appends.
+It read how a held append meets its writer's later ones, retries, counts, seals, aborts, deletions, outages and the collector, and found no hole.

@@ -85,3 +85,7 @@ While a log is over half full it makes more and smaller objects, 1,015 in place 
   Without the pause between two writes of the manifest, the test took just as long.
 - [Bug 94](94-cuts-behind-pulls.md)'s share for pulls was only read. It applies while a log is throttled, and a stage's output cannot be read until it has been pulled, so giving pulls less would not help stages.
   Its 152 s with three hosts is on storage that is itself the limit, which the containers share evenly. That was not run again.
+
+## Attempt to break it
+
+An independent review read both changes, and ran bug 110's load on six seeds at two commits. Every backlog was written in under 9 s. It ran no fault aimed at this fix.

@@ -37,4 +37,4 @@ Nothing.
 
 ## Attempt to break it
 
-Nobody else has attacked the repair.
+An independent review only read the fix, and found no hole.

@@ -31,4 +31,4 @@ A relay may hold a further 32nd of `--memory`.
 
 ## Attempt to break it
 
-Nobody else has attacked the repair.
+An independent review only read the fix. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.

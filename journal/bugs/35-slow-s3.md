@@ -31,4 +31,4 @@ An independent review only read the fix. A limit is kept for each size and read 
 A second review also only read it.
 
 A third review broke it. A prompt put of about the same size set the limit back to 30 s before each retry, so an object for whose name alone the store was slow was never stored. That held up its stream's tiering, and so its container's log.
-An object that meets its limit now keeps the doubled one for itself. `one_slow_object_comes_to_be_stored_though_others_of_its_size_are_prompt`, a unit test, fails without that. Nobody else has attacked this repair.
+An object that meets its limit now keeps the doubled one for itself. `one_slow_object_comes_to_be_stored_though_others_of_its_size_are_prompt`, a unit test, fails without that. A fourth review read this repair and ran its unit tests, and found no hole.

@@ -44,8 +44,8 @@ async fn write_and_flush(stream: &Stream, events: u32, keys: u32) {
 
 /// Storage takes any amount, and other streams' writers send all that they can. Also gives how many rounds those made
 /// in the first five seconds.
-fn time_a_backlog(has_large_snapshots: bool) -> (Duration, u32) {
-    World::run(0, async |world| {
+fn time_a_backlog(seed: u64, has_large_snapshots: bool) -> (Duration, u32) {
+    World::run(seed, async |world| {
         let mut tuning = Tuning { hosts: 3, ..Tuning::default() };
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, 256 << 10);
         (tuning.host.containers, tuning.host.object_bytes) = (2, 512 << 10);
@@ -82,7 +82,7 @@ fn time_a_backlog(has_large_snapshots: bool) -> (Duration, u32) {
 /// One stream's share varies widely from run to run. So its backlog has a fixed limit, and all writers' rates are compared.
 #[test]
 fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
-    let [(before, rounds_before), (after, rounds)] = [false, true].map(time_a_backlog);
+    let [(before, rounds_before), (after, rounds)] = [false, true].map(|it| time_a_backlog(0, it));
     println!("{before:.1?} and {rounds_before} rounds, and then {after:.1?} and {rounds}");
     assert!(
         2 * rounds > rounds_before,
@@ -90,6 +90,16 @@ fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
     );
     assert!(before < BACKLOG_TIME, "a backlog took {before:.1?} with small snapshots");
     assert!(after < 2 * BACKLOG_TIME, "a backlog took {after:.1?} with large snapshots");
+}
+
+/// One run's time varies too widely to show whether the throttle allows for snapshots, but the mean of several does.
+#[test]
+fn a_backlog_is_written_promptly_though_snapshots_take_a_fifth_of_the_budget() {
+    const SEEDS: u32 = 6;
+    let run = |seed: u32| std::thread::spawn(move || time_a_backlog(seed.into(), true).0);
+    let times = Vec::from_iter(Vec::from_iter((0..SEEDS).map(run)).into_iter().map(|it| it.join().unwrap()));
+    println!("{times:.1?}");
+    assert!(times.iter().sum::<Duration>() / SEEDS < BACKLOG_TIME, "backlogs took {times:.1?}");
 }
 
 /// Storage takes any amount, and snapshots are small. The event is within the limit.
