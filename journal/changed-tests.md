@@ -231,3 +231,6 @@ Without one it cannot be told from a slow machine, so the old test was wrong. Th
 ### Bug 140
 
 The helper `page_out` of the state's unit tests joins all items before it makes pages, as a container now does. Their seeds, steps and assertions are the same. Nobody else has checked that.
+### Bug 132: smaller outcomes
+`remembered_outcomes_count_and_leave_room_for_the_receipts_of_what_is_open` required that fewer than 100 outcomes fill a quota of 4,000 bytes. Making more fit is the fix, so it now requires fewer than 500.
+Each step still checks that the snapshot is no larger than what is charged, and the rest is the same. Nobody else has checked that yet.

@@ -156,5 +156,7 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - One bit of the badge's nonce says whether its host had passed the challenge ([114](bugs/114-no-deletions-from-full-storage.md)).
 - The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).
 - If most hosts have lacked long-term storage for 30 s, the few that reach it get all the load ([129](bugs/129-most-hosts-without-storage.md)).
+- The controller's snapshot changed. Cuts can take `transaction-bytes` a third past its total, and outcomes that fill it take more memory ([132](bugs/132-outcomes-fill-the-controller.md)).
+- A container's window for transactions waits eight round trips to grow, after an entry was late at its narrowest ([138](bugs/138-window-hovers.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Limits;
 
+/// Cuts have room of their own beside the limits on transactions' bytes, of one part in this many of each. So nothing
+/// that transactions hold keeps anyone from reading to the end, and cuts take nothing that is needed to finish one.
+const CUTS_OWN_ROOM: u64 = 3;
+
 /// Without security, or if a node made it, a thing belongs to no client. Only the totals bound those.
 pub type Owner = Option<ClientName>;
 
@@ -22,6 +26,8 @@ pub struct Accounts {
     total: Usage,
     /// Of those that hold anything.
     by_owner: BTreeMap<Owner, Usage>,
+    /// How much of that is for cuts under way, for each owner that has any.
+    pub(super) cut_bytes: BTreeMap<Owner, u64>,
 }
 
 /// What one thing is charged at present.
@@ -98,6 +104,12 @@ impl Bounds<'_> {
         let total = self.limits.total(resource);
         owner.as_ref().map_or(total, |client| three_quarters(total).min(self.quota(client, resource)))
     }
+
+    /// For the owner's cuts, and for everyone's.
+    pub(super) fn room_for_cuts(&self, owner: &Owner) -> (u64, u64) {
+        let resource = Resource::TransactionBytes;
+        (self.most(owner, resource) / CUTS_OWN_ROOM, self.limits.total(resource) / CUTS_OWN_ROOM)
+    }
 }
 
 impl Accounts {
@@ -109,6 +121,11 @@ impl Accounts {
         self.by_owner.iter().filter_map(|(owner, usage)| Some((owner.as_ref()?, usage)))
     }
 
+    /// What the owner's cuts take, and everyone's.
+    pub(super) fn cuts_of(&self, owner: &Owner) -> (u64, u64) {
+        (self.cut_bytes.get(owner).copied().unwrap_or(0), self.cut_bytes.values().sum())
+    }
+
     /// Besides its quota, a client is held to three quarters of what the others leave of the total. So however small
     /// the cluster or large the quota, there is something left for the next client.
     pub(super) fn require(
@@ -118,7 +135,15 @@ impl Accounts {
         purpose: Purpose,
         bounds: &Bounds,
     ) -> Result<()> {
-        let held = self.by_owner.get(owner).map_or(0, |usage| usage.get(resource));
+        let mut held = self.by_owner.get(owner).map_or(0, |usage| usage.get(resource));
+        let mut held_by_others = self.total(resource) - held;
+        if resource == Resource::TransactionBytes && purpose == Purpose::Continue {
+            let ((own_bytes, all_bytes), (own_room, all_room)) =
+                (self.cuts_of(owner), bounds.room_for_cuts(owner));
+            let excused = own_bytes.min(own_room);
+            held -= excused;
+            held_by_others -= (all_bytes - own_bytes).min(all_room - excused);
+        }
         let is_bytes = matches!(resource, Resource::MetadataBytes | Resource::TransactionBytes);
         let usable = |limit| match purpose {
             Purpose::Guest => limit / 2,
@@ -131,7 +156,7 @@ impl Accounts {
             return Err(Error::OverQuota { resource, limit });
         }
         let limit = bounds.limits.total(resource);
-        let left_by_others = limit.saturating_sub(self.total(resource) - held);
+        let left_by_others = limit.saturating_sub(held_by_others);
         if exceeds(if owner.is_some() { three_quarters(left_by_others) } else { left_by_others }) {
             return Err(Error::ClusterFull { resource, limit });
         }
@@ -145,7 +170,12 @@ impl Accounts {
         }
         bill.amounts.retain(|it| it.0 != resource);
         bill.amounts.extend((amount > 0).then_some((resource, amount)));
-        let account = self.by_owner.entry(bill.owner.clone()).or_default();
+        self.adjust(&bill.owner, resource, before, amount);
+    }
+
+    /// For a thing that was charged `before`, and is now charged `amount`.
+    pub(super) fn adjust(&mut self, owner: &Owner, resource: Resource, before: u64, amount: u64) {
+        let account = self.by_owner.entry(owner.clone()).or_default();
         for usage in [&mut self.total, &mut *account] {
             match usage.get(resource) + amount - before {
                 0 => usage.0.remove(&resource),
@@ -153,7 +183,7 @@ impl Accounts {
             };
         }
         if account.0.is_empty() {
-            self.by_owner.remove(&bill.owner);
+            self.by_owner.remove(owner);
         }
     }
 

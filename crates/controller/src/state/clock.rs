@@ -24,6 +24,11 @@ impl Uptime {
     pub fn since(self, earlier: Self) -> Duration {
         self.0.saturating_sub(earlier.0)
     }
+
+    /// The first whole second that is later.
+    pub(super) fn next_second(self) -> Self {
+        Self(Duration::from_secs(self.0.as_secs().saturating_add(1)))
+    }
 }
 
 impl Add<Duration> for Uptime {

@@ -31,8 +31,6 @@ pub struct Cuts {
     last: CutId,
     pending: BTreeMap<CutId, PendingCut>,
     orders: BTreeMap<(ContainerId, OrderNumber), CutId>,
-    /// What the pending ones take, for each owner that has any.
-    bytes: BTreeMap<Owner, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,7 +76,11 @@ impl State {
         let owner = bounds.client();
         self.require_cuttable(streams, &owner, &bounds.limits)?;
         let bytes = self.cut_bytes(streams, &owner);
-        self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
+        let ((own_bytes, all_bytes), (own_room, all_room)) =
+            (self.accounts.cuts_of(&owner), bounds.room_for_cuts(&owner));
+        if own_bytes + bytes > own_room || all_bytes + bytes > all_room {
+            self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
+        }
         self.require_share_for_cut(streams, &owner, bytes, bounds)?;
         Ok(self.cut_record(streams, owner, bounds))
     }
@@ -92,8 +94,7 @@ impl State {
         bytes: u64,
         bounds: &Bounds,
     ) -> Result<()> {
-        let (own_bytes, all_bytes) =
-            (self.cuts.bytes.get(owner).unwrap_or(&0), self.cuts.bytes.values().sum::<u64>());
+        let (own_bytes, all_bytes) = self.accounts.cuts_of(owner);
         let fits = own_bytes + bytes <= bounds.most(owner, TransactionBytes) / CUTS_SHARE
             && all_bytes + bytes <= bounds.limits.total(TransactionBytes) / CUTS_SHARE;
         match streams
@@ -155,7 +156,7 @@ impl State {
     pub(super) fn begin_cut(&mut self, streams: &[StreamId], retention_cuts: usize, owner: Owner) {
         let (bytes, mut bill) = (self.cut_bytes(streams, &owner), Bill::new(owner));
         self.accounts.set(&mut bill, TransactionBytes, bytes);
-        *self.cuts.bytes.entry(bill.owner.clone()).or_default() += bytes;
+        *self.accounts.cut_bytes.entry(bill.owner.clone()).or_default() += bytes;
         let mut cut = PendingCut { positions: Vec::new(), unmeasured: BTreeMap::new(), retention_cuts, bill };
         for (index, &id) in streams.iter().enumerate() {
             let stream = self.streams.stream_mut(id);
@@ -194,10 +195,10 @@ impl State {
             self.cuts.pending.insert(id, cut);
             return;
         }
-        let held = self.cuts.bytes.get_mut(&cut.bill.owner).expect("a pending cut is counted");
+        let held = self.accounts.cut_bytes.get_mut(&cut.bill.owner).expect("a pending cut is counted");
         *held -= cut.bill.get(TransactionBytes);
         if *held == 0 {
-            self.cuts.bytes.remove(&cut.bill.owner);
+            self.accounts.cut_bytes.remove(&cut.bill.owner);
         }
         self.accounts.clear(&mut cut.bill);
         // A deletion cancels merges and measurements alike, so what was measured of that stream means nothing.

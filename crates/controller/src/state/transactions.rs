@@ -3,7 +3,7 @@
 //! Ids are never used again, and a transaction leaves `open` by exactly one record. So a late or repeated request
 //! finds the one outcome, or that it has been forgotten, and can never touch a later transaction.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_model::Resource::{OpenTransactions as Undecided, TransactionBytes, TransactionSeconds};
@@ -18,17 +18,15 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
 use super::merging::Merging;
+use super::outcomes::{Outcome, Outcomes};
 use super::{Bounds, Change, Owner, Record, State, Uptime};
 
-/// What is kept of a transaction until it is forgotten, and of each of its participants, beside any names.
-const OUTCOME_BYTES: u64 = 40;
+/// What an unfinished transaction takes, and each of its participants, beside any names. Its outcome takes less.
+const UNFINISHED_BYTES: u64 = 104;
 const PARTICIPANT_BYTES: u64 = 28;
-/// What an unfinished one takes beyond that.
-const UNFINISHED_BYTES: u64 = 64;
 
 /// A round is shared only within one client, since no other may use its transaction.
 type Round = (Owner, GroupName, u64);
-type Outcome = Result<CommitNumber, AbortReason>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Transactions {
@@ -40,12 +38,10 @@ pub struct Transactions {
     /// Those that can still be joined.
     rounds: BTreeMap<Round, TxnId>,
     pub(super) merging: BTreeMap<TxnId, Merging>,
-    outcomes: BTreeMap<TxnId, Outcome>,
-    /// Kept as long as the outcome, so that a delayed request does not enlist a participant who will never speak.
+    outcomes: Outcomes,
+    /// Of the unfinished ones.
     attempts: BTreeMap<Attempt, Enlisted>,
-    /// What to forget, oldest first.
-    ended: VecDeque<(Uptime, TxnId, Vec<Attempt>)>,
-    /// Of every transaction that has not been forgotten.
+    /// Of the unfinished ones.
     bills: BTreeMap<TxnId, Bill>,
 }
 
@@ -103,7 +99,7 @@ impl Transactions {
 
     /// `None` if it is yet to begin, or has been forgotten.
     pub fn owner(&self, txn: TxnId) -> Option<&Owner> {
-        self.bills.get(&txn).map(|bill| &bill.owner)
+        self.bills.get(&txn).map(|bill| &bill.owner).or_else(|| self.outcomes.owner(txn))
     }
 
     pub(super) fn bill(&self, txn: TxnId) -> &Bill {
@@ -111,19 +107,22 @@ impl Transactions {
     }
 
     fn bill_mut(&mut self, txn: TxnId) -> &mut Bill {
-        self.bills.get_mut(&txn).expect("a transaction has a bill until it is forgotten")
+        self.bills.get_mut(&txn).expect("a transaction has a bill until it ends")
     }
 
     pub fn enlisted(&self, attempt: Attempt) -> Option<Enlisted> {
-        self.attempts.get(&attempt).copied()
+        self.attempts.get(&attempt).copied().or_else(|| {
+            let (txn, participant) = self.outcomes.enlisted(attempt)?;
+            Some(Enlisted { txn, participant, permit: Default::default() })
+        })
     }
 
     pub fn status(&self, txn: TxnId) -> Result<TxnStatus> {
-        Ok(match (self.open.get(&txn), self.outcomes.get(&txn)) {
+        Ok(match (self.open.get(&txn), self.outcomes.get(txn)) {
             (Some(Transaction { closed: false, .. }), _) => TxnStatus::Open,
             (Some(_), _) => TxnStatus::Preparing,
-            (None, Some(&Ok(commit))) => TxnStatus::Committed(commit),
-            (None, Some(&Err(reason))) => TxnStatus::Aborted(reason),
+            (None, Some(Ok(commit))) => TxnStatus::Committed(commit),
+            (None, Some(Err(reason))) => TxnStatus::Aborted(reason),
             (None, None) if self.is_merging(txn) => match self.merging[&txn] {
                 Merging { awaited: 0, commit, .. } => TxnStatus::Committed(commit),
                 _ => TxnStatus::Committing,
@@ -266,8 +265,7 @@ impl State {
 
     /// Gives no record if there is nothing to sweep or to forget.
     pub fn admit_sweep(&self, forget_before: Uptime) -> Option<Record> {
-        let forgettable = self.transactions.ended.front().is_some_and(|&(at, ..)| at < forget_before);
-        (forgettable
+        (self.transactions.outcomes.have_expired(forget_before)
             || self.requests.have_expired(forget_before)
             || self.queues.need_sweep(self.transactions.ended()))
         .then_some(Record::Sweep { forget_before })
@@ -354,7 +352,8 @@ impl State {
     pub(super) fn begin_merging(&mut self, txn: TxnId, commit: CommitNumber) {
         let Transaction { began, attempts, .. } = self.take_decided(txn);
         let bill = self.transactions.bill_mut(txn);
-        self.accounts.set(bill, TransactionBytes, outcome_bytes(bill, &attempts) + UNFINISHED_BYTES);
+        let bytes = UNFINISHED_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64;
+        self.accounts.set(bill, TransactionBytes, bytes);
         let (decided, open_streams) = (self.clock.uptime, BTreeSet::new());
         let merging = Merging { commit, began, attempts, decided, steps_left: 0, open_streams, awaited: 0 };
         self.transactions.merging.insert(txn, merging);
@@ -375,14 +374,7 @@ impl State {
             transactions.ended(),
             &Arc::new(OpenTransactions { next: transactions.last.next(), open }),
         );
-        let forgotten = transactions.ended.partition_point(|&(at, ..)| at < forget_before);
-        for (_, txn, attempts) in transactions.ended.drain(..forgotten) {
-            transactions.outcomes.remove(&txn);
-            self.accounts.clear(&mut transactions.bills.remove(&txn).expect("it is forgotten once"));
-            for attempt in attempts {
-                transactions.attempts.remove(&attempt);
-            }
-        }
+        transactions.outcomes.expire(forget_before, &mut self.accounts);
     }
 
     fn take_decided(&mut self, txn: TxnId) -> Transaction {
@@ -397,10 +389,13 @@ impl State {
     }
 
     fn end(&mut self, txn: TxnId, outcome: Outcome, attempts: Vec<Attempt>) {
-        let bill = self.transactions.bill_mut(txn);
-        self.accounts.set(bill, TransactionBytes, outcome_bytes(bill, &attempts));
-        self.transactions.outcomes.insert(txn, outcome);
-        self.transactions.ended.push_back((self.clock.uptime, txn, attempts));
+        let Self { transactions, accounts, clock, .. } = self;
+        let mut bill = transactions.bills.remove(&txn).expect("a transaction ends once");
+        accounts.clear(&mut bill);
+        for attempt in &attempts {
+            transactions.attempts.remove(attempt);
+        }
+        transactions.outcomes.remember((txn, outcome), &attempts, bill.owner, clock.uptime, accounts);
     }
 }
 
@@ -415,12 +410,8 @@ fn round_of(request: &Begin, owner: &Owner) -> Option<Round> {
     Some((owner.clone(), request.member.as_ref()?.group.clone(), request.round?))
 }
 
-fn outcome_bytes(bill: &Bill, attempts: &[Attempt]) -> u64 {
-    OUTCOME_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64
-}
-
 fn transaction_bytes(owner: &Owner, round: &Option<Round>) -> u64 {
-    OUTCOME_BYTES + UNFINISHED_BYTES + bytes_of(owner) + 2 * bytes_of(round)
+    UNFINISHED_BYTES + bytes_of(owner) + 2 * bytes_of(round)
 }
 
 fn participant_bytes(member: &Option<Membership>) -> u64 {

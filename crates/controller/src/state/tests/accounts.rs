@@ -97,7 +97,7 @@ fn remembered_outcomes_count_and_leave_room_for_the_receipts_of_what_is_open() {
     story.call_as("ann", &[(TransactionBytes, 4000)]);
     let writer = story.begin();
     while let Ok(Enlisted { txn, .. }) = story.begin_as(None, None) {
-        assert!(txn < TxnId(100));
+        assert!(txn < TxnId(500));
         story.apply(Record::Abort(txn, AbortReason::Requested));
     }
     assert_eq!(story.begin_as(None, None), over_quota(TransactionBytes, 4000));
@@ -378,4 +378,94 @@ fn another_clients_fragments_leave_a_groups_owner_half_of_its_quota() {
         let advance = Advance { member: member.clone(), to: in_pieces(&from, 100), from };
         assert_eq!(story.commit(writer, &[], &[advance]).is_ok(), fits, "{client}");
     }
+}
+
+#[test]
+fn five_thousand_commits_a_minute_fit_a_budget_of_24_mb_and_each_is_remembered_for_ten_minutes() {
+    const MEMORY: Duration = Duration::from_secs(600);
+    let limits = Limits::default().within(24_000_000);
+    // Clients draw their attempts at random, so those are long.
+    let mut story = Story { skips_takeovers: true, limits, attempts: 1 << 63, ..Story::default() };
+    story.call_as("fraud-pipeline", &[]);
+    story.pass(MEMORY);
+    let mut writers = Vec::new();
+    for count in 0..75_000_usize {
+        story.pass(Duration::from_millis(12));
+        story.enact(Ok(story.state.admit_sweep(story.state.clock.uptime - MEMORY))).unwrap();
+        story.obey_all();
+        if let Some(oldest) = count.checked_sub(50_000) {
+            assert_eq!(story.status(writers[oldest]), TxnStatus::Committed(CommitNumber(oldest as u64 + 1)));
+        }
+        writers.push(story.begin_as(None, None).unwrap_or_else(|error| panic!("after {count}: {error}")));
+        story.commit(writers[count], &[], &[]).unwrap();
+    }
+    assert_eq!(story.status(writers[24_900]), TxnStatus::Forgotten);
+    story.assert_all_is_charged();
+    println!("{:?} for {} bytes", story.usage("fraud-pipeline"), codec::encoded_bytes(&story.state));
+}
+
+#[test]
+fn a_new_leader_knows_the_outcome_owner_and_participants_of_each_ended_transaction() {
+    let (mut story, mut expected) = (Story::default(), Vec::new());
+    for (round, client) in ["ann", "bob", "ann"].into_iter().cycle().take(12).enumerate() {
+        story.call_as(client, &[]);
+        let first = story.begin();
+        expected.push((Attempt(story.attempts), first, client));
+        for _ in 0..round % 4 {
+            let joined = story.join(first.txn).unwrap();
+            expected.push((Attempt(story.attempts), joined, client));
+        }
+        match round % 4 {
+            0 => _ = story.commit(first, &[], &[]).unwrap(),
+            _ => story.apply(Record::Abort(first.txn, AbortReason::Requested)),
+        }
+        story.pass(Duration::from_millis(300));
+    }
+    let successor: State = codec::decode(&codec::encode(&story.state)).unwrap();
+    for (attempt, enlisted, client) in expected {
+        for transactions in [&story.state.transactions, &successor.transactions] {
+            assert_eq!(transactions.enlisted(attempt), Some(enlisted));
+            assert_eq!(transactions.owner(enlisted.txn), Some(&Some(client.parse().unwrap())));
+            assert_eq!(transactions.status(enlisted.txn), Ok(story.status(enlisted)));
+        }
+    }
+    story.forget_outcomes();
+    assert_eq!((story.state.transactions.enlisted(Attempt(1)), story.state.usage()), (None, [].into()));
+}
+
+#[test]
+fn cuts_go_on_though_outcomes_have_taken_all_that_each_client_may_hold() {
+    let mut story = Story { skips_takeovers: true, ..Story::default() };
+    story.limits.transaction_bytes = 100_000;
+    let [stream, stuck] = ["payments", "stuck"].map(|name| story.create(name, 20));
+    let clients = ["ann", "bob", "cat", "dan"];
+    for client in clients {
+        story.call_as(client, &[]);
+        while let Ok(Enlisted { txn, .. }) = story.begin_as(None, None) {
+            story.apply(Record::Abort(txn, AbortReason::Requested));
+        }
+    }
+    while let Ok(cut) = story.state.admit_cut(&[stuck], &story.bounds()) {
+        story.apply(cut);
+    }
+    for client in clients {
+        story.call_as(client, &[]);
+        story.begin_cut(&[stream]);
+    }
+    story.assert_all_is_charged();
+}
+
+#[test]
+fn cuts_leave_room_for_the_receipts_of_what_is_open() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 20);
+    let narrow = story.create("refunds", 1);
+    story.call_as("ann", &[(TransactionBytes, 4000)]);
+    let writer = story.begin();
+    story.fill();
+    while let Ok(cut) = story.state.admit_cut(&[narrow], &story.bounds()) {
+        story.apply(cut);
+    }
+    let shadows = Vec::from_iter(story.segments(stream).into_iter().map(|it| (it, 10)));
+    story.hand_in(writer, &shadows, &[]).unwrap();
 }
