@@ -19,6 +19,9 @@ pub(super) struct Window {
     widest_bytes: u64,
     bytes: u64,
     best_latency: Duration,
+    /// How many more entries must be on time before a best time that has been raised is believed. Only the narrowest
+    /// window can correct it, so one that grew while many entries were still late would hover just above that.
+    unconfirmed: u32,
     timed: Option<Timed>,
     /// What writers have in each entry that is not durable yet, and the sum of that.
     writers: VecDeque<(Lsn, u64)>,
@@ -41,6 +44,7 @@ impl Window {
             widest_bytes,
             bytes: narrowest_bytes,
             best_latency: Duration::MAX,
+            unconfirmed: 0,
             timed: None,
             writers: VecDeque::new(),
             writers_bytes: 0,
@@ -82,7 +86,9 @@ impl Window {
         let latency = now - sent;
         self.best_latency = self.best_latency.min(latency);
         let allowed = 2 * self.best_latency + BULK_DELAY;
-        if latency <= allowed {
+        if latency <= allowed && self.unconfirmed > 0 {
+            self.unconfirmed -= 1;
+        } else if latency <= allowed {
             // A window that is not used has not shown that it could be wider.
             let wider_bytes = self.bytes + self.bytes.div_ceil(WINDOW_STEPS.into());
             self.bytes = wider_bytes.min(self.widest_bytes).min(self.bytes.max(2 * flying_bytes));
@@ -91,6 +97,7 @@ impl Window {
             self.bytes = fitting_bytes.max(self.bytes / 2).max(self.narrowest_bytes);
         } else {
             self.best_latency += (latency - self.best_latency) / WINDOW_STEPS;
+            self.unconfirmed = WINDOW_STEPS;
         }
     }
 }
@@ -126,5 +133,20 @@ mod tests {
             kilobytes_on([(0.5, 500.0), (4.0, 500.0), (80.0, 500.0), (8.0, 20.0)]);
         assert!((1400..1700).contains(&near) && (2300..2700).contains(&further), "{near} {further}");
         assert!(far == 4000 && (300..450).contains(&slow), "{far} {slow}");
+    }
+
+    #[test]
+    fn it_opens_fully_after_the_round_trip_has_become_long_and_uneven() {
+        let mut now = World::run(0, async |world| world.env().now());
+        for usual_ms in 10..100 {
+            let mut window = Window::new(1_000_000);
+            let uneven = [0.9, 0.9, 1.0, 1.1].into_iter().cycle().map(|share| share * f64::from(usual_ms));
+            for round_trip_ms in [1.0].into_iter().chain(uneven).take(100) {
+                window.note_sent(Lsn(0), window.bytes(), now);
+                now += Duration::from_secs_f64(round_trip_ms / 1e3);
+                window.note_durable(Lsn(0), now);
+            }
+            assert_eq!(window.bytes(), 4_000_000, "at {usual_ms} ms");
+        }
     }
 }
