@@ -212,9 +212,13 @@ A second independent review ran that test with bug 110's allowance for snapshots
 - `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` and `a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` lost their marks, and are otherwise the same.
   Four lines of the first one's helper moved into a method. A simulated disk's identity is its node's, so that test is of copied files. A new one, which is expected to fail, has the original's own identities.
 - Values that tests build of `LogServerRecord` and `ContainerReport` have the new fields.
+- An independent review checked those against the diff, and agrees. The first test's steps and assertion are the same, but it now shows less: the case that it was marked for is the new one, which is still marked.
+- **No one else has checked this yet:** `a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage` now lets the original run for 20 s first. It had cut the original's hosts off during their own first challenge.
+  Whether the copy objected to that afterwards, and so stopped them as it should, depended on the draws, and it did once those shifted. The test is about an original that goes on running. Its other steps and its assertions are the same.
 ### Bugs 108 and 111: sorted pages
 - Their two tests lost their marks, and are otherwise the same.
 - In `state/tests/old_numbers.rs`, the helper `store` now also runs the sorts that are due, as a container does in the background. The state alone does no I/O. A new test in `pipeline` has the container do it.
+- An independent review checked both against the diff, and agrees. No limit or assertion changed. The tests that use `store` now see only a name whose sorts are done, and two new ones cover sorts that are under way.
 ### Bugs 67, 100 and 103: heartbeats, surges of work, and room for deletions
 - `a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear` and `an_administrator_can_delete_hundreds_of_streams_on_a_full_log` have lost their marks, and are otherwise the same.
 - `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` judged one probe with no history. So judged, its figures are those of a slow machine, which `work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu` requires to be blamed.

@@ -152,6 +152,7 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - Every host reads two more small objects and a record of the registry every 2 s. One that puts objects also writes a receipt to the registry and the storage, about twice a second at most. The registry has two new records, and `LogServerRecord`,
   `StorageClaim` and `ContainerReport` changed ([74](bugs/74-copy-of-a-running-cluster.md), [114](bugs/114-no-deletions-from-full-storage.md)).
 - Named writers' irregular numbers may be rewritten several times, in the background. That changed a container's log and snapshot, and the pages in objects ([108](bugs/108-forgotten-names-keep-pages.md), [111](bugs/111-lookups-read-every-page.md)).
+- A replay may have to look up the numbers of earlier openings in storage, though they were never flushed. That changed how a container's log is applied ([128](bugs/128-short-openings-keep-their-numbers.md)).
 - In S3, each put and listing takes one more round trip. An object that the manifest lists over 4 s after its put began waits for one more read ([11](bugs/11-old-copy-of-storage.md)).
 - One bit of the badge's nonce says whether its host had passed the challenge ([114](bugs/114-no-deletions-from-full-storage.md)).
 - The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).

@@ -26,3 +26,7 @@ In `pipeline`, `a_forgotten_names_old_numbers_are_collected_though_a_name_with_o
 ## Cost
 
 Forgetting a name can have the stream's other names' pages read and written again. A name with a damaged page cannot be moved, and still keeps what lies behind it. The formats changed as for bug 111.
+
+## Attempt to break it
+
+The runs for [bug 111](111-lookups-read-every-page.md#attempt-to-break-it) covered this too, and found nothing.

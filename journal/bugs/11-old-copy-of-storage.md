@@ -117,3 +117,6 @@ A fifth review ran the manifests under [power cuts and pauses of the registry](1
 
 A sixth review found that the checks left out [the objects behind a partly truncated page](120-objects-behind-a-cut-page.md), and that [a half-written file passed for its object](124-half-written-file-passes.md). Both are fixed.
 It ran the headers and the manifests on S3 that failed and gave bad reads, and no object was wrongly called missing. It only read the volumes.
+
+A later review only read the wait of 4 s and the marker in S3. Its runs for [bug 74](74-copy-of-a-running-cluster.md#attempt-to-break-it) had slow puts, but no swap.
+It noted two things, and ran neither. A host that *starts* on a copy within those 4 s does not wait. And an object that is found missing when it is listed late is not put again, so tiering waits until it is copied over or its owner restarts.

@@ -36,3 +36,13 @@ In `pipeline`, `lookups_stay_short_while_two_processes_write_in_ranges_that_are_
 
 Irregular numbers, even ones that only rise, go through the log and into storage several times. Those writes keep out of the log's reserve, but are not throttled. A sort holds up to 6 MB, one at a time in each container.
 A container's log has two new records. Its snapshot, and the references in a page, changed.
+
+## Attempt to break it
+
+An independent review ran about 370 seeds in the simulator, with over 8,000 sorts and about 500 lookups that began again. Three names wrote scattered, regular and far-apart numbers under changing keys, one from two openings at once, and two were often forgotten.
+The stream scaled, storage slowed, and hosts lost power, were paused or were cut off just after a page was read, written or sorted. Every number was in the stream exactly once, every count was right, sorts came to an end, and no page outlived the names.
+With a planted bug that dropped the pages written during a sort, 4 of the first 10 seeds failed.
+
+`a_lookup_whose_pages_are_rewritten_under_it_still_finds_its_number` fails if the lookup does not begin again.
+
+The check that a name has not been forgotten and opened again during its sort was only read. No test fails without it, since the sort's next read nearly always fails first. Retention and real processes were not part of these runs.

@@ -16,12 +16,18 @@ A container keeps numbers in memory until an opening says that they are acknowle
 A segment that has every key stores each opening's events in order, so all that it has stored counts as flushed. When another opening begins to store there, and the name holds more than its free entries, those numbers now count as acknowledged too (`state/marks/named.rs`).
 They go to pages, so none is forgotten.
 
-In a divided stream every flush is sent. Openings there that all die before their first flush or second append would still add up, until one of them gets that far. That was only read.
+In a divided stream nothing counts as flushed unless an opening says so. A container there sets aside the numbers of the last eight openings. Those of the ninth now go to the history, and so to pages, if the name holds more than its free entries (`used_numbers/aside.rs`).
+The highest flushed number stays as it is.
 
 ## Tests
 
-`a_name_whose_openings_each_make_one_append_stays_small`, in `pipeline`.
+`a_name_whose_openings_each_make_one_append_stays_small`, in `pipeline`, and the test after it, for a divided stream.
 
 ## Cost
 
 A replay of such numbers may have to look them up in storage.
+
+## Attempt to break it
+
+An independent review saw the first test fail without the fix. It found that the numbers still added up in a divided stream, if openings ended without a flush: 400 of them, with ten events or one each, wrote no page.
+A run of 9,000 did write some, and was not refused. The rule for divided streams is that review's, and nobody else has attacked it. 48 of the seeds for [bug 111](111-lookups-read-every-page.md#attempt-to-break-it) ran on it, half of them without flushes.

@@ -39,9 +39,9 @@ That misses an original that has been idle. An earlier version of this file argu
 
 **A copy is not stopped if it is given the original's own storage, against the documents, and all of these hold:**
 
-1. It has one log server's address and a copy of that server's whole file system, and the claim is not strict. Or an operator has claimed the storage for it.
+1. It has one log server's address and a copy of that server's whole file system, and the claim was not strict when the snapshots were taken. Or an operator has claimed the storage for it.
 2. No host of the original's reaches both the storage and its registry as the copy's host starts. With 1 and 3 alone, the copy can put objects for the few seconds until it is stopped.
-3. The original has left no receipt since the snapshots. So it has put nothing, or only in about the last two seconds before it stopped or lost the storage or the registry.
+3. The original has left no receipt since the snapshots. So it has put nothing, or only in about the last two seconds before the host that put it stopped or lost the storage or the registry. No other host makes up for that until its own next put.
 
 No fix keeps both this and recovery from a power cut. Cut the power of a cluster, take snapshots of its disks, start nodes at the same addresses, and delete a stream. In one run they start from the disks, and in the other from the snapshots.
 The nodes see the same in both, so the stream's objects are deleted in both or in neither. P2 and O11 of the promises require that they are in the first, unaided, and the original then lacks them in the second.
@@ -118,3 +118,7 @@ A later review attacked the first of those on 60 seeds, half of them secure. A c
 No event or object was lost, and no cluster became read-only. Whenever the log servers and a leader had the registry, and another kind of node restarted, a write and a commit took under 3 s. It did not attack the rule for routes.
 
 Another review read the claim and the challenge, and ran no copy against them. It found that the challenge had caused [bug 114](114-no-deletions-from-full-storage.md), which is fixed in part.
+
+A further review looked for false alarms from the folders and the receipts, on 80 seeds under load. Each had 14 faults: power cuts of the whole cluster or the registry, rolling restarts, paused and cut-off hosts, and storage that was slow, out or took no puts.
+No host stopped, and nothing waited for an operator. On a real file system it found [bug 137](137-folder-on-an-overlay.md). It only read the rest: no device number is used, and one log server's replaced disk leaves the others' claim.
+It ran no new copy, no reboot and no etcd. It agrees that the remainder cannot be closed, since a copy may be written back to the very same disks. It corrected conditions 1 and 3, which had promised too much.

@@ -130,9 +130,21 @@ impl Claim {
             self.is_at_home.wait().await;
             if self.try_without_puts(logs).await == Ok(true) {
                 self.is_unopposed.set(()).ok();
-                return std::future::pending().await;
+                return self.hand_pass_on(logs).await;
             }
             self.is_overdue.set(()).ok();
+        }
+    }
+
+    /// A pass counts only while some log server is older than its record, and no badge can be renewed without puts.
+    async fn hand_pass_on(&self, logs: &LogClient) -> Infallible {
+        let mut covered = Vec::new();
+        loop {
+            let servers = logs.log_servers();
+            if servers != covered && StorageSpares::waive_challenge(&self.registry).await.is_ok() {
+                covered = servers;
+            }
+            self.env.sleep(CHALLENGE_INTERVAL).await;
         }
     }
 

@@ -101,7 +101,7 @@ pub async fn boot(
     logs.into_iter()
         .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
     await_witnesses(env, registry, cluster, settings, waiting).await?;
-    register(registry, settings, identity, disk.identity()).await?;
+    register(registry, settings, identity, disk.identity().await.map_err(disk_failed)?).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
 }

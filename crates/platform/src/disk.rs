@@ -14,7 +14,8 @@ pub trait Disk: Send + Sync + 'static {
     fn block_bytes(&self) -> usize;
 
     /// Tells the folder from one into which its files have been copied. A copy of a whole file system has the same.
-    fn identity(&self) -> u64;
+    /// It is settled only once a file has been made, since an overlay file system then makes the folder anew.
+    async fn identity(&self) -> io::Result<u64>;
 
     /// The files' names, in order.
     async fn list(&self) -> io::Result<Vec<String>>;

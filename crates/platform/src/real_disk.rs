@@ -21,7 +21,6 @@ struct Folder {
     path: PathBuf,
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
-    identity: u64,
 }
 
 impl RealDisk {
@@ -49,11 +48,7 @@ impl RealDisk {
                 _ => Err(error),
             })?;
         }
-        // No tool that copies files can set a time of birth, and no reboot changes it.
-        let found = handle.metadata()?;
-        let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        let identity = born.filter(|it| !it.is_zero()).map_or(found.ino(), |it| it.as_nanos() as u64);
-        Ok(Self(Arc::new(Folder { path, handle, identity })))
+        Ok(Self(Arc::new(Folder { path, handle })))
     }
 
     /// What the folder could grow to: its files, and the file system's free space.
@@ -70,8 +65,11 @@ impl Disk for RealDisk {
         ALIGNMENT_BYTES
     }
 
-    fn identity(&self) -> u64 {
-        self.0.identity
+    /// No tool that copies files can set a time of birth, and no reboot changes it.
+    async fn identity(&self) -> io::Result<u64> {
+        let found = on_thread(&self.0, |folder| folder.handle.metadata()).await?;
+        let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(born.filter(|it| !it.is_zero()).map_or(found.ino(), |it| it.as_nanos() as u64))
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

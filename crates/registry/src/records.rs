@@ -125,7 +125,8 @@ pub struct StorageSpares {
 impl StorageSpares {
     pub const KEY: &str = "spares";
 
-    /// An operator's word that there is no need to ask. It holds until every log server has restarted.
+    /// The word of an operator, or of a host that has passed, that there is no need to ask. It holds until every log
+    /// server has restarted.
     pub async fn waive_challenge(registry: &Registry) -> Result<(), Error> {
         loop {
             let last = registry.get_patiently::<Self>(Self::KEY).await?;

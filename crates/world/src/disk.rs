@@ -186,8 +186,8 @@ impl Disk for SimulatedDisk {
         SECTOR_BYTES
     }
 
-    fn identity(&self) -> u64 {
-        self.0.id.0 as u64
+    async fn identity(&self) -> io::Result<u64> {
+        Ok(self.0.id.0 as u64)
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

@@ -581,6 +581,8 @@ fn a_copy_of_whole_disks_refuses_storage_that_a_stopped_original_has_added_anyth
 fn a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage() {
     World::run(0, async |world| {
         let rig = original(&world).await;
+        // A host that was still making its own challenge would rightly stop at the copy's objection.
+        world.sleep(20 * SECOND).await;
         let copy = Copy::start_registry(&rig, snapshots(&rig));
         let controllers = &rig.deployment.controllers;
         controllers.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));

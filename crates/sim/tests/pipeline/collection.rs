@@ -286,6 +286,29 @@ fn a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not
     });
 }
 
+/// Some host is running all the time, so no question is needed but the first.
+#[test]
+fn rolling_restarts_on_storage_that_takes_no_puts_never_hold_deletions_up() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 2, ..tiering_soon() };
+        tuning.host.collect_interval = SECOND;
+        let rig = Rig::start(&world, tuning, 1).await;
+        make_objects(&rig, 20, 100).await;
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        for _ in 0..6 {
+            for process in rig.deployment.cluster.log_servers.iter().chain(&rig.deployment.hosts()) {
+                process.crash();
+                process.start();
+                world.sleep(5 * SECOND).await;
+            }
+            world.sleep(60 * SECOND).await;
+        }
+        rig.deployment.finish("a deletion", rig.stream.delete()).await;
+        world.sleep(120 * SECOND).await;
+        assert_eq!(rig.deployment.objects().len(), 0, "a deleted stream's objects are kept");
+    });
+}
+
 /// The storage takes no put from before the first restart. After each but the last, a stream is deleted in good time.
 async fn delete_a_stream_after_each_of_five_whole_restarts(world: &World) -> Rig {
     let rig = start(world).await;

@@ -305,3 +305,26 @@ fn a_name_whose_openings_each_make_one_append_stays_small() {
         });
     }
 }
+
+/// Only the primary hears of a small flush, and no container hears of the answer to an opening's only append.
+#[test]
+fn a_name_whose_openings_each_make_one_append_stays_small_in_a_divided_stream() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 2).await;
+        for round in 0..300 {
+            let (mut writer, mut acks) = (rig.stream.named_writer("till").await.unwrap(), Vec::new());
+            for number in irregular(10 * round..10 * round + 10) {
+                acks.push(writer.write(Sequence(number), number.to_string(), "").await.unwrap());
+            }
+            futures::future::try_join_all(acks).await.unwrap();
+        }
+        assert!(world.count("numbers_paged_out") > 10, "all its numbers are kept in memory");
+        let mut writer = rig.stream.named_writer("till").await.unwrap();
+        writer.skip_through_highest_flushed().await.unwrap();
+        writer.write(Sequence(1), "key", "").await.unwrap();
+        writer.flush().await.unwrap();
+        assert_eq!(writer.counts().stored, 1, "numbers that were never flushed count as flushed");
+        let with_those_between = irregular(0..3000).flat_map(|number| [number, number + 1]);
+        assert_eq!(write(&rig, "second", with_those_between).await, Ok((3000, 3000)));
+    });
+}

@@ -30,6 +30,17 @@ impl UsedNumbers {
         }
     }
 
+    /// If turning to `opening` would take the oldest one's numbers back, they go to the history instead, since no
+    /// acknowledgement may ever come. Gives what is evicted.
+    #[must_use]
+    pub fn make_room_for(&mut self, opening: OpeningId) -> Vec<Series> {
+        let is_new = opening != self.opening && self.aside.iter().all(|(of, _)| *of != opening);
+        if !is_new || self.recent.is_empty() || self.aside.len() < OPENINGS_SET_ASIDE {
+            return Vec::new();
+        }
+        self.aside.remove(0).1.into_iter().filter_map(|series| self.add_to_history(series)).collect()
+    }
+
     /// Lets the next acknowledgement speak for every opening.
     pub fn take_all_back(&mut self) {
         self.take_back(|_| true);

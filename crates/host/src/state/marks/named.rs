@@ -326,6 +326,9 @@ impl NamedWriters {
             if let Some((opening, first, events)) = update.opening {
                 writer.hear_of(opening.term());
                 writer.counters.add(opening.id, events, update.mark);
+                if writer.surplus() > 0 {
+                    writer.old.extend(writer.used.make_room_for(opening.term().opening));
+                }
                 writer.used.turn_to(opening.term().opening);
                 if update.displaces_others {
                     writer.used.take_all_back();
