@@ -268,7 +268,9 @@ impl<M: Machine> Replicated<M> {
         self.flushed_bodies.drain(..)
     }
 
-    /// Takes a snapshot if one is due, and truncates what is no longer needed. Call it as the log makes progress.
+    /// Takes a snapshot if one is due, and truncates what is no longer needed.
+    ///
+    /// Call it at the start, and then at least whenever the log makes progress. Servers may have asked during the replay.
     pub fn compact(&mut self) {
         self.compact_keeping(None);
     }

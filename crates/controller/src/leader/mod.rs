@@ -182,7 +182,7 @@ pub async fn lead(
         }
         tokio::select! {
             biased;
-            _ = progress.changed() => progress.mark_changed(),
+            _ = progress.changed() => {}
             Some(event) = events.recv() => first_event = Some(event),
             Some(call) = calls.recv() => first_call = Some(call),
             () = &mut alarm.1 => alarm.0 = leader.now,
@@ -262,16 +262,14 @@ impl Leader {
     }
 
     fn begin_turn(&mut self, progress: &mut watch::Receiver<Progress>) -> Result<(), Stopped> {
-        let has_moved = progress.has_changed().unwrap_or(true);
         let Progress { stopped, has_quorum, has_servers_to_roll_to, room, .. } =
             progress.borrow_and_update().clone();
         self.has_servers_to_roll_to = has_servers_to_roll_to;
         stopped.map_or(Ok(()), Err)?;
-        if has_moved {
-            self.journal.compact();
-            // A snapshot sends the open batch, and on a full log there may be no other flush.
-            self.couriers.follow(&self.journal);
-        }
+        // In every turn, since a full log may never change again until it has been compacted.
+        self.journal.compact();
+        // A snapshot sends the open batch, and on a full log there may be no other flush.
+        self.couriers.follow(&self.journal);
         self.has_quorum = has_quorum;
         if has_quorum {
             self.log_budget_bytes = room.budget_bytes;

@@ -89,6 +89,39 @@ fn the_only_host_and_the_only_controller_that_can_write_to_the_registry_are_foun
     });
 }
 
+/// The servers ask for a truncation while the successor is still replaying. After that they have nothing new to say.
+#[test]
+fn a_new_leader_truncates_a_log_that_has_filled_its_servers_though_nothing_else_happens() {
+    without_and_with_the_fault(10, async |world, has_fault| {
+        let (rig, env) = (start(world, with_budget(4 << 20, sized(3, 3))).await, world.env());
+        let (leader, standbys) = (rig.leader().await, standbys(&rig).await);
+        standbys.iter().for_each(|standby| standby.lose_power());
+        if has_fault {
+            rig.deployment.cluster.lose_registry_writes_of(&leader);
+        }
+        // Each listing leaves an entry among the events. It adds nothing to the state, for which servers would keep
+        // room that the successor could use.
+        let write = async {
+            for _ in 0..30 {
+                rig.write(100, 4000).await.unwrap()
+            }
+        };
+        let list = async {
+            for _ in 0..5000 {
+                rig.client.streams().await.ok();
+                env.sleep(ms(2)).await;
+            }
+        };
+        let ended = futures::join!(env.timeout(120 * SECOND, write), env.timeout(120 * SECOND, list));
+        assert_eq!((ended.0.is_none(), ended.1.is_none()), (has_fault, has_fault), "whether each stalled");
+        world.sleep(30 * SECOND).await;
+
+        leader.lose_power();
+        standbys.iter().for_each(|standby| standby.start());
+        require_progress(&rig).await
+    });
+}
+
 /// No successor could claim a log, so each must stay with the owner that serves it.
 #[test]
 fn nothing_moves_while_the_registry_takes_no_ones_writes() {
