@@ -1,6 +1,6 @@
 # Bug 136: a new leader on full log servers may never take the snapshot that frees them
 
-**Open.** It breaks P1 of [the promises](../../docs/promises.md): all writes stop until the leader changes. It loses nothing.
+Fixed. It broke P1 of [the promises](../../docs/promises.md): all writes stopped until the leader changed. It lost nothing.
 
 ## How it showed
 
@@ -12,9 +12,30 @@ It is a race. Nine more runs of that scenario passed without a fix, one of them 
 
 ## Cause
 
-By reading, and by those counts. A leader compacts its log only in a turn in which the log's progress has changed, and it begins to watch that only after its replay.
-If the servers' first answers come during the replay, their request to truncate counts as seen. On a full log the leader sends nothing, so the progress never changes again.
+A leader compacted its log only in a turn in which the log's progress had changed, and it began to watch that only after its replay.
+If the servers' first answers came during the replay, their request to truncate counted as seen. That was usual, and did no harm while anything else changed.
+But on a full log the leader sends nothing ([bug 23](23-reserve.md)), so the progress never changed again. The check found this by reading, and a trace in the simulator showed the same.
+
+Bug 118's fix was suspected at first, and is not the cause. The condition is as old as the controller.
 
 ## Fix
 
-None yet. A leader's first turn should count as a change.
+A leader [compacts in every turn](../../crates/controller/src/leader/mod.rs), as a container does in every step. So it acts on what the servers want now, and need not see that change.
+A container's tiering also reads their present request, and not its changes.
+
+## Test
+
+In `control`, `a_new_leader_truncates_a_log_that_has_filled_its_servers_though_nothing_else_happens`. Without the fix, three of its ten seeds made no progress in ten minutes.
+
+## Cost
+
+A few comparisons and uncontended locks in each turn, which were not measured. No format or protocol changed.
+
+## What failed on the way
+
+The test first filled the log with transactions, as its neighbours do, and passed without the fix. The successor then had some room, and its first entry woke it.
+Probably the servers had kept that room for the old leader's growing snapshot. Listings add nothing to the state, so the test uses those.
+
+## Attempt to break it
+
+None yet.
