@@ -104,7 +104,7 @@ So every backup with a ledger either names it, or is older than the marks that w
 The tests of 1, 2 and 4 in `unwitnessed.rs` have lost their marks, and are otherwise unchanged. `cargo test -p anabranch-sim --test log_hazards witnesses::` has 3, more forms of 1 and 4, and servers whose incarnations are their own, as with etcd.
 `cargo test -p anabranch-cli --test registry incarnation` restarts a real etcd and a real embedded registry. No whole cluster on etcd has been run through these cases.
 
-The simulator's tests of the four cases failed before the fix. With it, 6,000 new seeds of the `ledger` scenario passed. No one else has tried to break it yet.
+The simulator's tests of the four cases failed before the fix. With it, 6,000 new seeds of the `ledger` scenario passed. A later review found [bug 139](139-deposed-owner-after-a-restore.md): see [its record](../review-log.md).
 
 It costs a read of the registry before each takeover fences, and each log server one more read a second of each of the registry's members. The protocol changed.
 If the registry restarts between an owner's last word and the takeover, that waits while a quorum of log servers is away. With etcd, one unbroken connection of one member is enough to avoid that.
@@ -126,6 +126,9 @@ The second is a sound first start with fewer than a quorum of its named servers 
 
 Long-term storage cannot tell them apart either, since the backup can be from after the hosts wrote their badge. If the storage has moved on by two generations, hosts do stop ([bug 74](74-copy-of-a-running-cluster.md)).
 The entries are still on the disks of A.
+
+B can also be servers that the backup names, however many, if they were down or lacked the registry ever since. `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` shows that, and is expected to fail too.
+The proof then needs one more premise: that a log may begin while those servers lack the registry. A rule against that would close this form, and stall such a first start. It has not been tried.
 
 ## Limits
 

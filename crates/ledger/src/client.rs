@@ -46,7 +46,7 @@ pub struct LogClient {
     prompt: Arc<Peers>,
     lacks_registry: Arc<AtomicBool>,
     cannot_write: Arc<AtomicBool>,
-    _registry_watches: Arc<[Task; 2]>,
+    _registry_watches: Arc<[Task; 3]>,
 }
 
 impl LogClient {
@@ -104,6 +104,8 @@ impl LogClient {
             settings.patience,
             cannot_write.clone(),
         ));
+        let witnesses = Witnesses::default();
+        let incarnations = env.spawn(witnesses.clone().note_incarnations(env.clone(), registry.clone()));
         let (bulk, prompt) = (peers(), peers());
         Self {
             env: env.clone(),
@@ -115,12 +117,12 @@ impl LogClient {
             roster,
             avoided: watch::Sender::default(),
             links: Links::new(env),
-            witnesses: Witnesses::default(),
+            witnesses,
             bulk,
             prompt,
             lacks_registry,
             cannot_write,
-            _registry_watches: [task, write_watch].into(),
+            _registry_watches: [task, write_watch, incarnations].into(),
         }
     }
 

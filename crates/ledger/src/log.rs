@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::ownership::Ownership;
+use crate::takeover::Opened;
 use crate::window::Window;
+use crate::witnesses::Testimony;
 use crate::{LogClient, LogReader, Stopped, feed, repair, roll, salvage, takeover, upkeep};
 
 /// Between surveys, a snapshot may grow by one part in this many of a server's budget.
@@ -58,6 +60,8 @@ pub(crate) struct Shared {
     pub progress: watch::Sender<Progress>,
     /// The start and the checkpoint that the user has asked for.
     pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
+    /// Incarnations of the registry that had begun when this was last known to be the log's owner.
+    pub tenure: Mutex<Testimony>,
     /// Servers that missed their last survey. Reads try them last.
     pub silent: Mutex<BTreeSet<NodeName>>,
     /// What the next snapshot is expected to take.
@@ -85,7 +89,7 @@ impl Log {
         let (mut ownership, salvage) =
             futures::try_join!(Ownership::claim(client, id, epoch), client.find_salvage().err_into())?;
         let predecessor = ownership.record().ledgers.last().map(|it| it.number.owner()).unwrap_or_default();
-        let (answers, salvage) =
+        let Opened { answers, salvage, tenure } =
             takeover::open_next_ledger(client, id, &mut ownership, salvage.is_some(), waiting).await?;
         let record = Arc::new(ownership.record().clone());
         let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
@@ -110,6 +114,7 @@ impl Log {
             wanted_truncation: watch::Sender::new((record.start, record.checkpoint)),
             record: watch::Sender::new(record.clone()),
             progress: watch::Sender::new(progress),
+            tenure: Mutex::new(tenure),
             silent: Mutex::new(
                 record.servers().filter(|server| !answers.contains_key(server)).cloned().collect(),
             ),
@@ -341,10 +346,20 @@ impl Shared {
         ownership: &mut Ownership,
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
+        self.update_if(ownership, || std::future::ready(Ok(())), change).await
+    }
+
+    /// As [`Shared::update`], with one more `check` both times.
+    pub async fn update_if<F: Future<Output = Result<(), Stopped>>>(
+        &self,
+        ownership: &mut Ownership,
+        check: impl Fn() -> F,
+        change: impl FnOnce(&mut LogRecord),
+    ) -> Result<(), Stopped> {
         let LogClient { witnesses, registry, .. } = &self.client;
-        witnesses.require_current(registry).await?;
+        futures::try_join!(witnesses.require_current(registry).err_into(), check())?;
         ownership.update(change).await?;
-        witnesses.require_current(registry).await?;
+        futures::try_join!(witnesses.require_current(registry).err_into(), check())?;
         self.record.send_replace(Arc::new(ownership.record().clone()));
         Ok(())
     }

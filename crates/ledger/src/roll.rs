@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Lsn, NodeName};
@@ -16,7 +16,9 @@ use crate::log::Shared;
 use crate::ranges::missing_from;
 use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
 use crate::survey::Answers;
+use crate::takeover::want_of_witness;
 use crate::window::{Follower, Health};
+use crate::witnesses::{Testimony, confirm_ownership};
 use crate::{LogClient, Stopped, feed};
 
 /// A server that fails to keep up again and again is shunned for up to this many upkeep intervals.
@@ -170,7 +172,16 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
     });
     let new_feeds = feed::start(log, &ledger);
     let servers: Vec<_> = ledger.servers().cloned().collect();
-    log.update(&mut ownership, |record| record.ledgers.push(ledger)).await?;
+    let (record, known) = (log.record(), Testimony::known_to(&log.client, &ledger.members));
+    let warning = Once::new();
+    let waiting = |silent: Vec<_>| {
+        warning.call_once(|| tracing::warn!(log = %log.id, "a roll waits for {}", want_of_witness(&silent)))
+    };
+    let tenure = || log.tenure.lock().clone();
+    let confirm =
+        || confirm_ownership(&log.client, log.id, log.epoch, record.ledgers.last(), tenure, waiting);
+    log.update_if(&mut ownership, confirm, |record| record.ledgers.push(ledger)).await?;
+    log.tenure.lock().extend(known);
     log.change_window(|window| window.finish_roll());
     *feeds = new_feeds;
     tracing::info!(log = %log.id, ?servers, "rolled to a new ledger");

@@ -13,7 +13,7 @@ use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member, Salvage};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Entry, Fence, Holdings, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use crate::absence::Evidence;
 use crate::copier::Copier;
@@ -26,7 +26,9 @@ use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::vigil::Vigil;
-use crate::witnesses::{Heard, Stray, await_witness, find_lost_ledger, find_strays};
+use crate::witnesses::{
+    Heard, Stray, Testimony, await_witness, confirm_ownership, find_lost_ledger, find_strays,
+};
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -49,14 +51,21 @@ pub fn is_wait_for_proof(what: &str) -> bool {
     what.starts_with(PROOF) && !what.contains(UNREADABLE) && !what.contains(UNWITNESSED)
 }
 
-/// Gives the survey by which the new ledger's members were chosen, and why the cluster is read-only if it is.
+pub(crate) struct Opened {
+    /// The survey by which the new ledger's members were chosen.
+    pub answers: Answers,
+    /// Why the cluster is read-only, if it is.
+    pub salvage: Option<Salvage>,
+    pub tenure: Testimony,
+}
+
 pub(crate) async fn open_next_ledger(
     client: &LogClient,
     log: LogId,
     ownership: &mut Ownership,
     is_read_only: bool,
     waiting: &(dyn Fn(String) + Sync),
-) -> Result<(Answers, Option<Salvage>), Stopped> {
+) -> Result<Opened, Stopped> {
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
     if is_read_only
@@ -66,6 +75,7 @@ pub(crate) async fn open_next_ledger(
         return takeover.open_after(found, ownership).await;
     }
     let (copies, began) = (client.settings.copies, client.env.now());
+    let own = Testimony::known_to(client, &[]);
     let survey = takeover.survey(quorum(copies)).map(Ok);
     let settle = async {
         // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
@@ -82,10 +92,13 @@ pub(crate) async fn open_next_ledger(
             (members, answers) = takeover.choose_members(None).await;
         }
     }
-    // A stale registry would have the log end where an older ledger did. One that goes back after this loses the claim,
-    // and so refuses the next write.
-    let ((), mut salvage) =
-        futures::try_join!(client.witnesses.require_current(&client.registry), client.find_salvage())?;
+    // A stale registry would have the log end where an older ledger did.
+    let tenure = own.with_answers(&witnesses.answers);
+    let ((), mut salvage, ()) = futures::try_join!(
+        client.witnesses.require_current(&client.registry).err_into(),
+        client.find_salvage().err_into(),
+        takeover.confirm_ownership(&tenure)
+    )?;
     if salvage.is_none() {
         salvage = takeover.declare_if_ledger_is_lost(first, answers.iter().chain(&witnesses.answers)).await?;
     }
@@ -99,6 +112,7 @@ pub(crate) async fn open_next_ledger(
         }
         ownership.avoid_lost_ledgers();
     }
+    let known = Testimony::known_to(client, &members);
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
     let close_and_open = |record: &mut LogRecord| {
@@ -108,7 +122,8 @@ pub(crate) async fn open_next_ledger(
         record.ledgers.push(next);
     };
     ownership.update(close_and_open).await?;
-    Ok((answers, salvage))
+    takeover.confirm_ownership(&tenure).await?;
+    Ok(Opened { answers, salvage, tenure: known })
 }
 
 /// What a takeover waits for, if only a server's return or an operator can end the wait.
@@ -118,6 +133,13 @@ fn want_of_proof(details: &str) -> String {
          that is gone for good",
         LostDisk::COMMAND
     )
+}
+
+pub(crate) fn want_of_witness(silent: &[NodeName]) -> String {
+    let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
+    want_of_proof(&format!(
+        "its servers have restarted or been out of touch, and {UNWITNESSED} {names}, which have not answered"
+    ))
 }
 
 struct Takeover<'a> {
@@ -130,11 +152,7 @@ struct Takeover<'a> {
 
 impl Takeover<'_> {
     /// Replaces the record's ledgers with those that were `found`, and opens the next.
-    async fn open_after(
-        &self,
-        found: Rediscovered,
-        ownership: &mut Ownership,
-    ) -> Result<(Answers, Option<Salvage>), Stopped> {
+    async fn open_after(&self, found: Rediscovered, ownership: &mut Ownership) -> Result<Opened, Stopped> {
         let Rediscovered { mut ledgers, checkpoint, end } = found;
         // Ledgers' numbers must rise, so it takes an owner that is later than those which the registry has lost.
         let lost = ledgers.last().expect("a checkpoint was found in one").number.owner();
@@ -152,7 +170,7 @@ impl Takeover<'_> {
         ownership.update(replace).await?;
         tracing::warn!(log = %self.log, "the log began or was truncated after the registry's time, and has been found again");
         self.client.env.count("log_rediscovered");
-        Ok((answers, self.client.find_salvage().await?))
+        Ok(Opened { answers, salvage: self.client.find_salvage().await?, tenure: Testimony::default() })
     }
 
     /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
@@ -236,14 +254,14 @@ impl Takeover<'_> {
     }
 
     async fn await_witness(&self, ledger: Option<&Ledger>) -> Result<Heard> {
-        let waiting = |silent: Vec<NodeName>| {
-            let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
-            (self.waiting)(want_of_proof(&format!(
-                "its servers have restarted or been out of touch, and {UNWITNESSED} {names}, which have not answered"
-            )));
-        };
         self.client.roster_known().await;
-        await_witness(self.client, self.log, ledger, waiting).await
+        await_witness(self.client, self.log, ledger, |silent| (self.waiting)(want_of_witness(&silent))).await
+    }
+
+    async fn confirm_ownership(&self, tenure: &Testimony) -> Result<(), Stopped> {
+        let waiting = |silent: Vec<_>| (self.waiting)(want_of_witness(&silent));
+        let open = self.record.ledgers.last();
+        confirm_ownership(self.client, self.log, self.epoch, open, || tenure.clone(), waiting).await
     }
 
     /// Makes the cluster read-only if the log went on past `end`, in a ledger that the registry has lost.

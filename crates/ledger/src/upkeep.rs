@@ -6,14 +6,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anabranch_model::Lsn;
-use anabranch_registry::records::LogRecord;
+use anabranch_registry::records::{LogRecord, Member};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Holdings, Survey};
 
 use crate::Stopped;
 use crate::log::Shared;
 use crate::ranges::missing_from;
+use crate::settings::quorum;
 use crate::window::{Follower, Health};
+use crate::witnesses::Testimony;
 
 /// The registry is told of one part in this many more than a snapshot needs, so that it is seldom told again.
 const HEADROOM_SHARE: u64 = 8;
@@ -66,10 +68,11 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         let holders: BTreeSet<_> =
             record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
         let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
-        let sent = client.env.now();
+        let open = record.ledgers.last().expect("an owner has opened one");
+        let (sent, known) = (client.env.now(), Testimony::known_to(client, &open.members));
         // Without a quorum it may have been fenced unawares.
-        let open = record.ledgers.last().filter(|_| log.progress.borrow().has_quorum);
-        let still_open = open.map(|open| client.witnesses.still_open(open));
+        let has_quorum = log.progress.borrow().has_quorum;
+        let still_open = has_quorum.then(|| client.witnesses.still_open(open, &log.tenure.lock()));
         let request = Survey { still_open, ..log.survey_request() };
         log.announced_bytes.store(request.snapshot_bytes, Relaxed);
         let answers = client.survey(request, servers, usize::MAX).await;
@@ -82,6 +85,14 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             answers.values().map(|holdings| holdings.fence).max().filter(|epoch| *epoch > log.epoch)
         {
             return Err(Stopped::Superseded(epoch));
+        }
+        // A takeover leaves the ledger no quorum that is unfenced and has not restarted.
+        let is_unrestarted =
+            |it: &&Member| answers.get(&it.server).is_some_and(|now| now.identity == it.identity);
+        if open.members.iter().filter(is_unrestarted).count() >= quorum(open.copies)
+            && log.record().ledgers.last().is_some_and(|now| now.number == open.number)
+        {
+            *log.tenure.lock() = known;
         }
         // The log may have been truncated further while the survey was out.
         let first = first.max(log.record().start);

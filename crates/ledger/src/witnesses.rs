@@ -9,6 +9,8 @@
 //!
 //! A witness shows that the registry has not been restarted since the ledger was last known to be open, which needs no
 //! clock. A registry can also be set back while it runs, so some server must have kept reading it, too.
+//!
+//! A restore also undoes the claim that deposed an owner. So an owner that opens a ledger needs a witness as well.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -17,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result};
+use anabranch_platform::Env;
 use anabranch_registry::records::{Ledger, LogServerRecord, Member};
 use anabranch_registry::{Incarnation, Marks, Registry};
 use anabranch_wire::calls::log_server::{
@@ -26,20 +29,24 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
-use crate::LogClient;
+use crate::client::Roster;
 use crate::lost_disk::not_declared_lost;
 use crate::settings::quorum;
 use crate::survey::Answers;
+use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A witness is usually confirmed within this, and then no more servers need be asked.
 const WITNESS_HEAD_START: Duration = Duration::from_millis(50);
+const INCARNATIONS_EVERY: Duration = Duration::from_secs(1);
 
 /// What each log server last said. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Witnesses {
     marks: Arc<Mutex<BTreeMap<NodeName, ConfirmedMarks>>>,
     recencies: Arc<Mutex<BTreeMap<NodeName, (BootId, Recency)>>>,
+    /// Those that this process last found. With etcd, only it can check them.
+    incarnations: Arc<Mutex<Vec<Incarnation>>>,
 }
 
 impl Witnesses {
@@ -52,13 +59,23 @@ impl Witnesses {
         self.recencies.lock().insert(server.clone(), (holdings.identity.boot, holdings.recency.clone()));
     }
 
-    pub fn still_open(&self, ledger: &Ledger) -> StillOpen {
+    pub async fn note_incarnations(self, env: Env, registry: Registry) {
+        loop {
+            let present = registry.incarnations().await;
+            if !present.is_empty() {
+                *self.incarnations.lock() = present;
+            }
+            env.sleep(INCARNATIONS_EVERY).await;
+        }
+    }
+
+    pub fn still_open(&self, ledger: &Ledger, tenure: &Testimony) -> StillOpen {
         let recencies = self.recencies.lock();
         let heard = ledger.members.iter().filter_map(|member| recencies.get(&member.server));
         StillOpen {
             ledger: ledger.number,
-            as_of: heard.clone().map(|(boot, recency)| (*boot, recency.uptime)).collect(),
-            incarnations: distinct(heard.flat_map(|(_, recency)| &recency.incarnations)),
+            as_of: heard.map(|(boot, recency)| (*boot, recency.uptime)).collect(),
+            incarnations: distinct(tenure.incarnations.iter()),
         }
     }
 
@@ -76,14 +93,27 @@ fn distinct<'a>(incarnations: impl Iterator<Item = &'a Incarnation>) -> Vec<Inca
 }
 
 /// Incarnations of the registry. If any of them still lasts, the registry has lost nothing of the log.
-#[derive(Default)]
-struct Testimony {
+#[derive(Clone, Default)]
+pub(crate) struct Testimony {
     incarnations: Vec<Incarnation>,
     /// An incarnation of etcd is a connection, which only its own server can check.
     servers: Vec<NodeName>,
+    /// For an owner: the servers that had joined by then.
+    roster: Roster,
 }
 
 impl Testimony {
+    /// Those that this process and `members` have found. They count once the log then proves to be still its own.
+    pub fn known_to(client: &LogClient, members: &[Member]) -> Self {
+        let incarnations = client.witnesses.incarnations.lock().clone();
+        let mut known = Self { incarnations, servers: Vec::new(), roster: client.roster() };
+        let recencies = client.witnesses.recencies.lock();
+        for (server, (_, recency)) in members.iter().filter_map(|it| recencies.get_key_value(&it.server)) {
+            known.add(server, &recency.incarnations);
+        }
+        known
+    }
+
     /// Those that had begun when `ledger` was last known to be open, if some server has kept reading the registry since.
     fn for_ledger(ledger: &Ledger, answers: &Answers) -> Option<Self> {
         let read_for = answers.values().map(|it| it.recency.registry_read_for).max()?;
@@ -120,7 +150,19 @@ impl Testimony {
         self.incarnations.extend(incarnations);
     }
 
-    /// The log has been claimed by now. A restore after this check loses the claim, and so stops the takeover.
+    pub fn with_answers(mut self, answers: &Answers) -> Self {
+        for (server, Holdings { recency, .. }) in answers {
+            self.add(server, &recency.incarnations);
+            self.incarnations.extend(recency.still_open.iter().flat_map(|(.., incarnations)| incarnations));
+        }
+        self
+    }
+
+    pub fn extend(&mut self, other: Self) {
+        self.servers.extend(other.servers);
+        self.incarnations.extend(other.incarnations);
+    }
+
     async fn holds(&self, client: &LogClient) -> bool {
         let check = CheckIncarnations(distinct(self.incarnations.iter()));
         let peers = self.servers.iter().filter_map(|server| client.prompt_peer(server).ok());
@@ -172,7 +214,7 @@ pub(crate) async fn await_witness(
         if testimony(&first).is_some() {
             env.sleep(WITNESS_HEAD_START).await;
         }
-        await_enough_servers(client, log, ledger, first.clone(), waiting).await
+        await_enough_servers(client, log, ledger, &Roster::default(), first.clone(), waiting).await
     };
     tokio::select! {
         biased;
@@ -181,23 +223,64 @@ pub(crate) async fn await_witness(
     }
 }
 
+/// Returns once the registry cannot have lost a later owner's takeover. That is so if it has not been restarted since some
+/// time in this owner's `tenure`, or else if enough servers answer, and none has heard of a later owner.
+///
+/// It comes both before the write that follows `open` with a new ledger, and after it, since that may wait through a restore.
+pub(crate) async fn confirm_ownership(
+    client: &LogClient,
+    log: LogId,
+    epoch: OwnerEpoch,
+    open: Option<&Ledger>,
+    tenure: impl Fn() -> Testimony,
+    waiting: impl Fn(Vec<NodeName>),
+) -> Result<(), Stopped> {
+    let Testimony { incarnations, roster, .. } = tenure();
+    // While etcd's leader is frozen, no member answers this for seconds, though a later call would succeed.
+    let lasts =
+        || client.env.timeout(client.settings.patience, client.registry.is_still_in_any(&incarnations));
+    if client.settings.believe_after.is_some() || lasts().await == Some(true) {
+        return Ok(());
+    }
+    let with_witness = async {
+        while !tenure().holds(client).await {
+            client.env.sleep(RETRY_AFTER).await;
+        }
+    };
+    let answers = tokio::select! {
+        biased;
+        () = with_witness => return Ok(()),
+        answers = await_enough_servers(client, log, open, &roster, Answers::new(), waiting) => answers?,
+    };
+    match answers.values().map(|holdings| holdings.fence).max().filter(|fence| *fence > epoch) {
+        Some(later) => Err(Stopped::Superseded(later)),
+        None => Ok(client.witnesses.require_current(&client.registry).await?),
+    }
+}
+
 /// Returns once too few servers are silent to have acknowledged an entry by themselves, or all of those are declared lost.
 /// A server that knows the registry to be stale does not start, and so stays among them. Gives all that it has `heard`.
 ///
 /// The log may also have gone on with servers that came after the registry's time. Then a quorum of the named ones is
-/// silent, or less than a quorum of the ledger's members answers: see the log server's `join`.
+/// silent, or less than a quorum of the ledger's members answers: see the log server's `join`. Servers that are
+/// known to have joined `earlier` than any time that can be lost count as members do.
 async fn await_enough_servers(
     client: &LogClient,
     log: LogId,
     ledger: Option<&Ledger>,
+    earlier: &Roster,
     mut heard: Answers,
     waiting: impl Fn(Vec<NodeName>),
 ) -> Result<Answers> {
-    let (registry, needed) =
-        (&client.registry, quorum(ledger.map_or(client.settings.copies, |it| it.copies)));
-    let has_enough_members = |silent: &[NodeName]| {
-        let members = ledger.map(|open| open.members.iter().filter(|it| !silent.contains(&it.server)));
-        members.is_none_or(|members| members.count() >= needed)
+    // The log may have gone on with this process's number of copies.
+    let (registry, copies) = (&client.registry, client.settings.copies);
+    let needed = quorum(ledger.map_or(copies, |it| it.copies.min(copies)));
+    let has_enough_members = |silent: &[NodeName], heard: &Answers| {
+        ledger.is_none_or(|open| {
+            let members = open.members.iter().map(|it| &it.server).filter(|it| !silent.contains(it));
+            let others = earlier.keys().filter(|it| heard.contains_key(*it));
+            BTreeSet::from_iter(members.chain(others)).len() >= quorum(open.copies)
+        })
     };
     let (marks, registered) =
         futures::try_join!(Marks::read(registry), registry.ever_registered::<LogServerRecord>())?;
@@ -209,14 +292,14 @@ async fn await_enough_servers(
         let named = BTreeSet::from_iter(roster.keys().chain(&joining));
         let silent = Vec::from_iter(named.into_iter().filter(|it| !heard.contains_key(*it)).cloned());
         // A process that has yet to read the list of servers has heard none.
-        if silent.len() < needed && has_enough_members(&silent) && !roster.is_empty() {
+        if silent.len() < needed && has_enough_members(&silent, &heard) && !roster.is_empty() {
             return Ok(heard);
         }
         if std::mem::replace(&mut has_asked_all, true) {
             let awaited = not_declared_lost(registry, silent.clone()).await?;
             // A server that is declared lost may have made a quorum with any that is not. One that has not joined did not.
             joining.retain(|it| awaited.contains(it));
-            let are_few = silent.len() < needed && has_enough_members(&awaited);
+            let are_few = silent.len() < needed && has_enough_members(&awaited, &heard);
             // A cluster that can only be read is known to have a stale registry.
             if ((awaited.is_empty() || are_few) && !heard.is_empty())
                 || client.find_salvage().await?.is_some()

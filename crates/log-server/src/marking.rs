@@ -90,6 +90,7 @@ pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infa
         let total = marks.borrow_and_update().total;
         let own = shared.state.lock().lasting_mark;
         file.write(ConfirmedMarks { own, total }).await?;
+        shared.state.lock().stored_mark = own;
         marks.changed().await.expect("the server outlives its tasks");
     }
 }

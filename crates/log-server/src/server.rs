@@ -80,6 +80,7 @@ impl LogServer {
                 company: Company::default(),
                 contacts: Contacts::new(env, noted.mark.identity.boot, at_boot),
                 lasting_mark: earlier_mark,
+                stored_mark: earlier_mark,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
@@ -160,6 +161,8 @@ pub(crate) struct State {
     pub contacts: Contacts,
     /// The last mark that the next boot will require of the registry. See [`remember_marks`].
     pub lasting_mark: MarkNumber,
+    /// The last of those that has reached the disk.
+    pub stored_mark: MarkNumber,
     queue: Queue,
     /// Since the registry was last consulted.
     surveyed: BTreeSet<LogId>,
@@ -210,7 +213,7 @@ impl Shared {
                 let state = &mut *self.state.lock();
                 state.store.has_news = true;
                 self.mark_wanted.notify_one();
-                call.responder.reply(&state.lasting_mark);
+                call.responder.reply(&state.stored_mark);
             }
             LogServerCall::CheckIncarnations(Inbound { request, responder, .. }) => {
                 let registry = registry.clone();

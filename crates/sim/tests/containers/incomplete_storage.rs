@@ -230,6 +230,23 @@ async fn start_three(world: &World, tuning: Tuning) -> (Rig, Arc<Process>, (Stri
     (rig, owner, object, key)
 }
 
+/// All hosts stop at once, and the owner of the missing object does not return.
+#[test]
+fn nothing_is_put_into_a_copy_that_lacks_the_object_of_a_host_that_stays_away_after_all_have_stopped() {
+    World::run(0, async |world| {
+        let (rig, owner, (name, object), key) = start_three(&world, tiering_soon()).await;
+        let others =
+            Vec::from_iter(rig.deployment.hosts().iter().filter(|it| it.name() != owner.name()).cloned());
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.shelf.lose(&name);
+        world.sleep(10 * SECOND).await;
+        others.iter().for_each(|host| host.start());
+        assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks {name}");
+        put(&rig, &name, &object).await;
+        assert!(is_tiered(&rig, key).await);
+    });
+}
+
 /// Writes under `key`, and tells whether any object is put in the next 30 s.
 async fn is_tiered(rig: &Rig, key: u32) -> bool {
     let (before, mut writer) = (rig.deployment.objects(), rig.stream.writer());

@@ -1,0 +1,242 @@
+//! Ways in which a sound server or owner could vouch for a registry that has gone back.
+
+use std::pin::pin;
+
+use anabranch_ledger::{Log, LogSettings, Urgency};
+use anabranch_model::{ContainerId, LogId, OwnerEpoch};
+use anabranch_world::{Impairment, World};
+use bytes::Bytes;
+
+use crate::rig::SECOND;
+use crate::scene::{Scene, append};
+use crate::unwitnessed::{members_and_others, require_no_silent_loss, restore};
+
+/// Three servers are added because the disks of the first three hang. Those are then restarted on the backup.
+#[test]
+fn a_new_server_does_not_join_by_marks_that_are_on_no_disk() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let (backup, first) = (scene.cluster.registry_store.copy(), &scene.cluster.log_servers);
+        let disks = Vec::from_iter(first.iter().map(|server| server.node.disk().copy()));
+        first.iter().for_each(|server| server.node.disk().stall(true));
+        ["log-3", "log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        let has_gone_on = world.env().timeout(60 * SECOND, append(&log, "since the backup")).await.is_some();
+        if has_gone_on {
+            append(&log, "after the roll").await;
+        }
+        world.sleep(10 * SECOND).await;
+        drop(log);
+        first.iter().for_each(|server| server.lose_power());
+        restore(&scene, &backup, &[]);
+        for (server, synced) in first.iter().zip(&disks) {
+            server.node.disk().restore(synced);
+            server.node.disk().stall(false);
+            server.start();
+        }
+        require_no_silent_loss(&scene, if has_gone_on { 3 } else { 1 }).await;
+    });
+}
+
+/// The owner is paused, and replaced while its ledger's members lack the registry. It wakes after the restore, and
+/// hears from them about another log before it next surveys this one.
+#[test]
+fn an_owner_that_has_slept_through_a_takeover_does_not_say_that_its_ledger_is_still_open() {
+    for eighths in 0..10 {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            let client = scene.client("owner").await;
+            let owner = scene.cluster.processes().pop().unwrap();
+            let log = scene.own(&client, 1).await;
+            append(&log, "before the backup").await;
+            world.sleep(SECOND / 2).await;
+            let _other =
+                Log::take_over(&client, LogId::Container(ContainerId(0)), OwnerEpoch(1), &|_| {}).await;
+            let rival = scene.client_with("rival", "log-3", LogSettings::default()).await;
+            let (members, _) = members_and_others(&scene).await;
+            let slow = Impairment { delay: SECOND / 4, ..Impairment::default() };
+            members.iter().for_each(|server| world.impair(&server.node, &owner.node, slow));
+            world.sleep(3 * SECOND + eighths * SECOND / 8).await;
+            let backup = scene.cluster.registry_store.copy();
+            owner.node.pause();
+            members.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+            append(&scene.own(&rival, 2).await, "since the backup").await;
+            world.sleep(10 * SECOND).await;
+            restore(&scene, &backup, &[&members[..], &[&owner]].concat());
+            world.heal();
+            world.sleep(10 * SECOND).await;
+            owner.node.resume();
+            world.sleep(2 * SECOND).await;
+            require_no_silent_loss(&scene, 2).await;
+        });
+    }
+}
+
+/// The owner and three idle servers are cut off from the rest, where another owner takes over. That side is then lost.
+#[test]
+fn an_owner_that_was_cut_off_through_a_takeover_does_not_roll_on_a_stale_registry() {
+    for finds_servers_early in [true, false] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            let log = scene.own(&scene.client("owner").await, 1).await;
+            let owner = scene.cluster.processes().pop().unwrap();
+            append(&log, "before the backup").await;
+            let rival = scene.client("rival").await;
+            world.sleep(3 * SECOND).await;
+            let (backup, (members, others)) =
+                (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
+            let near = [&others[..], &[&owner]].concat();
+            let far = members
+                .iter()
+                .map(|it| it.node.clone())
+                .chain(["registry", "rival"].map(|it| world.node(it)));
+            far.for_each(|node| near.iter().for_each(|it| world.cut(&it.node, &node)));
+            if !finds_servers_early {
+                others.iter().for_each(|server| server.crash());
+            }
+            append(&scene.own(&rival, 2).await, "since the backup").await;
+            world.sleep(10 * SECOND).await;
+            restore(&scene, &backup, &near);
+            world.heal();
+            others.iter().for_each(|server| server.start());
+            let fork = world.env().timeout(30 * SECOND, append(&log, "on the stale registry")).await;
+            assert!(fork.is_none(), "a second entry was acknowledged under the same number");
+            require_no_silent_loss(&scene, 2).await;
+        });
+    }
+}
+
+/// A takeover has made its claim by the time of the backup, and then loses the registry until after the restore.
+#[test]
+fn a_takeover_that_was_overtaken_does_not_end_on_a_stale_registry() {
+    for steps in 1..12 {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            append(&scene.own(&scene.client("owner").await, 1).await, "before the backup").await;
+            let (rival, registry) = (scene.client("rival").await, world.node("registry"));
+            let client = scene.client_with("slow", "log-3", LogSettings::default()).await;
+            let slow = scene.cluster.processes().pop().unwrap();
+            world.impair(&registry, &slow.node, Impairment { delay: SECOND / 10, ..Impairment::default() });
+            let (_, others) = members_and_others(&scene).await;
+            let mut takeover = pin!(scene.take_over(&client, 2, 90 * SECOND));
+            if world.env().timeout(steps * SECOND / 10 - SECOND / 20, &mut takeover).await.is_some() {
+                return;
+            }
+            let backup = scene.cluster.registry_store.copy();
+            let near = [&others[..], &[&slow]].concat();
+            near.iter().for_each(|it| world.cut(&it.node, &registry));
+            let overtake = async {
+                world.sleep(5 * SECOND).await;
+                let log = scene.own(&rival, 3).await;
+                world.env().timeout(10 * SECOND, append(&log, "since the backup")).await.unwrap();
+                world.sleep(10 * SECOND).await;
+                restore(&scene, &backup, &near);
+                world.heal();
+            };
+            if let (Ok(log), ()) = futures::join!(takeover, overtake) {
+                let lsn = log.append(Bytes::new(), "on the stale registry".into(), Urgency::Data);
+                let fork = world.env().timeout(30 * SECOND, log.acknowledgement(lsn)).await;
+                assert_ne!(fork, Some(Ok(())), "a second entry was acknowledged under the same number");
+            }
+        });
+    }
+}
+
+/// The registry is sound. If it restarts while the members are away, the owner cannot tell that from the case above.
+#[test]
+fn a_roll_from_dead_members_waits_only_if_the_registry_has_restarted_since_they_last_answered() {
+    for (restarts_after, declares) in [(false, false), (true, false), (true, true)] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            let log = scene.own(&scene.client("owner").await, 1).await;
+            let (registry, (members, _)) = (&scene.cluster.processes()[0], members_and_others(&scene).await);
+            registry.crash();
+            registry.start();
+            world.sleep(5 * SECOND).await;
+            if restarts_after {
+                registry.crash();
+            }
+            members.iter().for_each(|server| server.crash());
+            world.sleep(5 * SECOND).await;
+            registry.start();
+            let is_acknowledged =
+                async || world.env().timeout(10 * SECOND, append(&log, "entry")).await.is_some();
+            assert_eq!(is_acknowledged().await, !restarts_after);
+            for server in &members {
+                match declares {
+                    true => drop(scene.cluster.declare_lost(server).await.unwrap()),
+                    false => server.start(),
+                }
+            }
+            assert!(is_acknowledged().await);
+        });
+    }
+}
+
+/// The registry is sound. The ledger is on two servers of three, and one of those dies while the registry is down.
+#[test]
+fn a_log_rolls_to_two_of_three_servers_though_the_registry_has_restarted() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        scene.server(2).crash();
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        world.sleep(3 * SECOND).await;
+        let registry = &scene.cluster.processes()[0];
+        [registry, scene.server(0)].iter().for_each(|process| process.crash());
+        world.sleep(3 * SECOND).await;
+        [registry, scene.server(2)].iter().for_each(|process| process.start());
+        world.env().timeout(10 * SECOND, append(&log, "entry")).await.expect("the log goes on");
+    });
+}
+
+/// The log goes from five copies to three, and on with the only two servers that have the registry.
+#[test]
+fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 7).await;
+        let five = LogSettings { copies: 5, ..LogSettings::default() };
+        let log = scene.own(&scene.client_with("owner", "owner", five).await, 1).await;
+        append(&log, "before the backup").await;
+        let rival = scene.client_with("rival", "log-5", LogSettings::default()).await;
+        world.sleep(3 * SECOND).await;
+        drop(log);
+        let (backup, (members, _)) = (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
+        members.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        members[0].crash();
+        members[1].crash();
+        rival.avoid(members.iter().map(|it| it.name()).collect());
+        let synced = members[2].node.disk().copy();
+        members[2].node.disk().stall(true);
+        append(&scene.own(&rival, 2).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        members[2].lose_power();
+        members[2].node.disk().restore(&synced);
+        members[2].node.disk().stall(false);
+        restore(&scene, &backup, &[]);
+        world.heal();
+        members.iter().for_each(|server| server.start());
+        require_no_silent_loss(&scene, 2).await;
+    });
+}
+
+/// The backup names three servers, which then lose the registry. The log begins on three that came later.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let owner = scene.client_with("owner", "log-3", LogSettings::default()).await;
+        let (backup, named) = (scene.cluster.registry_store.copy(), &scene.cluster.log_servers);
+        named.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        ["log-3", "log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        world.sleep(5 * SECOND).await;
+        append(&scene.own(&owner, 1).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        restore(&scene, &backup, &[]);
+        world.heal();
+        named.iter().for_each(|server| server.start());
+        require_no_silent_loss(&scene, 1).await;
+    });
+}
