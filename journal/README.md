@@ -94,6 +94,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [bugs/](bugs): a file for each bug that independent reviews and checks have found since, fixed or open.
 - [review-clients](review-clients.md): what a second review of the clients ran, read and did not reach.
 - [review-connections](review-connections.md): the same for connections, TLS and tokens.
+- [review-log](review-log.md): the same for the log, its servers and the registry.
 - [review-controller](review-controller.md): the same for the controller.
 - [suspected-client](suspected-client.md): faults of the clients that reviews suspected from reading, and what became of each.
 - [suspected-controller](suspected-controller.md): what a review of the controller concluded only from reading, and what became of it.

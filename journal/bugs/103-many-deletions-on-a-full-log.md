@@ -54,4 +54,4 @@ With steps of 8, the test of power cuts during compaction no longer filled the r
 
 ## Attempt to break it
 
-See the attack on [compaction](23-reserve.md#attempt-to-break-it). It did not measure again how many deletions are answered. No one else has tried to break the room that is kept for deletions.
+See the attack on [compaction](23-reserve.md#attempt-to-break-it). It did not measure again how many deletions are answered. [A later review](../review-log.md) only read the code that keeps room for deletions, and found no fault.

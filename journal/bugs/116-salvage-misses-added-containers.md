@@ -38,3 +38,4 @@ An independent review read the fix, and ran nothing against it. It found no faul
 It noted that the log still began again, empty, if the servers had lost both its first entry and all its snapshots. A test then showed that: the log's first servers are declared lost before a repair is made.
 The takeover now waits, and says what for, as it does for any other entry that no server can give. It goes on if one of those servers returns.
 The test is `a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty`. A log of which no server has anything still begins empty, as one that never began must.
+[A later review](../review-log.md) read that wait, and found no fault.

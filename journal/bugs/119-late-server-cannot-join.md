@@ -31,3 +31,8 @@ The whole fix shifts the simulator's draws. So the three seeds were also run on 
 ## Cost
 
 A ledger that was opened on fewer servers than it has copies could be taken over with fewer than a quorum of its members, if those had not restarted. That now takes a witness, or the others must be declared lost.
+
+## Attempt to break it
+
+[A review](../review-log.md) ran joins under faults with three and five copies, and found no stall. It saw the second test fail with its rule broken.
+It found that a mark need not have been on a disk: see [bug 139](139-deposed-owner-after-a-restore.md).
