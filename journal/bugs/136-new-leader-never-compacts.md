@@ -27,6 +27,8 @@ A container's tiering also reads their present request, and not its changes.
 
 In `control`, `a_new_leader_truncates_a_log_that_has_filled_its_servers_though_nothing_else_happens`. Without the fix, three of its ten seeds made no progress in ten minutes.
 
+The scenario then passed once on that seed, on real processes, in a development build and without Python. It mostly passed before too, so that shows little.
+
 ## Cost
 
 A few comparisons and uncontended locks in each turn, which were not measured. No format or protocol changed.
