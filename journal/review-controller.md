@@ -15,7 +15,7 @@ It found bugs [126](bugs/126-seven-witnesses.md), [129](bugs/129-most-hosts-with
 Outcomes and receipts, withheld and released orders, sweeps, deletions (101, 112), drains, quotas, the controller's side of read-only mode (68), and the fixes of 50, 62, 78, 83 and 98.
 Only the changes made by a record are left out of a snapshot.
 
-One gap was not run. A leader that has just made the cluster read-only can still decide a commit whose receipts were all in, and which was waiting for room in a queue. Its log has gone back unnoticed by then, as in [bug 73](bugs/73-no-witness.md).
+One gap was found by reading. A leader that had just made the cluster read-only could still decide a commit which was waiting for room in a queue. It has since been shown and fixed, under [bug 68](bugs/68-accepted-stale-registry.md).
 
 Each statement that the first reviews made only from reading, and each limit known to them, is in [suspected-controller.md](suspected-controller.md), [older-limits.md](older-limits.md) or the files that those name.
 One explanation there was wrong, which is bug 126.

@@ -23,6 +23,7 @@ The flag only excused the checks. Each log went back to its last takeover before
 - A log server answers `Conflict` to an entry that differs from the one that it has under the same number, and the owner stops.
 - A leader believes a container's answer only if it claims no order that was never sent, and lacks none that it had accepted. It asks each new owner
   at once, and sends no order of its own before the first answer. If an answer fails the test, and the leader then finds that it still leads, it makes the cluster read-only.
+- The leader then drops every caller that is waiting, before any answer that the confirming entry lets go, and decides no more commits. Those callers hear that the outcome is unknown.
 
 The last two matter only when a log has gone back unnoticed. A commit waits for no host, so one that is decided before the container's first
 answer is still acknowledged. That is part of [bug 73](73-no-witness.md), which also tells how a leader knows which of the orders in its log may have been sent.
@@ -83,3 +84,7 @@ Another review broke that repair. A server whose disk had been put back with the
 Now only a member of the log's open ledger that has not restarted counts as sound. So after a restore, every log's first takeover waits until every server has answered or is declared lost.
 `a_log_is_salvaged_whole_though_one_server_that_had_it_is_on_an_old_disk_and_the_other_starts_last` fails without that. A further review ran it at six more seeds, half of them with takeovers, and nothing was lost.
 By reading, a server that joined after the backup is not waited for, since the registry does not know of it. The runbook therefore has every log server start before the other nodes.
+
+A review of the controller found that a leader which had just made the cluster read-only still acknowledged commits that were waiting for its log or for room in a queue. They would never be merged.
+The two tests `a_leader_that_has_just_made_the_cluster_read_only_…` showed that in seven of eight runs, with the dropping of callers and the check before a decision turned off. No one else has attacked that repair.
+By reading, a leader that did not itself make the cluster read-only goes on until its watch on the registry tells it, and so does a host.

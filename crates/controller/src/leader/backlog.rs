@@ -136,6 +136,7 @@ impl Leader {
     fn do_job(&mut self, job: Job) {
         self.backlog.jobs.remove(&job);
         match job {
+            _ if self.salvage.is_some() => {}
             Job::Commit(txn) => self.decide_now(txn),
             // These are asked for again and again.
             _ if self.require_log().is_err() => {}

@@ -63,7 +63,7 @@ impl Leader {
     }
 
     pub(super) fn decide_now(&mut self, txn: TxnId) {
-        if self.state().transactions.get(txn).is_err() {
+        if self.salvage.is_some() || self.state().transactions.get(txn).is_err() {
             return;
         }
         match self.state().decide(txn, &self.bounds()) {

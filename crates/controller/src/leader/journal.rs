@@ -155,8 +155,14 @@ impl Journal {
     }
 
     pub fn when_confirmed(&mut self, answer: impl FnOnce() + Send + 'static) {
+        let confirmed = self.ask_for_confirmation();
+        self.held.push_back((confirmed, Box::new(answer)));
+    }
+
+    /// Once the log is durable that far, this controller is known to have led after now.
+    pub fn ask_for_confirmation(&mut self) -> Lsn {
         self.urgent = true;
-        self.held.push_back((self.replicated.barrier().next(), Box::new(answer)));
+        self.replicated.barrier().next()
     }
 
     /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.

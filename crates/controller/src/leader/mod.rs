@@ -34,7 +34,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, Machine, NodeName, OrderNumber, OwnerEpoch, Result};
+use anabranch_model::{ContainerId, Error, Lsn, Machine, NodeName, OrderNumber, OwnerEpoch, Result};
 use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::{HostRecord, Salvage};
 use anabranch_registry::{QuotaStore, Registry, Tokens};
@@ -99,8 +99,6 @@ enum Event {
     TokensChecked(Box<Inbound<FreeClient>>, Result<()>),
     /// With the last order that the container was known to have accepted when the call left.
     Obeyed(ContainerId, Sortie, OrderNumber, Obeyed),
-    /// A container's orders were not this log's, at a time when this controller led.
-    OutOfStep(String),
     NodeChangeChecked(nodes::Checked),
 }
 
@@ -111,6 +109,8 @@ struct Leader {
     epoch: OwnerEpoch,
     /// If there is one, the cluster is read-only.
     salvage: Option<Salvage>,
+    /// Evidence that some log has gone back, which holds once this one is durable that far.
+    doubt: Option<(Lsn, String)>,
     journal: Journal,
     events: Events,
     /// When this turn began.
@@ -202,6 +202,7 @@ impl Leader {
             around: around.clone(),
             epoch: replicated.log().epoch(),
             salvage: replicated.log().salvage().cloned(),
+            doubt: None,
             now,
             dispatched: now,
             slice_ends: now + around.settings.time_slice,
@@ -305,6 +306,7 @@ impl Leader {
         let next_tick = self.do_chores();
         let next_flush = self.journal.flush(self.now, self.may_place());
         self.couriers.follow(&self.journal);
+        self.settle_doubt();
         let is_behind = self.journal.release(TURN_SIZE) || !self.backlog.is_empty();
         // Clients are waiting for the calls in hand, and seldom for merges. So a wave of commits is answered first.
         if is_behind && self.now < self.dispatched + self.around.settings.tick {
@@ -335,7 +337,6 @@ impl Leader {
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
             Event::TokensChecked(call, has_no_token) => self.admit_free_client(*call, has_no_token),
-            Event::OutOfStep(evidence) => self.declare_out_of_step(evidence),
             Event::Obeyed(container, sortie, accepted, answer) => {
                 if let Err(evidence) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
                     self.around.env.count("answer_out_of_step");

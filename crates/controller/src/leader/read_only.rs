@@ -7,7 +7,7 @@ use anabranch_model::{NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::control::ControlCall;
 
-use super::{Event, Leader};
+use super::Leader;
 
 impl Leader {
     /// Cuts are refused since they are orders, and transactions' outcomes since the log may have lost them.
@@ -46,12 +46,21 @@ impl Leader {
 
     /// A leader that has been deposed unawares hears of its successor and of its orders, and is never confirmed.
     pub(super) fn declare_out_of_step_once_confirmed(&mut self, evidence: String) {
-        let events = self.events.clone();
-        self.journal.when_confirmed(move || drop(events.send(Event::OutOfStep(evidence))));
+        if self.doubt.is_none() {
+            self.doubt = Some((self.journal.ask_for_confirmation(), evidence));
+        }
+    }
+
+    /// This comes before any answer that the same entry lets go.
+    pub(super) fn settle_doubt(&mut self) {
+        let durable = self.journal.durable();
+        if let Some((_, evidence)) = self.doubt.take_if(|(confirmed, _)| *confirmed <= durable) {
+            self.declare_out_of_step(evidence);
+        }
     }
 
     /// Makes the cluster read-only for good. A later leader could not tell, once it had queued as many orders.
-    pub(super) fn declare_out_of_step(&mut self, evidence: String) {
+    fn declare_out_of_step(&mut self, evidence: String) {
         if self.salvage.is_some() {
             return;
         }
@@ -61,6 +70,8 @@ impl Leader {
             (Salvage { evidence, may_deliver_orders: false }, self.around.registry.clone());
         self.couriers.note_salvage(&salvage);
         self.salvage = Some(salvage.clone());
+        // What they wait for may be logged, but will never be carried out.
+        self.drop_callers();
         self.around.env.spawn(async move { salvage.declare(&registry).await }).detach();
     }
 }

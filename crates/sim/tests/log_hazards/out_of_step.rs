@@ -1,14 +1,16 @@
 //! One log goes back to before its last takeover, in a way that the log servers' marks do not show. The controller and
 //! a container then disagree about which orders there have been. So do a deposed leader and a container in a sound cluster.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
-use anabranch_model::{LogId, Result};
+use anabranch_model::{KeyHash, LogId, Result, Segment};
 use anabranch_registry::Location;
 use anabranch_registry::records::LogRecord;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_sim::{Chance, Process};
-use anabranch_world::World;
+use anabranch_world::{Conditions, Impairment, World};
+use futures::future::join_all;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -80,6 +82,70 @@ fn a_cluster_takes_nothing_more_once_a_container_has_orders_that_the_controllers
 #[test]
 fn a_cluster_takes_nothing_more_once_a_container_has_lost_orders_that_it_had_accepted() {
     (0..5).for_each(|seed| set_back(seed, false));
+}
+
+/// One container's log goes back while commits go to another. The leader's word is slow to reach the registry, so it leads
+/// on for a while. Gives the number of commits that were acknowledged after it had made the cluster read-only.
+fn late_commits(seed: u64, unmerged_bytes: u64) -> u32 {
+    let mut tuning = Tuning::default();
+    (tuning.host.log.believe_after, tuning.controller.limits.unmerged_bytes) = (Some(AGES), unmerged_bytes);
+    World::run(seed, async |world| {
+        let rig = Rig::start(&world, tuning, 3).await;
+        world.set_conditions(Conditions::default());
+        let commit_to = async |segment: Segment| {
+            let mut keys = (0u32..).map(|key| key.to_string());
+            let key = keys.find(|key| segment.range.contains(KeyHash::of(key.as_bytes()))).unwrap();
+            let mut transaction = rig.client.begin(AGES).await?;
+            transaction.write(&rig.stream, key, "event").await?;
+            transaction.commit().await
+        };
+        let [victim, other, _] = rig.segments().await[..] else { panic!("there are three segments") };
+        let (log, owner) = (LogId::Container(victim.container), rig.owner_of(victim.container).await);
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+        let record = async || registry.get_patiently::<LogRecord>(&log).await.unwrap().unwrap();
+        let old = record().await.value;
+        restart(&rig, std::slice::from_ref(&owner)).await;
+        commit_to(victim).await.unwrap();
+
+        let (leader, late) = (rig.leader().await, |delay| Impairment { delay, ..Impairment::default() });
+        for server in &rig.deployment.cluster.log_servers {
+            world.impair(&leader.node, &server.node, late(SECOND / 250));
+        }
+        world.impair(&leader.node, &world.node("registry"), late(SECOND / 2));
+        let (is_read_only, acknowledged) = (Cell::new(false), [Cell::new(0), Cell::new(0)]);
+        let commit_for_ever = async |_| {
+            while commit_to(other).await.is_ok() {
+                acknowledged[usize::from(is_read_only.get())].update(|it| it + 1);
+            }
+        };
+        let set_back = async {
+            world.sleep(SECOND).await;
+            let newest = record().await;
+            let set_back = LogRecord { owner: newest.value.owner, ..old };
+            registry.swap(&log, Some(newest.revision), &set_back).await.unwrap();
+            owner.crash();
+            while world.count("logs_out_of_step") == 0 {
+                world.sleep(SECOND / 1000).await;
+            }
+            // Answers may be on their way.
+            world.sleep(SECOND / 500).await;
+            is_read_only.set(true);
+        };
+        let both = futures::future::join(set_back, join_all((0..16).map(commit_for_ever)));
+        world.env().timeout(60 * SECOND, both).await;
+        assert!(is_read_only.get() && acknowledged[0].get() > 0, "seed {seed} has not shown anything");
+        acknowledged[1].get()
+    })
+}
+
+#[test]
+fn a_leader_that_has_just_made_the_cluster_read_only_acknowledges_no_commit_that_waited_for_room() {
+    assert_eq!([0, 1, 2, 3].map(|seed| late_commits(seed, 1)), [0; 4]);
+}
+
+#[test]
+fn a_leader_that_has_just_made_the_cluster_read_only_acknowledges_no_commit_that_waited_for_its_log() {
+    assert_eq!([0, 1, 2, 3].map(|seed| late_commits(seed, 1 << 30)), [0; 4]);
 }
 
 /// Freezes leaders and hosts under load. Gives how often a leader heard of orders that it had not sent.
