@@ -34,4 +34,4 @@ Nothing.
 
 ## Attempt to break it
 
-No one else has attacked this repair.
+An independent review read it together with the heartbeat and the handover of bug 67, reran its tests, and found no fault. It ran no new case.

@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-No one else has attacked this repair.
+An independent review read it, reran its test, and found no fault. It ran no new case.

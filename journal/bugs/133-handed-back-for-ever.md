@@ -12,15 +12,16 @@ Each takeover in a row is given twice as long, but the count began again wheneve
 
 ## Fix
 
-The count goes on while the container is served by a host that is slow or lacks storage ([moves](../../crates/controller/src/policy/roster/moves.rs)).
+The count goes on while the container is served by a host that it is to leave: one with a verdict, one that is draining, or a stand-in for a home that is well ([moves](../../crates/controller/src/policy/roster/moves.rs)).
+It begins again if that host fails.
 
 ## Tests
 
-`a_container_is_not_handed_back_for_ever_to_a_host_without_storage`, in `control`.
+`a_container_is_not_handed_back_for_ever_to_a_host_without_storage` and `a_container_is_not_handed_back_for_ever_on_its_way_home`, in `control`.
 
 ## Cost
 
-After several such rounds, a takeover that really cannot reach its log is left for up to 25 s. No format or protocol changed.
+After several such rounds, a takeover that really cannot reach its log is left for up to 25 s. One that is stuck for no known reason a second time is left for 80 s or more, as in a single outage. No format or protocol changed.
 
 ## What failed on the way
 
@@ -28,4 +29,5 @@ Nothing.
 
 ## Attempt to break it
 
-No one else has attacked this repair.
+An independent review broke the first fix, which covered only owners with a verdict. A container on its way to a home with a slow registry still moved 22 times in 30 s, for good.
+The same fault with a draining owner, or one without the registry, settled by itself. No one else has attacked the second fix.

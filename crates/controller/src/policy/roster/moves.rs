@@ -37,12 +37,23 @@ pub(super) struct Outage {
     times_stuck: u32,
     /// When the present successor began to look for a missing log server.
     search_began: Instant,
+    /// The epoch in which a makeshift owner last served it.
+    served_in: Option<OwnerEpoch>,
 }
 
 impl Outage {
     fn new(epoch: OwnerEpoch, now: Instant) -> Self {
         let [began, tried_at, unexcused_since, search_began] = [now; 4];
-        Self { began, epoch, tried_at, tries: 0, unexcused_since, times_stuck: 0, search_began }
+        Self {
+            began,
+            epoch,
+            tried_at,
+            tries: 0,
+            unexcused_since,
+            times_stuck: 0,
+            search_began,
+            served_in: None,
+        }
     }
 }
 
@@ -70,8 +81,7 @@ impl Roster {
         now: Instant,
     ) -> Option<Plan> {
         let (phase, is_down) = (self.phase(container, seat), !placement.hosts.contains_key(&seat.host));
-        let is_makeshift = placement.verdict_on(&seat.host).is_some_and(|it| it.still_serves());
-        self.track_outage(container, seat, phase.as_ref(), is_makeshift, now);
+        self.track_outage(container, seat, phase.as_ref(), self.is_makeshift(seat, placement, now), now);
         if let Some(reach) = self.reach_while_awaiting_proof(container, seat).filter(|_| !is_down) {
             return self.plan_search(container, seat, reach, placement, now);
         }
@@ -256,6 +266,12 @@ impl Roster {
         now >= contact.registry_changed_at + self.settings.settle_time
     }
 
+    /// Whether the container is to leave its owner as soon as another is ready.
+    fn is_makeshift(&self, seat: &Seat, placement: &Placement, now: Instant) -> bool {
+        !is_fit(placement, &seat.host)
+            || (seat.host != seat.home && is_fit(placement, &seat.home) && self.has_settled(&seat.home, now))
+    }
+
     /// Tries go on being counted while the owner `is_makeshift`. The container will soon leave it again, and a takeover that
     /// is only slow must not be broken off each time as early as the last.
     fn track_outage(
@@ -268,14 +284,17 @@ impl Roster {
     ) {
         if matches!(phase, Some(Phase::Serving | Phase::Halted(_))) {
             match self.outages.get_mut(&container).filter(|_| is_makeshift) {
-                Some(outage) => (outage.began, outage.unexcused_since) = (now, now),
+                Some(it) => (it.began, it.unexcused_since, it.served_in) = (now, now, Some(seat.epoch)),
                 None => _ = self.outages.remove(&container),
             }
             return;
         }
         let is_in_touch = self.is_in_touch(&seat.host);
         let outage = self.outages.entry(container).or_insert(Outage::new(seat.epoch, now));
-        if outage.epoch != seat.epoch {
+        if outage.served_in == Some(seat.epoch) {
+            // That owner has failed, so this is no further try of the same move.
+            *outage = Outage::new(seat.epoch, now);
+        } else if outage.epoch != seat.epoch {
             let Outage { began, tries, times_stuck, .. } = *outage;
             *outage = Outage { began, tries: tries + 1, times_stuck, ..Outage::new(seat.epoch, now) };
         }
