@@ -223,6 +223,9 @@ A second independent review ran that test with bug 110's allowance for snapshots
 - `a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear` and `an_administrator_can_delete_hundreds_of_streams_on_a_full_log` have lost their marks, and are otherwise the same.
 - `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` judged one probe with no history. So judged, its figures are those of a slow machine, which `work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu` requires to be blamed.
   It now first gives the node the load that was measured before the floods. The flood's figures and the limit are the same, and must hold for 10,000 probes.
+  An independent review checked that against the diff. The figures and the limit are the same, but **it is not as strict**: it gives the observer a history that the old test did not, and the old case still fails.
+  That case can arise, since an observer that starts during a flood never learns what is usual. It is back, expected to fail, as `no_delay_is_held_against_a_flooded_node_by_an_observer_that_did_not_know_it_before`.
+  The rewrite stays as a test of what was fixed. Bug 100 is fixed only in part, so it has its row in the README again.
 - Two made-up log records fill in a new field.
 
 ### Bugs 73 and 119

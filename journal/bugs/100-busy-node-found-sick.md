@@ -1,5 +1,7 @@
 # Bug 100: a node that one client keeps busy is found sick
 
+This bug is **open** in part: see [Limits](#limits).
+
 It broke P18 of [the promises](../../docs/promises.md), and let a token that may only read have others' containers or the lead moved.
 
 ## How it showed
@@ -37,6 +39,7 @@ The observer's own end counts too, since a host is also blamed for its own late 
 ## Limits
 
 The rule does not cover a node that was already busy, so that the flood cannot double its CPU time. Nor does it cover a flood that lets the node rest, once that has lasted for about half a minute and so become usual.
+Nor does it cover an observer that begins to probe during the flood, as after a change of the ring or a restart. It learns what is usual only while the node has rests.
 A node whose machine leaves it without a CPU for long enough is still found silent.
 A node with more than one thread does not say when it was idle, and is judged as before.
 
@@ -46,6 +49,8 @@ In `cargo test --workspace --lib probes`: `no_delay_is_held_against_a_node_that_
 
 `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` has the figures of the table above, which the first fix did not excuse.
 `a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers` and `a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link` bound the rule.
+
+Expected to fail: `no_delay_is_held_against_a_flooded_node_that_was_not_idle_before` and `no_delay_is_held_against_a_flooded_node_by_an_observer_that_did_not_know_it_before`.
 
 The scenario that showed the bug passed with the second fix, at its seed, in a debug build at a load of 77 to 115 on 32 cores. That was one run, and it was not run without the fix at that load.
 
@@ -60,4 +65,7 @@ The leader's time slice was cut from 10 to 2 ms, and its sending of answers was 
 
 ## Attempt to break it
 
-An independent review only read the first fix, and found no fault. No more is excused than the CPU time that was used, unless that is most of the wait. No one else has tried to break the second.
+An independent review only read the first fix, and found no fault. No more is excused than the CPU time that was used, unless that is most of the wait.
+
+Another broke the second with the two tests that are expected to fail, which have the measured flood's figures. It ran no real processes, and tried no repair.
+A node could report its own usual load, which would help a new observer. The other case has the figures of a slow machine, so it needs a measure of the work that is asked of the node.

@@ -39,7 +39,9 @@ Most of the stalls were one timeout that began only when another had ended.
 
 In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes. Before the last four, 4 of 600 did (167, 227, 249 and 468), and those four fixes come from them. Those seeds now pass. Of 200 fresh ones, one still misses (1017), which is too few to show that the rate has fallen. These cases remain:
 
-- At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. Heartbeats in every term would prevent that, and have not been tried. This has no test.
+- At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. Heartbeats in every term would prevent that, and have not been tried.
+  Later changes drew other links at that seed, so a test makes such a split by hand. It stalled for 8 s at each of three seeds. In the one that was traced, the last move came 4 s after the split.
+  So most of the stall comes after the duel. Probably the clients keep the routes of the side that lost, whose hosts hear of no later ones. That was not confirmed.
 - The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches. This has a test.
 - If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
 - A leader that lacks both the registry and an owner for some container tells standbys only the first, so it is replaced some seconds later. This is from reading.
@@ -57,7 +59,7 @@ With half of all links broken, 20 of 400 runs were still stalled after 120 s. Ea
 
 In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
-Expected to fail: `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers`.
+Expected to fail: `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers` and `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common`.
 
 These were written with the fixes:
 
@@ -110,7 +112,9 @@ It found five faults, and mended them. No one else has tried to break those chan
 - A terminal on a congested network opened one connection too many, and an older test failed. Its watch at a host to which it was still connecting had been replaced.
 - Where storage was slow for all, a container that had failed over was moved again, because its host was the last to be answered.
 
-The tests of the last nine fixes each fail without theirs. No one else has tried to break those fixes.
+The tests of the last nine fixes each fail without theirs. An independent review read the last five, and ran the split above against the heartbeat.
+The fifth had broken the older test `container_whose_log_only_a_silent_host_reaches_does_not_go_back_and_forth`: a host that had been found silent got a container on its last word, though it might be frozen.
+It must now have reported since the failed takeover began. No one else has attacked that repair.
 
 Each of the first four tests in the first list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
 Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.

@@ -291,6 +291,25 @@ mod tests {
         assert!(delay_of_a_saturated_host(4, 0) <= Duration::from_millis(5), "the flood was held against it");
     }
 
+    /// As after a change of the ring, or a restart of the observer or of a standby.
+    #[test]
+    #[should_panic(expected = "the flood was held against it")] // Known bug 100
+    fn no_delay_is_held_against_a_flooded_node_by_an_observer_that_did_not_know_it_before() {
+        let (ms, mut loads) = (Duration::from_millis, Loads::new(true));
+        let probe = |_| ms(12) - loads.excuse(ms(12), ms(60), [ms(15), ms(0)], [ms(2000), ms(0)]);
+        assert!((0..10_000).map(probe).last().unwrap() <= ms(5), "the flood was held against it");
+    }
+
+    /// It had used a sixth of a CPU, and a quarter is all that it can get.
+    #[test]
+    #[should_panic(expected = "the flood was held against it")] // Known bug 100
+    fn no_delay_is_held_against_a_flooded_node_that_was_not_idle_before() {
+        assert!(
+            delay_of_a_saturated_host(10, 0) <= Duration::from_millis(5),
+            "the flood was held against it"
+        );
+    }
+
     #[test]
     fn a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers() {
         assert_eq!(delay_of_a_saturated_host(20, 0), Duration::from_millis(9));

@@ -249,6 +249,23 @@ fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it
     });
 }
 
+/// Either could serve. Neither has had a rival before, so neither writes heartbeats until it has been deposed.
+#[test]
+#[should_panic(expected = "after 3.0s, over 100ms")] // Known bug 67
+fn load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common() {
+    at_seeds(1, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let hosts = trial.all("host");
+        let (own, others) = hosts.split_at(hosts.len() / 2);
+        let standbys = trial.all("controller").into_iter().filter(|it| *it != leader);
+        for node in standbys.chain(others.iter().cloned()) {
+            own.iter().chain([&leader]).for_each(|it| world.cut(&node, it));
+        }
+        world.sleep(15 * SECOND).await;
+        trial.require_no_stall(&trial.since(HEALS_WITHIN));
+    });
+}
+
 /// The leader could roll its log to servers that a standby reaches, and let that lead.
 #[test]
 #[should_panic(expected = "every container is on a host without storage")] // Known bug 67
