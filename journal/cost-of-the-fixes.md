@@ -76,6 +76,7 @@ Some things take longer:
 - A takeover makes one more round trip to the log servers and one to the registry before it fences. Each log server makes one more read a second of each member of the registry. Surveys and their answers have new fields, log servers two new calls, and the embedded registry one ([73](bugs/73-no-witness.md)).
 - A standby that lacks a quorum of the controller's ledger claims the log 5 s later, also where those servers have been declared lost. A leader has one more standing to tell ([67](bugs/67-slow-failovers.md)).
 - A leader that has lost the registry is replaced up to 30 s later if the standby cannot reach some host. A standby that has never heard a leader waits 1.6 s longer if that wrote heartbeats. There is a new record in the registry, a new call and a new verdict ([67](bugs/67-slow-failovers.md)).
+- After a move has been broken off several times, a takeover that cannot reach its log is left for up to 25 s, and one that is stuck again for 80 s or more ([133](bugs/133-handed-back-for-ever.md)).
 - A host on a crowded machine keeps its containers while it uses over twice its usual CPU time, and twice its peers' ([100](bugs/100-busy-node-found-sick.md)).
 - With 64 streams or more in a container, its log servers keep up to 8 KB for each from events, and a quarter of the budget at most. Surveys and logs' records have a new field ([103](bugs/103-many-deletions-on-a-full-log.md)).
 - The reply to a probe says how long the node has been awake, and a busy node's slow link is partly excused ([100](bugs/100-busy-node-found-sick.md)).
