@@ -1,8 +1,9 @@
-# Bug 135: a Python signal handler hung if it waited for a thread that shared the interrupted writer
+# Bug 135: a Python signal handler hung if it waited for a thread that shared the interrupted writer or reader
 
 ## How it showed
 
 An independent review attacked the fix of [bug 122](122-signal-handler-and-another-writer.md). A handler interrupted a flush, and joined a thread that wrote with the same writer, as a program may when it is told to stop. Neither ever returned.
+A later review showed the same with a reader, which the first fix had left out.
 
 ## Cause
 
@@ -12,13 +13,16 @@ The interrupted call had the turn at the writer, and only the handler's own wait
 
 While a handler runs, every blocking wait in the process polls the calls that are interrupted.
 
+A read is not polled, since its events would be lost if the handler then raised an exception. If another thread waits for the same reader, the interrupted read is dropped, which loses nothing, and begins again after the handler.
+By reading, a worker needs no such rule: while its stage waits for a batch, the last batch refuses writes, and no other thread can take the next.
+
 ## Tests
 
-`test_a_signal_handler_can_wait_for_a_thread_that_shares_the_interrupted_writer`, in `make test-python`, failed before.
+`test_a_signal_handler_can_wait_for_a_thread_that_shares_the_interrupted_writer` and `test_a_signal_handler_can_wait_for_a_thread_that_shares_the_interrupted_reader`, in `make test-python`, failed before.
 
 ## Cost
 
-An interrupted write or commit may now also finish because another thread waits. An interrupted read is still not polled, since its events could be lost. So a handler must not wait for a thread that needs the same reader or worker.
+An interrupted write or commit may now also finish because another thread waits. An interrupted read loses its place in line to other threads.
 
 ## What failed on the way
 
@@ -26,4 +30,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+An independent review read the fix for writers, and found only the hang with a reader, which it ran and fixed. With 262 handlers that each joined two reading threads, each of 600 events was read once. Nobody else has attacked that repair.

@@ -6,7 +6,8 @@
 //!
 //! A signal handler runs inside the wait of the call that it interrupts, and that call may hold something which the
 //! handler wants too: the turn at an object, or room in the client's buffer. The handler may also wait for another thread
-//! that wants it. So while a handler runs, every wait in the process polls the interrupted call as well.
+//! that wants it. So while a handler runs, every wait in the process polls the interrupted call as well. A read is not
+//! polled, since its events would be lost if the handler raised an exception. It gives up its turn, and begins again later.
 
 use std::sync::TryLockError::WouldBlock;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -44,6 +45,8 @@ fn interrupted(_: Python<'_>) -> MutexGuard<'static, Vec<(ThreadId, Py<Call>)>> 
 pub struct Call {
     work: Local<Mutex<Option<Work>>>,
     turn: Option<Turn>,
+    /// Makes the work afresh.
+    restart: Option<Local<Box<dyn Fn() -> Work + Send + Sync>>>,
 }
 
 /// The object at which a call takes its turn.
@@ -54,15 +57,26 @@ struct Turn {
     takes_events: bool,
 }
 
+fn work_of<T: for<'py> IntoPyObject<'py>>(future: impl Future<Output = Result<T>> + Send + 'static) -> Work {
+    let mut future = Box::pin(future);
+    Box::new(move |py, context| {
+        future.as_mut().poll(context).map(|result| result.map_err(exception)?.into_py_any(py))
+    })
+}
+
 impl Call {
     pub fn new<T: for<'py> IntoPyObject<'py>>(
         future: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Self {
-        let mut future = Box::pin(future);
-        let work: Work = Box::new(move |py, context| {
-            future.as_mut().poll(context).map(|result| result.map_err(exception)?.into_py_any(py))
-        });
-        Self { work: Local::new(Mutex::new(Some(work))), turn: None }
+        Self { work: Local::new(Mutex::new(Some(work_of(future)))), turn: None, restart: None }
+    }
+
+    /// For a future that loses nothing if it is dropped at any point, and is then made again.
+    pub fn restartable<T: for<'py> IntoPyObject<'py>, F: Future<Output = Result<T>> + Send + 'static>(
+        start: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Self {
+        let first = Self::new(start());
+        Self { restart: Some(Local::new(Box::new(move || work_of(start())))), ..first }
     }
 
     /// For a call that needs `object` to itself.
@@ -98,13 +112,15 @@ impl Call {
             Vec::from_iter(interrupted(py).iter().map(|(thread, call)| (*thread, call.clone_ref(py))));
         for (thread, call) in calls.iter().map(|(thread, call)| (*thread, call.get())) {
             if let Some(turn) = call.turn.filter(|turn| turn.takes_events) {
-                if thread == thread::current().id()
-                    && self.turn.is_some_and(|own| own.address == turn.address)
-                {
+                if self.turn.is_none_or(|own| own.address != turn.address) {
+                    continue;
+                }
+                if thread == thread::current().id() {
                     return Err(PyRuntimeError::new_err(
                         "a signal handler cannot use what it interrupted in a read",
                     ));
                 }
+                call.give_up_turn();
                 continue;
             }
             // It was made before a fork, or is being polled already.
@@ -118,6 +134,15 @@ impl Call {
             }
         }
         Ok(())
+    }
+
+    /// Work that has not been polled neither holds its object nor waits in line for it.
+    fn give_up_turn(&self) {
+        if let (Some(Ok(restart)), Ok(mut work)) = (self.restart.as_ref().map(Local::get), self.work())
+            && work.is_some()
+        {
+            *work = Some(restart());
+        }
     }
 
     fn block(this: &Bound<'_, Self>, timeout: Option<Duration>) -> Outcome {

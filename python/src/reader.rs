@@ -21,14 +21,20 @@ impl Reader {
 impl Reader {
     fn next_event(&self) -> PyResult<Call> {
         let reader = self.0.get()?.clone();
-        Call::new(async move { Ok(reader.lock().await.next_event().await?.map(Event::new)) })
-            .reading_from(&self.0)
+        Call::restartable(move || {
+            let turn = reader.clone().lock_owned();
+            async move { Ok(turn.await.next_event().await?.map(Event::new)) }
+        })
+        .reading_from(&self.0)
     }
 
     fn next_batch(&self) -> PyResult<Call> {
         let reader = self.0.get()?.clone();
-        Call::new(async move { Ok(Event::all(reader.lock().await.next_batch().await?.unwrap_or_default())) })
-            .reading_from(&self.0)
+        Call::restartable(move || {
+            let turn = reader.clone().lock_owned();
+            async move { Ok(Event::all(turn.await.next_batch().await?.unwrap_or_default())) }
+        })
+        .reading_from(&self.0)
     }
 
     fn position(&self) -> PyResult<String> {
