@@ -24,7 +24,7 @@ Only the tests of those three bugs were kept.
 Admission by boot and vouching (109), the allowance for bursts (106), deliveries that are being gathered (86), and the limit of 33 KiB (105), against the source of the TLS library.
 What [the first review of security](suspected-security.md) had concluded from reading is all in that file, or in those of bugs 36, 54, 56 and 57.
 
-A client may ask for a heartbeat every 10 ms on each of its connections, and those are sent outside its slices of time. That was not run. No quota limits a client's use of a host's CPU.
+A client may ask for a heartbeat every 10 ms on each of its connections, and those are sent outside its slices of time. A later review ran that, and it is [bug 141](bugs/141-heartbeats-take-a-host.md). No quota limits a client's use of a host's CPU.
 
 ## Not reached
 

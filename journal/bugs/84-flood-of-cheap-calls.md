@@ -43,3 +43,5 @@ An independent review found two stalls that the slices caused for other clients.
 It also measured the three floods. Each kept a probe waiting for under 1.5 ms of the host's own CPU time on average, so the slices hold. The verdicts of slow are [bug 100](100-busy-node-found-sick.md).
 
 A second review ran 12,000 connections of a few clients through the slices, and dropped most of them at random moments, while they waited or had the turn. None of the other 4,500 was left waiting. It ran no real processes.
+
+Heartbeats are sent outside the slices, which is [bug 141](141-heartbeats-take-a-host.md).

@@ -8,6 +8,7 @@
 //! | connections | the newest one of the client with the most is closed, or refused |
 //! | buffers: room for frames that are arriving, and replies that are unsent | the longest stalled of the clients beyond their share are closed |
 //! | calls that are unanswered, subscriptions included | a client beyond its share has those beyond a connection's share turned away |
+//! | a client's heartbeats | they come less often than it asks, but as often as the usual patience needs |
 //!
 //! Nothing waits for room, so a connection that stalls can hold up no other.
 
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anabranch_model::ClientId;
 use parking_lot::Mutex;
@@ -23,6 +25,10 @@ use tokio::sync::Notify;
 /// Room for the largest frame.
 const MIN_BYTES: usize = 128 << 20;
 const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
+/// A client is sent one heartbeat in this time, on all its connections together.
+const HEARTBEAT_SPACING: Duration = Duration::from_micros(100);
+/// But any connection may have them this often, which is what a client asks for by default.
+const USUAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {
@@ -174,6 +180,15 @@ impl Seat {
     /// If so, its connection has TLS.
     pub fn has_token(&self) -> bool {
         self.client.is_some()
+    }
+
+    /// Without security a client cannot be told from a node, which must have what it asks for.
+    pub fn heartbeat_interval(&self, asked: Duration) -> Duration {
+        if !self.has_token() || asked >= USUAL_HEARTBEAT_INTERVAL {
+            return asked;
+        }
+        let connections = self.crowd.seats.lock().count(self.client);
+        (HEARTBEAT_SPACING * connections as u32).clamp(asked, USUAL_HEARTBEAT_INTERVAL)
     }
 
     pub fn queued(&self, bytes: usize) {

@@ -1,8 +1,10 @@
 //! One client takes all that it can of a server, and another must still be served.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anabranch_model::{Address, CallerId, ClientId, Error, ErrorKind, Principal, Result, Secret};
@@ -12,10 +14,10 @@ use anabranch_world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
 
-use crate::raw::{REQUEST, frame, hello};
+use crate::raw::{HEADER_BYTES, HELLO_BYTES, REQUEST, frame, hello};
 use crate::rig::{AGES, Ask, CLUSTER, Echo, PATIENCE, SETTINGS, TestCall};
 
 const LIMITS: ServerLimits = ServerLimits { connections: 64, buffer_bytes: 1 << 20, call_bytes: 1 << 20 };
@@ -306,4 +308,119 @@ async fn a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_m
         let in_a_row = handled.load(Relaxed) - before;
         assert!(in_a_row <= 2, "{in_a_row} calls were handled in a row");
     }
+}
+
+/// One client has a call waiting on each of its connections. Counts the heartbeats that it is sent in about a second.
+async fn heartbeats_a_second(world: &World, connections: usize, interval_ms: u32) -> usize {
+    let (node, (asks, _unanswered)) = (world.node("server"), mpsc::unbounded_channel());
+    let (env, address) = (node.env().with_shield(Some(NODE)), node.address(1));
+    let server = Server::new(&env, Some(CLUSTER)).with_gate(Arc::new(OpenGate { quota: u64::MAX }));
+    let server = server.serve(move |call: TestCall| drop(asks.send(call)));
+    let _server = env.spawn(server.run(env.listen(&address).await.unwrap()));
+
+    let (env, mut hello) = (world.env().with_shield(Some(GREEDY)), hello(PROTOCOL_VERSION, CLUSTER));
+    hello[12..16].copy_from_slice(&interval_ms.to_le_bytes());
+    let connect = async |_| {
+        let mut socket = env.connect(&address).await.unwrap();
+        socket.writer.write_all(&hello).await.unwrap();
+        socket.reader.read_exact(&mut [0; HELLO_BYTES]).await.unwrap();
+        socket
+    };
+    let count = async |mut socket: Socket| {
+        socket.writer.write_all(&frame(REQUEST, 1, &[7], 0)).await.unwrap();
+        let mut received = Vec::new();
+        env.timeout(Duration::from_millis(1010), socket.reader.read_to_end(&mut received)).await;
+        (received.len() / HEADER_BYTES, socket)
+    };
+    let sockets = join_all((0..connections).map(connect)).await;
+    join_all(sockets.into_iter().map(count)).await.iter().map(|(heartbeats, _)| heartbeats).sum()
+}
+
+#[test]
+fn a_client_with_many_connections_is_sent_heartbeats_less_often_than_it_asks() {
+    for (connections, expected) in [(10, 500..=1_100), (1_000, 5_000..=11_000)] {
+        World::run(1, async |world| {
+            let heartbeats = heartbeats_a_second(&world, connections, 10).await;
+            assert!(expected.contains(&heartbeats), "{connections} connections had {heartbeats}");
+        });
+    }
+}
+
+#[test]
+fn a_client_with_the_usual_patience_has_all_its_heartbeats_however_many_connections_it_has() {
+    World::run(1, async |world| {
+        let heartbeats = heartbeats_a_second(&world, 5_000, 250).await;
+        assert!(heartbeats >= 3 * 5_000, "{heartbeats}");
+    });
+}
+
+/// Makes each of a server's writes take a millisecond, and counts them.
+#[derive(Clone)]
+struct SlowWrites(Env, Arc<AtomicUsize>);
+
+struct SlowWriter(Box<dyn AsyncWrite + Send + Unpin>, SlowWrites);
+
+#[async_trait]
+impl Shield for SlowWrites {
+    async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
+        NODE.connect(socket, address).await
+    }
+
+    async fn accept(&self, mut socket: Socket) -> io::Result<(Socket, Caller)> {
+        socket.writer = Box::new(SlowWriter(socket.writer, self.clone()));
+        NODE.accept(socket).await
+    }
+}
+
+impl AsyncWrite for SlowWriter {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let SlowWrites(clock, writes) = &self.1;
+        spin(clock, Duration::from_millis(1));
+        writes.fetch_add(1, Relaxed);
+        Pin::new(&mut self.0).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}
+
+fn spin(clock: &Env, span: Duration) {
+    let end = clock.now() + span;
+    while clock.now() < end {}
+}
+
+/// The thread is held until every connection is due a heartbeat. As for calls, the clock is real and a count is checked.
+#[test]
+#[should_panic(expected = "heartbeats were sent in a row")] // Known bug 141
+fn a_server_does_its_other_work_between_the_heartbeats_of_a_clients_many_connections() {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let (env, writes, (asks, mut asked)) = (Env::real(), Arc::default(), mpsc::unbounded_channel());
+        let own = env.with_shield(Some(SlowWrites(env.clone(), Arc::clone(&writes))));
+        let server = Server::new(&own, Some(CLUSTER)).with_gate(Arc::new(OpenGate { quota: u64::MAX }));
+        let server = server.serve(move |call: TestCall| drop(asks.send(call)));
+        let listener = own.listen(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let (address, _server) = (listener.address(), own.spawn(server.run(listener)));
+
+        let mut held = Vec::new();
+        for _ in 0..100 {
+            let mut socket = env.with_shield(Some(GREEDY)).connect(&address).await.unwrap();
+            let call = [hello(PROTOCOL_VERSION, CLUSTER), frame(REQUEST, 1, &[7], 0)].concat();
+            socket.writer.write_all(&call).await.unwrap();
+            held.push((socket, asked.recv().await));
+        }
+        for _ in 0..3 {
+            spin(&env, Duration::from_millis(300));
+            let enough = writes.load(Relaxed) + held.len();
+            while let Some(before) = Some(writes.load(Relaxed)).filter(|it| *it < enough) {
+                tokio::task::yield_now().await;
+                let in_a_row = writes.load(Relaxed) - before;
+                assert!(in_a_row <= 10, "{in_a_row} heartbeats were sent in a row");
+            }
+        }
+    });
 }
