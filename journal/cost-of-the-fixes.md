@@ -60,11 +60,12 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - A roll waits if the registry has restarted since a quorum of the ledger's members last answered, and a quorum of log servers is away. A takeover takes one more round trip to the registry, and each host and controller reads each of its members once more a second ([139](bugs/139-deposed-owner-after-a-restore.md)).
 - A host that starts lists every container's objects, and its first puts wait up to ten seconds for that ([130](bugs/130-verdicts-of-dead-owners.md)).
 - A salvage waits if the servers have part of a log that began after the backup, but neither its first entry nor a snapshot ([116](bugs/116-salvage-misses-added-containers.md)).
-- A host does not start on storage that is newer than the registry. A node that is cut off from the registry counts as down towards nodes that start later, unless a log server vouches for the caller, by a new call. So they cannot take over a log while all log servers are cut off ([74](bugs/74-copy-of-a-running-cluster.md), [109](bugs/109-log-server-without-the-registry.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
+- A host does not start on storage that is newer than the registry, even by one put. A node that is cut off from the registry counts as down towards nodes that start later, unless a log server vouches for the caller, by a new call. So they cannot take over a log while all log servers are cut off ([74](bugs/74-copy-of-a-running-cluster.md), [109](bugs/109-log-server-without-the-registry.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A log server that starts above a lowered budget takes no events until its journal fits ([97](bugs/97-lowered-budget.md)).
 - A cluster whose log servers all start on other machines, or on copies of their files in other folders, tiers nothing until an operator claims its storage ([74](bugs/74-copy-of-a-running-cluster.md)).
+- With a strict claim, which an operator must ask for, so does a cluster after every power cut ([74](bugs/74-copy-of-a-running-cluster.md)). After five whole restarts on storage that takes no puts, deletions wait for an operator ([114](bugs/114-no-deletions-from-full-storage.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
 
@@ -102,15 +103,19 @@ Some things take longer:
 - With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
 - A client that works in another's group is refused new members, and commits that add places to its position, once the owner holds half of its limit. The controller's log changed ([90](bugs/90-one-client-uses-up-anothers-room.md)).
 - When one write wakes over 1,024 readers in a container, or makes them read over 16 MiB, the rest wait their turn ([98](bugs/98-followers-woken-together.md)).
+- A standby that has had no answer for 25 ms calls every host, and while a leader lacks an owner, every host probes it ([126](bugs/126-seven-witnesses.md)).
+- After a spell of slow puts, a request that S3 has lost is given up later, after at most twice the longest wait in that spell ([35](bugs/35-slow-s3.md)).
+- A gateway reopens named writers with irregular numbers more often ([121](bugs/121-idle-http-writers.md)).
 - A lost datagram is sent again half a round trip later than before ([91](bugs/91-overtaken-answer.md)).
 - Each put of an object waits for up to four small reads, and the first after a takeover for a listing. `ObjectCheck`, in the protocol, has a new case ([11](bugs/11-old-copy-of-storage.md)).
 - A container's puts wait for listings for up to a fiftieth of the time. After a takeover they wait up to 10 s for the other containers' checks, for which the registry has a new record ([11](bugs/11-old-copy-of-storage.md)).
 - A pulled event that no longer fits in the log waits for long-term storage, and the other pulls from its holder wait with it. A container's log has a new kind of record ([43](bugs/43-large-event-never-pulled.md)).
 - An object counts only once its container has listed it in the registry, which takes up to ten writes a second for each container, and delays appends that bypass the log. Without the registry no backlog shrinks, and nothing is deleted. A container with up to a hundred objects lists them before every put. Objects, the registry's records and the file store's protocol changed ([11](bugs/11-old-copy-of-storage.md)).
-- The wait for that list costs a throttled log of 8 or 24 MB between 25 and 42% of its throughput in the simulator, if 32 or more streams are busy. That is more than made up for, at the price of more objects and ten times the surveys while a log is over half full ([118](bugs/118-stages-fall-behind.md)).
+- The wait for that list costs a throttled log of 8 or 24 MB between 25 and 42% of its throughput in the simulator, if 32 or more streams are busy. That is more than made up for, at the price of more objects and ten times the surveys while a log is over half full and is being truncated ([118](bugs/118-stages-fall-behind.md)).
 - An event that is too large for a busy log waits for long-term storage and the registry. A container's log has three new kinds of record ([117](bugs/117-large-event-waits.md)).
-- Without the registry, a crowded index is paged out to the log. A container's log has two new kinds of record, its snapshot changed, and an extent takes 40 bytes of memory where it took 24 ([113](bugs/113-index-fills-without-the-registry.md)).
+- Without the registry, a crowded index is paged out to the log. The container serves nothing else while it writes those pages, at most once a second. A container's log has two new kinds of record, its snapshot changed, and an extent takes 40 bytes of memory where it took 24 ([113](bugs/113-index-fills-without-the-registry.md)).
 - A host deletes nothing in its first ten seconds, and reads one more small object every 2 s. The registry has a new record ([74](bugs/74-copy-of-a-running-cluster.md)).
+- On storage that takes no puts, a host writes to the registry once for each restart of a log server ([114](bugs/114-no-deletions-from-full-storage.md)).
 - A host whose put has failed makes a trial put of the same size at most every 2 s, until one succeeds ([71](bugs/71-read-only-storage.md)).
 
 ## Formats and protocols
@@ -157,6 +162,8 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - A replay may have to look up the numbers of earlier openings in storage, though they were never flushed. That changed how a container's log is applied ([128](bugs/128-short-openings-keep-their-numbers.md)).
 - In S3, each put and listing takes one more round trip. An object that the manifest lists over 4 s after its put began waits for one more read ([11](bugs/11-old-copy-of-storage.md)).
 - One bit of the badge's nonce says whether its host had passed the challenge ([114](bugs/114-no-deletions-from-full-storage.md)).
+- In Python, an interrupted write or commit may finish while a signal handler runs, and an interrupted read loses its place in line to other threads ([122](bugs/122-signal-handler-and-another-writer.md), [135](bugs/135-signal-handler-joins-a-thread.md)).
+- A client with a token and over 100 connections to one host may get heartbeats less often than it asks. With a `patience` far below the default, it can then take that host for silent ([141](bugs/141-heartbeats-take-a-host.md)).
 - The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).
 - If most hosts have lacked long-term storage for 30 s, the few that reach it get all the load ([129](bugs/129-most-hosts-without-storage.md)).
 - The controller's snapshot changed. Cuts can take `transaction-bytes` a third past its total, and outcomes that fill it take more memory ([132](bugs/132-outcomes-fill-the-controller.md)).

@@ -35,4 +35,5 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+An independent review read the fix, sent no hostile handshake of its own, and found no fault. Four certificates allow at most 16 paths. The HTTPS port asks for no certificate, and reads records in the same way.
+A caller that has been turned away is read for 30 s at most. It can delay later handshakes from its own address meanwhile, since the oldest goes first.

@@ -30,4 +30,5 @@ Nothing.
 
 ## Attempt to break it
 
-None yet. The review that found it also wrote the fix, and nobody else has attacked that.
+An independent review read the fix, measured nothing, and found no fault. Both lists are shrunk, since they change places each time. A connection's list of charged replies never shrinks either,
+but only the controller charges replies, and in a secure cluster only nodes call it.

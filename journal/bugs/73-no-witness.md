@@ -161,7 +161,7 @@ On a full log, that takes at most one entry of the reserve for each container an
 
 ## What failed on the way
 
-Two stricter rules were built and dropped. With every takeover waiting for all servers but one, `no_container_is_left_unserved_when_random_links_break` failed, and any two dead log servers of 80 would have stopped every takeover.
+Two stricter rules were built and dropped. With every takeover waiting for all servers but one, the test of random links failed, and any two dead log servers of 80 would have stopped every takeover.
 With a commit waiting until each of its containers had answered the present leader, a sound cluster did not answer one in 60 s, against P5 of the [promises](../../docs/promises.md).
 
 Comparing a checksum of the container's last order was considered for 3. It is not enough, since a log that has gone back hands out the same ids again, and so can make the same order.
