@@ -469,3 +469,69 @@ fn cuts_leave_room_for_the_receipts_of_what_is_open() {
     let shadows = Vec::from_iter(story.segments(stream).into_iter().map(|it| (it, 10)));
     story.hand_in(writer, &shadows, &[]).unwrap();
 }
+
+/// A snapshot has no index of outcomes, so equal snapshots do not show that a new leader gives the same answers.
+#[test]
+fn clients_at_their_limits_get_the_same_answers_from_every_leader_for_as_long_as_outcomes_are_kept() {
+    const MEMORY: Duration = Duration::from_secs(3);
+    const LIMIT_BYTES: u64 = 6000;
+    for mut rng in (0..10).map(fastrand::Rng::with_seed) {
+        let mut story = Story { skips_takeovers: true, ..Story::default() };
+        story.limits.transaction_bytes = LIMIT_BYTES;
+        let streams = [1, 2, 3, 8].map(|segments| story.create(&format!("s{segments}"), segments));
+        let mut known = Vec::<(Attempt, Enlisted, _)>::new();
+        let (mut outcomes, mut ended_at) = (BTreeMap::new(), BTreeMap::new());
+        for _ in 0..1000 {
+            match rng.choice(["ann", "bob", &"c".repeat(60), ""]).unwrap() {
+                "" => story.caller = None,
+                client => story.call_as(client, &[(TransactionBytes, rng.u64(1000..2 * LIMIT_BYTES))]),
+            }
+            story.attempts = rng.u64(..u64::MAX);
+            let (attempt, stream) = (Attempt(story.attempts + 1), rng.choice(streams).unwrap());
+            let open = known.iter().filter(|it| story.state.transactions.get(it.1.txn).is_ok());
+            match (rng.u32(0..20), rng.choice(Vec::from_iter(open.cloned()))) {
+                (0..2, Some((_, who, owner))) => {
+                    known.extend(story.join(who.txn).map(|joined| (attempt, joined, owner)))
+                }
+                (2..4, Some((_, who, _))) => story.apply(Record::Abort(who.txn, AbortReason::Requested)),
+                (4..10, Some((_, who, _))) => {
+                    _ = story.hand_in(who, &[(story.segments(stream)[0], 10)], &[]);
+                    story.close(who.txn);
+                    if story.state.transactions.get(who.txn).is_ok_and(|it| it.is_complete()) {
+                        _ = story.enact(Ok(story.state.decide(who.txn, &story.bounds()).ok()));
+                    }
+                }
+                (10..12, _) => _ = story.enact(story.state.admit_cut(&[stream], &story.bounds()).map(Some)),
+                (12, _) => _ = story.obey(rng.choice(CONTAINERS).unwrap()),
+                (13, _) => story.pass(Duration::from_millis(250 * rng.u64(0..4))),
+                (14, _) => _ = story.enact(Ok(story.state.admit_sweep(story.state.clock.uptime - MEMORY))),
+                (15, _) => story.state = codec::decode(&codec::encode(&story.state)).unwrap(),
+                _ => known
+                    .extend(story.begin_as(None, None).map(|who| (attempt, who, story.bounds().client()))),
+            }
+            let State { transactions, clock, accounts, .. } = &story.state;
+            known.retain(|(attempt, who, owner)| {
+                let (status, found) = (story.status(*who), transactions.enlisted(*attempt));
+                if status == TxnStatus::Forgotten {
+                    assert!(clock.uptime.since(ended_at[&who.txn]) > MEMORY);
+                    assert_eq!((found, transactions.owner(who.txn)), (None, None));
+                    return false;
+                }
+                assert_eq!((found, transactions.owner(who.txn)), (Some(*who), Some(owner)));
+                if transactions.outcome(who.txn).is_some() || outcomes.contains_key(&who.txn) {
+                    assert_eq!(*outcomes.entry(who.txn).or_insert(status), status);
+                    ended_at.entry(who.txn).or_insert(clock.uptime);
+                }
+                true
+            });
+            assert!(accounts.total(TransactionBytes) <= LIMIT_BYTES + LIMIT_BYTES / 3);
+            story.assert_all_is_charged();
+        }
+        for txn in Vec::from_iter(story.state.transactions.iter().map(|(txn, _)| txn)) {
+            story.apply(Record::Abort(txn, AbortReason::Requested));
+        }
+        story.obey_all();
+        story.forget_outcomes();
+        assert_eq!(story.state.accounts.total(TransactionBytes), 0);
+    }
+}
