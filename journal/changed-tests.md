@@ -205,7 +205,7 @@ A second independent review ran that test with bug 110's allowance for snapshots
 - **The old test was wrong.** It divided by one run of the small case, which takes from 1.3 to 5.6 s, so it fails by chance and whenever only that case gets faster. The large case takes 2.4 to 8.7 s, where it took 15.8 s when the ratio held.
   So it was not restored, though seed 0 passes it at both commits. The same ratio over the sums of six seeds was tried, and came to 1.25 and to 2.08. **So one stream does not reliably keep half its rate,** which no document promises.
 - **The fixed limit was weaker,** since it hardly notices that the fix is gone. The review added `a_backlog_is_written_promptly_though_snapshots_take_a_fifth_of_the_budget`, which has the same load and holds the mean of six seeds to half of that limit.
-  Those means were 4.1 and 5.8 s with the allowance, and 15.4 and 18.4 s without. Nobody else has checked that test.
+  Those means were 4.1 and 5.8 s with the allowance, and 15.4 and 18.4 s without. A third review read that test and did not run it. It only adds a limit, on simulated time, and the older test keeps its seed.
 - The review read the other changes of this section against their diffs, and found them as strict.
 
 ### Bugs 74 and 114: folders, receipts and spares
@@ -213,8 +213,10 @@ A second independent review ran that test with bug 110's allowance for snapshots
   Four lines of the first one's helper moved into a method. A simulated disk's identity is its node's, so that test is of copied files. A new one, which is expected to fail, has the original's own identities.
 - Values that tests build of `LogServerRecord` and `ContainerReport` have the new fields.
 - An independent review checked those against the diff, and agrees. The first test's steps and assertion are the same, but it now shows less: the case that it was marked for is the new one, which is still marked.
-- **No one else has checked this yet:** `a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage` now lets the original run for 20 s first. It had cut the original's hosts off during their own first challenge.
+- `a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage` now lets the original run for 20 s first. It had cut the original's hosts off during their own first challenge.
   Whether the copy objected to that afterwards, and so stopped them as it should, depended on the draws, and it did once those shifted. The test is about an original that goes on running. Its other steps and its assertions are the same.
+  An independent review read the diff and did not run it. The wait comes before any fault, and the copy is held to as much as before.
+  The test no longer reaches the case that failed: a copy that has been claimed by mistake can stop a host of the original that is still making its challenge. That costs availability, and deletes nothing.
 ### Bugs 108 and 111: sorted pages
 - Their two tests lost their marks, and are otherwise the same.
 - In `state/tests/old_numbers.rs`, the helper `store` now also runs the sorts that are due, as a container does in the background. The state alone does no I/O. A new test in `pipeline` has the container do it.
@@ -237,7 +239,9 @@ Without one it cannot be told from a slow machine, so the old test was wrong. Th
 
 ### Bug 140
 
-The helper `page_out` of the state's unit tests joins all items before it makes pages, as a container now does. Their seeds, steps and assertions are the same. Nobody else has checked that.
+The helper `page_out` of the state's unit tests joins all items before it makes pages, as a container now does. Their seeds, steps and assertions are the same.
+An independent review agrees. The helper has the container's steps in its order, and the random test still fails if pages are let go across items.
 ### Bug 132: smaller outcomes
 `remembered_outcomes_count_and_leave_room_for_the_receipts_of_what_is_open` required that fewer than 100 outcomes fill a quota of 4,000 bytes. Making more fit is the fix, so it now requires fewer than 500.
-Each step still checks that the snapshot is no larger than what is charged, and the rest is the same. Nobody else has checked that yet.
+Each step still checks that the snapshot is no larger than what is charged, and the rest is the same.
+An independent review agrees. The number is looser, as the fix requires, and the test still fails with the planted bug `outcomes-are-free`.

@@ -47,4 +47,11 @@ Letting cuts use the quarter that is kept for finishing things was rejected on p
 
 ## Attempt to break it
 
-Nobody else has attacked it.
+An independent review found no fault. It ran only the state's unit tests.
+
+- It added `clients_at_their_limits_get_the_same_answers_from_every_leader_for_as_long_as_outcomes_are_kept`. Four owners begin, join, commit, abort and cut at their limits, among sweeps and changes of leader.
+  After each step it checks every outcome, owner and participant, that none is forgotten early, that the snapshot is no larger than what is charged, and that the total is within four thirds of its limit.
+  It passed on 400 seeds, and keeps ten. It fails if outcomes expire a second early, or if a new leader loses their owners.
+- A leader's timeout grows with its snapshot's bytes, so denser outcomes must not be slower to read for each byte. In a development build, 300,000 took 70 ms for 5.9 MB, and a copy of the old layout took 237 ms for 20.6 MB. That is the same rate.
+- By reading: a client may choose short attempts, which are charged as little as 3 or 4 bytes each and take about 50 of memory. They were charged 28. Its quota still bounds them. That was not measured.
+- A snapshot at all the limits was compared with the reserve only by arithmetic.

@@ -40,4 +40,5 @@ Probably the servers had kept that room for the old leader's growing snapshot. L
 
 ## Attempt to break it
 
-None yet.
+An independent review read the fix and ran nothing. The rule for when a snapshot is due is the same, and no second one begins while one is under way.
+A container does not have the same fault: it compacts in every step, and takes a step before its first wait.

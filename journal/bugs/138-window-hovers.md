@@ -29,4 +29,5 @@ Shrinking only after two late entries in a row just moved the point where the wi
 
 ## Attempt to break it
 
-Nobody else has attacked it.
+An independent review saw the test fail without the fix. It also ran the window alone, with one entry in 4 to 20 very late, in turn or at random. Its mean size was at most 13% less than without the fix, at one in six at random.
+By reading, a window that has been late at its narrowest stays there for as long as no nine entries in a row are on time. That costs speed, and stops nothing.

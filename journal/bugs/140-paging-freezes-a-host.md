@@ -30,4 +30,6 @@ Nothing.
 
 ## Attempt to break it
 
-Nobody else has attacked the repair.
+An independent review found no fault. The unit test fails when short runs are not left out.
+A page must not go across two items of the backlog, which `due_log_pages` now sees to by itself. The random test of pages fails without that. With it, an added assertion found every extent within an item.
+By reading, a stream that has only short runs no longer has its backlog joined, so it keeps a small item for each of its entries.
