@@ -6,16 +6,16 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 17, 0xc13c71d87ea0c6b7);
+pub const PROTOCOL: Format = Format::new("the protocol", 18, 0x4d2352fe84d82698);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
-pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 10, 0xed4c6979474714ad);
-pub const CONTAINER_LOG: Format = Format::new("a container's log", 5, 0x2c7def419a269100);
+pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 11, 0x899e378843c4f514);
+pub const CONTAINER_LOG: Format = Format::new("a container's log", 6, 0x8a2e0dfa59948d26);
 /// Their names, blocks, events and index pages.
-pub const OBJECTS: Format = Format::new("long-term objects", 3, 0xcce5496a8445afb9);
+pub const OBJECTS: Format = Format::new("long-term objects", 4, 0x249527128c611e0c);
 /// Every file in a log server's folder.
 pub const JOURNAL: Format = Format::new("a log server's journal", 2, 0x1524347c7ea7fe36);
-pub const REGISTRY: Format = Format::new("the registry's records", 5, 0xe9522df375fe0b8e);
+pub const REGISTRY: Format = Format::new("the registry's records", 6, 0x63f40f3ddc736fbb);
 pub const REGISTRY_FILE: Format = Format::new("the embedded registry's file", 1, 0x7c7230c1916d536e);
 pub const CUT: Format = Format::new("a cut or a position", 2, 0x30d607114567ce69);
 
