@@ -14,12 +14,50 @@ Every client went on, though a worker that is killed every few seconds took 107 
 
 The scenario passed at 8387e64 with security, and without it once with the first fixes of bug 118.
 
+## In the simulator
+
+Six stages of three workers each copy a backlog of 600 events of 50 KB, so 3,600 copies are wanted. There are three hosts, budgets of 24 MB, and no other load.
+As in the audit, a *hasty* worker has a deadline for writes of 50 to 1,500 ms, a *mortal* one is killed every few seconds, and a *patient* one has neither trouble. Times are simulated.
+
+| the registry | each stage's workers | written | committed and read | time |
+| --- | --- | --- | --- | --- |
+| prompt | one of each | 4,458 | 3,600 | 8.4 s |
+| 400 ms late | three patient | 3,600 | 3,600 | 58 s |
+| 400 ms late | one of each | 17,199 | 2,633 | stopped at 120 s |
+
+The figures below come from an instrumented form of that load, at 6035de7d, on seeds 0, 1 and 2. Left to run, its last case ended after 148, 167 and 159 s.
+
 ## Cause
 
-Not proved. Most of what the stages wrote was never committed, which is the sign of [bug 80](80-stages-that-are-behind.md).
-By reading, room comes free only after two writes to the registry in series, one of the manifest and one of the truncation, so a small log is throttled. Workers with short deadlines or short lives then probably fail before they commit, and write the same events again.
-The waste was not measured for each kind of worker.
+1. The slow registry holds the log to about 3 MB/s, where it took over 20. By reading, room comes free only after two writes to the registry in series, one of the manifest and one of the truncation. Their parts were not measured.
+2. Eighteen workers share that, and what one sends at once then takes longer to store than its deadline or its life. On seed 0, in 120 s:
 
-## Fix
+| workers | written | committed | transactions lost |
+| --- | --- | --- | --- |
+| patient | 1,153 | 1,153 | none |
+| hasty | 9,781 | 1,020 | 554, all to the deadline for writes |
+| mortal | 4,291 | 679 | at most 242, which is how often they were killed |
 
-None was tried. A larger `--budget` should avoid the throttle, but that was not run.
+That is about 15 events, or 750 KB, for each loss. By reading, a worker reads at least 512 KiB before its first flush (`worker/trial.rs`), and one that starts again has forgotten that it should read less (`worker/read_budget.rs`).
+
+The audit's own run was not measured for each kind of worker. It has three stages, mostly smaller events, and scales, so it may have further causes.
+
+**The fixes of bugs [118](118-stages-fall-behind.md) and [132](132-outcomes-fill-the-controller.md) did not cause what the simulator shows.** No run below caught up in 120 s.
+
+| | committed and read, of 3,600 |
+| --- | --- |
+| with both fixes | 2,822, 2,540, 2,624 |
+| with both changes of 118's switched off | 2,177, 2,711, 2,704 |
+| with 132's reverted | 2,520, 2,717, 2,710 |
+| without either, on seed 0 | 2,408 |
+
+## Tests
+
+In `cargo test --workspace --test pipeline slow_registry`, one for each row of the first table in the simulator. `stages_with_short_deadlines_and_lives_catch_up_on_a_small_log_though_the_registry_is_slow` is expected to fail.
+
+## What failed on the way
+
+A smaller least portion was tried, in the build without 132's fix. With 128 KiB, seed 0 still missed the two minutes. With 32 KiB the three seeds took 91 to 100 s, but 71 to 76% of what was written was still never committed.
+So it would pass the test and leave the waste, and it was not kept. Its cost to a healthy or distant store was not measured.
+
+A larger `--budget` should avoid the throttle, but that was not run.

@@ -25,6 +25,7 @@ mod raw;
 mod refusals;
 mod rig;
 mod slow_hosts;
+mod slow_registry;
 mod slow_storage;
 mod terminals_first;
 mod true_answers;
