@@ -23,7 +23,7 @@ As in the audit, a *hasty* worker has a deadline for writes of 50 to 1,500 ms, a
 | --- | --- | --- | --- | --- |
 | prompt | one of each | 4,458 | 3,600 | 8.4 s |
 | 400 ms late | three patient | 3,600 | 3,600 | 58 s |
-| 400 ms late | one of each | 17,199 | 2,633 | stopped at 120 s |
+| 400 ms late | one of each | 17,163 | 2,571 | stopped at 120 s |
 
 The figures below come from an instrumented form of that load, at 6035de7d, on seeds 0, 1 and 2. Left to run, its last case ended after 148, 167 and 159 s.
 
