@@ -1,8 +1,52 @@
 # The audit's earlier runs
 
 These came before [the latest check of the promises](../docs/promises-checked.md).
-All ran on one machine of 32 cores, which other work kept at a load of 20 to 310, with the `dev` profile. Every run is here, failed ones included, but for some that were made while 18 of the scenarios were being written, whose record was lost.
+All ran on one machine of 32 cores. Up to 274dc29 they had the `dev` profile, and other work kept the load at 20 to 310. Every run is here, failed ones included, but for some that were made while 18 of the scenarios were being written, whose record was lost.
 A storm's events are those in its final read. A scenario's are those that its load wrote, and its faults are its harmful steps, such as each kill.
+
+## From 8387e64 to b54fe3d
+
+All had a release build of the commit that is named, on 14 cores of a machine whose other 18 were busy, with at most three clusters at once. The simulator had three of those cores during most runs at 8387e64. Storms and `applications` had Python's clients.
+A storm's events are those in its final read. A scenario's are those that its load wrote, and its faults are its harmful steps, such as each kill. Scenarios had seeds from 33101 up.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| 8387e64 | `running-copy`, `restored-copy`, `hostile-client`, `doors`, `revocation`, `tampering`, `accepted-stale-registry`, `unwitnessed-stale-registry`, `used-numbers`, `old-storage`, `long-outage`, `slow-registry`, `lost-host`, `last-hosts-apart`, `leader-without-registry`, `late-appends`, `lost-relay`, `drains`, `commands`, `damaged-disk-and-pause`, `empty-disk-and-pause`, `failing-disks`, `lost-piece`, `restored-registry` | on | 140 | 4,520,043 | Passed |
+| 8387e64 | `stranger`, `shared-storage`, `applications`, `contracts`, `stale-registry`, `unmounted-storage`, `empty-file-store`, `short-reads`, `empty-folders`, `old-disk-and-pause`, `frozen-standbys`, `lost-log-server`, `host-without-registry`, `changing-leaders`, `no-controller`, `host-cannot-write-registry`, `leader-cannot-write-registry`, `power-cuts`, `moved-disks`, `lost-machines` | off | 138 | 4,565,660 | Passed |
+| 8387e64 | `stale-takeover`, seed 33113 | on | 3 | 5,560 | **Failed:** bug 109. No controller could lead |
+| 8387e64 | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 36 | 3,936,335 | **Failed:** bug 110. A write waited 189 s, and the stages did not catch up |
+| 8387e64 | A storm, seed 8215 | on | 35 | 4,203,839 | **Failed:** the stages did not catch up, with the signs of bug 110. No etcd member panicked |
+| 8387e64 | A storm, seed 3310001 | on | 34 | 4,486,768 | **Failed:** a write waited 149 s, and the stages did not catch up, with the signs of bug 110 |
+| 8387e64 | A storm, seed 3310002 | off | 8 | 963,165 | **Failed:** short of CPU, as below |
+| 8387e64 | A storm, seed 3310003 | on | 35 | 2,130,148 | Passed |
+| 8387e64 | A storm, seed 3310002 | off | 35 | 2,600,398 | Passed. This was the same seed without the build, to test that diagnosis |
+| 5fe3dcf | A storm, seed 3310004 | on | 35 | 2,234,601 | Passed |
+| 5fe3dcf | A storm, seed 3310005 | off | 35 | 3,475,425 | **Failed:** the stages did not catch up, with the signs of bug 110. Other work left no core idle in its last ten minutes |
+| 5fe3dcf | A storm, seed 3310006 | on | 35 | 3,614,820 | Passed |
+| c536c26 | `used-numbers`, `long-outage` | off | 21 | 243,120 | Passed |
+| b9956a6 | `stale-takeover`, seed 33113 | on | 11 | 15,588 | Passed, with the fix of bug 109. Whether the log rolled as it had before was not recorded |
+| b9956a6 | `restored-registry`, `shared-storage`, `moved-disks`, `unmounted-storage`, `stale-registry`, `empty-file-store`, `power-cuts`, `no-controller`, `short-reads`, `host-without-registry`, `empty-folders`, `applications` | on | 87 | 3,259,784 | Passed |
+| b9956a6 | `unwitnessed-stale-registry`, `old-storage`, `accepted-stale-registry`, `running-copy`, `restored-copy`, `lost-piece`, `commands` | off | 46 | 307,945 | Passed |
+| b9956a6 | A storm, seed 3310011 | off | 35 | 3,833,628 | **Failed:** the stages did not catch up, with the signs of bug 110 |
+| 0c49602 | `unwitnessed-stale-registry`, `accepted-stale-registry` | on | 18 | 0 | Passed |
+| 0c49602 | `stale-takeover`, `stale-registry`, `restored-registry` | off | 23 | 410,409 | Passed |
+| 0c49602 | A storm of `--faults 18`, seed 3310013 | on | 24 | 2,707,103 | **Failed:** [bug 118](bugs/118-stages-fall-behind.md). The stages took over two minutes to catch up |
+| 0c49602 | A storm of `--faults 18`, seed 3310014 | off | 24 | 2,271,743 | Passed |
+| b54fe3d | `long-outage`, `lost-log-server`, `changing-leaders`, `old-disk-and-pause`, `lost-machines`, `hostile-client` | on | 52 | 938,772 | Passed |
+| b54fe3d | `empty-disk-and-pause`, `damaged-disk-and-pause`, `failing-disks` | off | 31 | 429,085 | Passed |
+| b54fe3d | A storm of `--faults 26 --failover-faults 0`, seed 7051 | on | 19 | 0 | Stopped by the checker after eight minutes, for lack of time, and not judged. It had the fix of bug 110. One healing took 94 s |
+| b54fe3d | A storm of `--faults 18`, seed 3310013 | on | 24 | 2,275,109 | Passed |
+| b54fe3d | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | about 50 | 0 | Stopped, and not judged. Nothing had failed, and the longest healing took 95 s |
+
+Without the last two, which came later, that is 94 runs (13 of them storms), 960 faults (564 with security) and 51,153,939 events. 9 failed. That count includes the one that was stopped. No run that was judged lost, repeated or reordered an event.
+Where the stages did not catch up, `StagesExactlyOnce` reported their lanes too. Every one of those lanes was right as far as it went.
+
+At 8387e64 the simulator also passed fresh seeds: 3,300 of `pipeline`, 2,300 of `redelivery` and 3,000 of `ledger`, from 33000000 and 33100000. A further batch of `pipeline` was stopped after two minutes, to free the cores.
+
+Two failures in [the older notes](bugs.md) had no known cause. Seed 7051 failed by bug 110, and had never reached its 104 faults. The panic of an etcd member in seed 8215 did not come again, so its cause is still not known.
+
+For three minutes the checker ran a build and the simulator on the clusters' cores, and left none idle. A client with deadlines of at most 1.5 s then finished no cycle of its calls in two minutes, and in the two other storms that client took 93 and 113 s.
+[Eighteen earlier storms](#short-of-cpu) failed in that way. No other did here.
 
 ## From d0c8b12 to 274dc29
 

@@ -245,3 +245,11 @@ An independent review agrees. The helper has the container's steps in its order,
 `remembered_outcomes_count_and_leave_room_for_the_receipts_of_what_is_open` required that fewer than 100 outcomes fill a quota of 4,000 bytes. Making more fit is the fix, so it now requires fewer than 500.
 Each step still checks that the snapshot is no larger than what is charged, and the rest is the same.
 An independent review agrees. The number is looser, as the fix requires, and the test still fails with the planted bug `outcomes-are-free`.
+
+### Four new scenarios of the audit
+
+These were changed after their first runs, and before they were committed. **No one else has checked the changes.** [The runs](../docs/promises-checked.md#the-runs) has both forms of each.
+
+- `s3` failed because the audit ran moto under libfaketime, as it does a file store. It no longer does. The steps, load, limits and seed are the same.
+- `lowered-budget` failed because it lowered 256 MB to 24, with which a log server is documented not to start. It now lowers 64 MB to 24. The events still fit before and not after.
+- `small-appends` and `large-event` passed though their bugs were open, so both were given more load.

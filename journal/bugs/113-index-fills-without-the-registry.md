@@ -61,3 +61,7 @@ An independent review made owners page all the time, from two extents on, and se
 
 It found two things. Paging could freeze a host, which is [bug 140](140-paging-freezes-a-host.md). And small commits still stop: `small_commits_go_on_without_the_registry_while_the_log_has_room`
 stops at the 248th of 600, and is expected to fail. With the registry it passes.
+
+## On real processes
+
+The audit's `scenarios small-appends --security off --seed 44112` stalled after 496,000 appends without the fix, and passed with it. It does not reach what is left.

@@ -36,3 +36,7 @@ A ledger that was opened on fewer servers than it has copies could be taken over
 
 [A review](../review-log.md) ran joins under faults with three and five copies, and found no stall. It saw the second test fail with its rule broken.
 It found that a mark need not have been on a disk: see [bug 139](139-deposed-owner-after-a-restore.md).
+
+## On real processes
+
+The audit's `scenarios late-log-server --security off --seed 44113` stalled without the fix, and passed with it.

@@ -55,3 +55,7 @@ An independent review found no fault. It ran only the state's unit tests.
 - A leader's timeout grows with its snapshot's bytes, so denser outcomes must not be slower to read for each byte. In a development build, 300,000 took 70 ms for 5.9 MB, and a copy of the old layout took 237 ms for 20.6 MB. That is the same rate.
 - By reading: a client may choose short attempts, which are charged as little as 3 or 4 bytes each and take about 50 of memory. They were charged 28. Its quota still bounds them. That was not measured.
 - A snapshot at all the limits was compared with the reserve only by arithmetic.
+
+## On real processes
+
+An independent check ran seed 7051 again with the fix. It passed all 104 faults, with over 21,000 commits in 20 minutes.
