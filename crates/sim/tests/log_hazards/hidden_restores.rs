@@ -8,7 +8,7 @@ use anabranch_world::{Impairment, World};
 use bytes::Bytes;
 
 use crate::rig::SECOND;
-use crate::scene::{Scene, append};
+use crate::scene::{Scene, append, contents};
 use crate::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 
 /// Three servers are added because the disks of the first three hang. Those are then restarted on the backup.
@@ -192,12 +192,10 @@ fn a_log_rolls_to_two_of_three_servers_though_the_registry_has_restarted() {
 }
 
 /// The log goes from five copies to three, and on with the only two servers that have the registry.
-#[test]
-fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one() {
+fn restore_after_a_time_with_fewer_copies(successor: LogSettings) {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 7).await;
-        let five = LogSettings { copies: 5, ..LogSettings::default() };
-        let log = scene.own(&scene.client_with("owner", "owner", five).await, 1).await;
+        let log = scene.own(&scene.client_with("owner", "owner", five_copies()).await, 1).await;
         append(&log, "before the backup").await;
         let rival = scene.client_with("rival", "log-5", LogSettings::default()).await;
         world.sleep(3 * SECOND).await;
@@ -217,7 +215,72 @@ fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one() {
         restore(&scene, &backup, &[]);
         world.heal();
         members.iter().for_each(|server| server.start());
-        require_no_silent_loss(&scene, 2).await;
+        require_no_silent_loss_with(&scene, successor, 2).await;
+    });
+}
+
+fn five_copies() -> LogSettings {
+    LogSettings { copies: 5, ..LogSettings::default() }
+}
+
+/// As [`require_no_silent_loss`], for a successor with other settings.
+async fn require_no_silent_loss_with(scene: &Scene, settings: LogSettings, entries: usize) {
+    let successor = scene.client_with("successor", "successor", settings).await;
+    if let Ok(log) = scene.take_over(&successor, 2, 60 * SECOND).await
+        && scene.world.count("logs_out_of_step") == 0
+    {
+        assert_eq!(contents(&log).await.len(), entries, "it went on without acknowledged entries");
+    }
+}
+
+#[test]
+fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one() {
+    restore_after_a_time_with_fewer_copies(LogSettings::default());
+}
+
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 139
+fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one_and_its_own() {
+    restore_after_a_time_with_fewer_copies(five_copies());
+}
+
+/// The log goes from three copies to five. Two of its three servers are cut off, and two new ones join by the mark of the third.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 139
+fn a_takeover_allows_for_servers_that_joined_while_the_log_had_more_copies() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "before the backup").await;
+        let rival = scene.client_with("rival", "rival", five_copies()).await;
+        world.sleep(3 * SECOND).await;
+        let (backup, far) = (scene.cluster.registry_store.copy(), [scene.server(1), scene.server(2)]);
+        far.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        let log = scene.own(&rival, 2).await;
+        far.iter().for_each(|server| world.cut(&server.node, &world.node("rival")));
+        ["log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        world.sleep(20 * SECOND).await;
+        let has_gone_on = world.env().timeout(60 * SECOND, append(&log, "since the backup")).await.is_some();
+        world.sleep(10 * SECOND).await;
+        drop(log);
+        restore(&scene, &backup, &far);
+        world.heal();
+        require_no_silent_loss(&scene, 1 + usize::from(has_gone_on)).await;
+    });
+}
+
+/// The backup names two servers, on which the log then begins. It is run with three new ones, and five copies.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 139
+fn a_log_does_not_begin_again_with_five_copies_if_it_began_with_three() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 2).await;
+        let backup = scene.cluster.registry_store.copy();
+        append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        restore(&scene, &backup, &[]);
+        ["log-2", "log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        world.sleep(5 * SECOND).await;
+        require_no_silent_loss_with(&scene, five_copies(), 1).await;
     });
 }
 
