@@ -1,6 +1,7 @@
 # Bug 139: a deposed owner, or a new log server, hides that the registry has gone back
 
 These are more forms of [bug 73](73-no-witness.md). Each lost acknowledged entries without a sign, after a restore of the registry from a backup.
+The five cases below are fixed. **[Three more are open](#what-is-open),** all after a change of `--copies`.
 
 ## How it showed
 
@@ -27,7 +28,7 @@ A server gives a new one only a mark that is on its disk. The wait for silent se
 ## Tests
 
 `cargo test -p anabranch-sim --test log_hazards hidden_restores` has the five cases, each of which failed before, and two tests of when a roll waits on a sound registry.
-No one else has attacked this repair, and it has not run on real processes.
+The repair has not run on real processes.
 
 ## Cost
 
@@ -37,6 +38,36 @@ A roll now waits if the registry has restarted since a quorum of the ledger's me
 With etcd that takes the loss of all the owner's and the members' connections. After a restart of the registry, members become witnesses again a second later than they did.
 A server whose disk hangs counts as away when a new one wants to join.
 
-## Limits
+## What is open
 
-If a log had fewer copies only in the lost time, and the process that takes over has the larger number again, case 5 remains. That was not run.
+The rules take a quorum's size from the copies that they can see. But the backup, the lost time and the present may each have had another number.
+Each of these loses an acknowledged entry without a sign, and has a test in `hidden_restores.rs` that is expected to fail.
+
+6. The log had five copies, three in the lost time, and five again for the takeover. That goes on without the two servers that have the entry, as in case 5
+   (`a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one_and_its_own`).
+7. The log had three copies, and five in the lost time. Two of its three servers were cut off, and two new ones joined by the mark of the third, since two are no quorum of five.
+   But they are a quorum of the backup's ledger, and the takeover goes on with them (`a_takeover_allows_for_servers_that_joined_while_the_log_had_more_copies`).
+8. The backup has no ledger, and names the two servers on which the log then began. It is run with three new servers and five copies, and the log begins again
+   (`a_log_does_not_begin_again_with_five_copies_if_it_began_with_three`).
+
+### A fix is possible
+
+Count by the least quorum that any log can have, which is two, whatever the copies are.
+
+- `await_enough_servers` waits while two servers are silent.
+- `Testimony::for_first_start` takes only servers that started while fewer than two had.
+- A new server joins once two others have made a mark, or fewer than two have not (`join.rs`).
+
+That was built, together with [the rule for bug 73](73-no-witness.md#what-is-open). The three tests then pass, and so do the others of `log_hazards`, but for the one that bug 73's file describes.
+It is not merged, since it came too late for the storms, the other test programs and a review.
+
+It changes no format. It would cost availability with five copies: a takeover or a roll without a witness would wait while two log servers are away, where it now takes three, and so would a new server that only one other answers.
+
+## Attempt to break it
+
+An independent review ran case 6, which had been listed as a limit, and found 7 and 8.
+
+It found no fault in the check of ownership. It ran 400 seeds in which an owner outlives both a takeover and the restore, with three or five copies and four to nine servers.
+The owner was cut off with a random set of servers. At random, its registry was slow, it was paused, a member had just died, and servers were started or restarted after the restore.
+In 330 the rival acknowledged an entry. In none of those did the old owner acknowledge another, or a successor go on without it. That test is not kept, and was not run without the fix.
+The review did not run etcd's incarnations, servers that are declared lost, or more cases of marks that are on no disk.

@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open),** and for which no fix is possible.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open).** No fix is possible for its first form. Its second has one, which is not merged.
 
 ## How it showed
 
@@ -128,7 +128,13 @@ Long-term storage cannot tell them apart either, since the backup can be from af
 The entries are still on the disks of A.
 
 B can also be servers that the backup names, however many, if they were down or lacked the registry ever since. `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` shows that, and is expected to fail too.
-The proof then needs one more premise: that a log may begin while those servers lack the registry. A rule against that would close this form, and stall such a first start. It has not been tried.
+The proof then needs one more premise: that a log may begin while those servers lack the registry. A rule against that closes this form, and stalls such a first start.
+
+That rule was built: `await_witnesses` in `join.rs` no longer returns at once if no log has a ledger, and waits until two other servers have made a mark, or fewer than two have not.
+In the test, the later servers then cannot join, and the log does not begin while the named ones lack the registry. So the test fails in its setup, which requires that it does.
+Changed to mend the links if the log waits, it passes: the log begins, and does not begin again after the restore. The other tests of `log_hazards` pass unchanged.
+
+It is not merged, since it came too late for the storms, the other test programs and a review. Those matter here, because a wait of new servers has stalled first starts before ([bug 119](119-late-server-cannot-join.md)).
 
 ## Limits
 
