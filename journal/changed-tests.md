@@ -253,3 +253,7 @@ These were changed after their first runs, and before they were committed. **No 
 - `s3` failed because the audit ran moto under libfaketime, as it does a file store. It no longer does. The steps, load, limits and seed are the same.
 - `lowered-budget` failed because it lowered 256 MB to 24, with which a log server is documented not to start. It now lowers 64 MB to 24. The events still fit before and not after.
 - `small-appends` and `large-event` passed though their bugs were open, so both were given more load.
+
+### Bug 139
+
+The steps of `a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one` moved to a helper, which takes the successor's settings. Its seed, steps, times and assertion are the same. No one else has checked that.

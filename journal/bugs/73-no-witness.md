@@ -132,7 +132,7 @@ The proof then needs one more premise: that a log may begin while those servers 
 
 That rule was built: `await_witnesses` in `join.rs` no longer returns at once if no log has a ledger, and waits until two other servers have made a mark, or fewer than two have not.
 In the test, the later servers then cannot join, and the log does not begin while the named ones lack the registry. So the test fails in its setup, which requires that it does.
-Changed to mend the links if the log waits, it passes: the log begins, and does not begin again after the restore. The other tests of `log_hazards` pass unchanged.
+Changed to mend the links if the log waits, it passes: the log begins, and does not begin again after the restore. Without the rule it still loses the entry. The other tests of `log_hazards` pass unchanged.
 
 It is not merged, since it came too late for the storms, the other test programs and a review. Those matter here, because a wait of new servers has stalled first starts before ([bug 119](119-late-server-cannot-join.md)).
 
