@@ -62,7 +62,7 @@ An owner at first asked again whenever it saw the room shrink by a 32nd. But a l
 These had that first form of the second fix.
 
 - The audit's seed ran once with and once without the fixes, with `--faults 3 --failover-faults 0`, in a development build, without Python and on a busy machine. The log was throttled in 26 of 66 looks, against 98 of 102.
-  Every client had made progress after 4.1 and 6.4 s, against 10.5 and 14.4 s. **Its whole storm was not run for this record.** It had passed twice without the fixes, so a pass would show little.
+  Every client had made progress after 4.1 and 6.4 s, against 10.5 and 14.4 s. An independent check later ran its whole storm with the fixes, which passed. It had passed twice without the fixes, so a pass would show little.
 - An independent check ran bug 110's seed, 7051. Without the fixes, the wait for progress grew from 6 to 120 s in 54 faults. With them it stayed between 4 and 12 s, and the stages kept up.
   **That run still failed after 57 faults,** for another reason: the controller had no more `transaction-bytes`.
 
