@@ -256,4 +256,5 @@ These were changed after their first runs, and before they were committed. **No 
 
 ### Bug 139
 
-The steps of `a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one` moved to a helper, which takes the successor's settings. Its seed, steps, times and assertion are the same. No one else has checked that.
+The steps of `a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one` moved to a helper, which takes the successor's settings. Its seed, steps, times and assertion are the same. Someone else read the diff, and agrees.
+Three new tests there then lost their marks as expected to fail, and are otherwise the same.

@@ -57,7 +57,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - A log's first ledger waits for all log servers but one, unless a quorum have neither restarted nor lacked the registry since they first started. A takeover without a witness waits for the entries of an unfinished roll, while their server answers ([73](bugs/73-no-witness.md)).
 - Both waits also apply if the registry has restarted since the owner was last heard, or for a first ledger, since the first servers started. With etcd, that means that every connection of those servers to it has broken. A ledger that was opened on too few servers then needs a quorum of its own members ([73](bugs/73-no-witness.md#a-witness-without-clocks)).
 - While a quorum of log servers is away and fewer than a quorum run, a new one cannot join until the missing ones are declared lost ([73](bugs/73-no-witness.md), [119](bugs/119-late-server-cannot-join.md)).
-- A roll waits if the registry has restarted since a quorum of the ledger's members last answered, and a quorum of log servers is away. A takeover takes one more round trip to the registry, and each host and controller reads each of its members once more a second ([139](bugs/139-deposed-owner-after-a-restore.md)).
+- A roll waits if the registry has restarted since a quorum of the ledger's members last answered, and two log servers are away. So does a takeover without a witness, also with five copies. A takeover takes one more round trip to the registry, and each host and controller reads each of its members once more a second ([139](bugs/139-deposed-owner-after-a-restore.md)).
 - A host that starts lists every container's objects, and its first puts wait up to ten seconds for that ([130](bugs/130-verdicts-of-dead-owners.md)).
 - A salvage waits if the servers have part of a log that began after the backup, but neither its first entry nor a snapshot ([116](bugs/116-salvage-misses-added-containers.md)).
 - A host does not start on storage that is newer than the registry, even by one put. A node that is cut off from the registry counts as down towards nodes that start later, unless a log server vouches for the caller, by a new call. So they cannot take over a log while all log servers are cut off ([74](bugs/74-copy-of-a-running-cluster.md), [109](bugs/109-log-server-without-the-registry.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.

@@ -1,7 +1,7 @@
 # Bug 139: a deposed owner, or a new log server, hides that the registry has gone back
 
 These are more forms of [bug 73](73-no-witness.md). Each lost acknowledged entries without a sign, after a restore of the registry from a backup.
-The five cases below are fixed. **[Three more are open](#what-is-open),** all after a change of `--copies`.
+The five cases below are fixed, and so are [three more](#changes-of-the-number-of-copies), which follow a change of `--copies`.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ An owner keeps the incarnations that had begun when it was last known to be the 
 It quotes only those to the members. Before and after each write that opens a ledger, it checks that one of them still lasts (`confirm_ownership` in `ledger/witnesses.rs`).
 If none does, it waits as a takeover without a witness does, and stops if any server has heard of a later owner.
 
-A server gives a new one only a mark that is on its disk. The wait for silent servers goes by the ledger's number of copies or the process's own, whichever is smaller.
+A server gives a new one only a mark that is on its disk. The wait for silent servers goes by [the least quorum](#their-fix).
 
 ## Tests
 
@@ -38,10 +38,10 @@ A roll now waits if the registry has restarted since a quorum of the ledger's me
 With etcd that takes the loss of all the owner's and the members' connections. After a restart of the registry, members become witnesses again a second later than they did.
 A server whose disk hangs counts as away when a new one wants to join.
 
-## What is open
+## Changes of the number of copies
 
-The rules take a quorum's size from the copies that they can see. But the backup, the lost time and the present may each have had another number.
-Each of these loses an acknowledged entry without a sign, and has a test in `hidden_restores.rs` that is expected to fail.
+The rules took a quorum's size from the copies that they could see. But the backup, the lost time and the present may each have had another number.
+Each of these lost an acknowledged entry without a sign, and has a test in `hidden_restores.rs` that failed before.
 
 6. The log had five copies, three in the lost time, and five again for the takeover. That goes on without the two servers that have the entry, as in case 5
    (`a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one_and_its_own`).
@@ -50,18 +50,17 @@ Each of these loses an acknowledged entry without a sign, and has a test in `hid
 8. The backup has no ledger, and names the two servers on which the log then began. It is run with three new servers and five copies, and the log begins again
    (`a_log_does_not_begin_again_with_five_copies_if_it_began_with_three`).
 
-### A fix is possible
+### Their fix
 
-Count by the least quorum that any log can have, which is two, whatever the copies are.
+The rules now count by the least quorum that any log can have, which is two, whatever the copies are.
 
 - `await_enough_servers` waits while two servers are silent.
 - `Testimony::for_first_start` takes only servers that started while fewer than two had.
 - A new server joins once two others have made a mark, or fewer than two have not (`join.rs`).
 
-That was built, together with [the rule for bug 73](73-no-witness.md#what-is-open). The three tests then pass, and so do the others of `log_hazards`, but for the one that bug 73's file describes.
-It is not merged, since it came too late for the storms, the other test programs and a review.
+With three copies throughout, nothing changes. A second developer read this fix, and no one has attacked it.
 
-It changes no format. It would cost availability with five copies: a takeover or a roll without a witness would wait while two log servers are away, where it now takes three, and so would a new server that only one other answers.
+It changes no format. It costs availability with five copies: a takeover or a roll without a witness waits while two log servers are away, where it took three. So does a new server that only one other answers.
 
 ## Attempt to break it
 

@@ -44,6 +44,9 @@ impl Default for LogSettings {
     }
 }
 
+/// That of three copies. In a time that the registry has lost, a log may have had so few, whatever it had before or has now.
+pub(crate) const LEAST_QUORUM: usize = 2;
+
 pub(crate) fn quorum(copies: usize) -> usize {
     copies / 2 + 1
 }

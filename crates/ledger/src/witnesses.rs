@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 
 use crate::client::Roster;
 use crate::lost_disk::not_declared_lost;
-use crate::settings::quorum;
+use crate::settings::{LEAST_QUORUM, quorum};
 use crate::survey::Answers;
 use crate::{LogClient, Stopped};
 
@@ -130,7 +130,7 @@ impl Testimony {
         is_recent.then_some(testimony)
     }
 
-    /// Those that had begun before a `quorum` of servers had started, and so before any log, if a quorum have kept reading
+    /// Those that had begun before enough servers for any log had started, if a `quorum` have kept reading
     /// the registry ever since they first started.
     fn for_first_start(quorum: usize, answers: &Answers) -> Option<Self> {
         let has_seen_all = |Holdings { identity, recency, .. }: &&Holdings| {
@@ -138,7 +138,7 @@ impl Testimony {
                 && recency.uptime <= recency.registry_read_for.saturating_add(Recency::LONGEST_GAP)
         };
         let mut testimony = Self::default();
-        for (server, now) in answers.iter().filter(|(_, it)| it.recency.servers_at_boot < quorum) {
+        for (server, now) in answers.iter().filter(|(_, it)| it.recency.servers_at_boot < LEAST_QUORUM) {
             testimony.add(server, &now.recency.incarnations_at_boot);
         }
         let is_enough = answers.values().filter(has_seen_all).count() >= quorum;
@@ -272,9 +272,7 @@ async fn await_enough_servers(
     mut heard: Answers,
     waiting: impl Fn(Vec<NodeName>),
 ) -> Result<Answers> {
-    // The log may have gone on with this process's number of copies.
-    let (registry, copies) = (&client.registry, client.settings.copies);
-    let needed = quorum(ledger.map_or(copies, |it| it.copies.min(copies)));
+    let registry = &client.registry;
     let has_enough_members = |silent: &[NodeName], heard: &Answers| {
         ledger.is_none_or(|open| {
             let members = open.members.iter().map(|it| &it.server).filter(|it| !silent.contains(it));
@@ -292,14 +290,14 @@ async fn await_enough_servers(
         let named = BTreeSet::from_iter(roster.keys().chain(&joining));
         let silent = Vec::from_iter(named.into_iter().filter(|it| !heard.contains_key(*it)).cloned());
         // A process that has yet to read the list of servers has heard none.
-        if silent.len() < needed && has_enough_members(&silent, &heard) && !roster.is_empty() {
+        if silent.len() < LEAST_QUORUM && has_enough_members(&silent, &heard) && !roster.is_empty() {
             return Ok(heard);
         }
         if std::mem::replace(&mut has_asked_all, true) {
             let awaited = not_declared_lost(registry, silent.clone()).await?;
             // A server that is declared lost may have made a quorum with any that is not. One that has not joined did not.
             joining.retain(|it| awaited.contains(it));
-            let are_few = silent.len() < needed && has_enough_members(&awaited, &heard);
+            let are_few = silent.len() < LEAST_QUORUM && has_enough_members(&awaited, &heard);
             // A cluster that can only be read is known to have a stale registry.
             if ((awaited.is_empty() || are_few) && !heard.is_empty())
                 || client.find_salvage().await?.is_some()

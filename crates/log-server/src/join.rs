@@ -22,6 +22,8 @@ use futures::stream::FuturesUnordered;
 use crate::Settings;
 use crate::rejoin::is_declared_lost;
 
+/// That of three copies. A backup, or the time since, may have had so few, whatever the logs have now.
+const LEAST_QUORUM: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often, and how far apart, a server that answers is asked before the list of servers is read again.
@@ -43,8 +45,9 @@ pub async fn await_witnesses(
         return Ok(());
     }
     let logs = registry.list_patiently::<LogRecord>().await?.entries;
-    let quorums = logs.iter().filter_map(|(_, log)| log.value.ledgers.last()).map(|it| it.copies / 2 + 1);
-    let Some((least_quorum, quorum)) = quorums.clone().min().zip(quorums.max()) else { return Ok(()) };
+    if logs.iter().all(|(_, log)| log.value.ledgers.is_empty()) {
+        return Ok(());
+    }
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());
@@ -67,7 +70,7 @@ pub async fn await_witnesses(
         while let Some(witness) = marks.next().await {
             others -= usize::from(witness.is_some());
             witnesses.extend(witness);
-            if witnesses.len() >= quorum || others < least_quorum {
+            if witnesses.len() >= LEAST_QUORUM || others < LEAST_QUORUM {
                 return Ok(());
             }
         }

@@ -239,14 +239,12 @@ fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one() {
 }
 
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 139
 fn a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one_and_its_own() {
     restore_after_a_time_with_fewer_copies(five_copies());
 }
 
 /// The log goes from three copies to five. Two of its three servers are cut off, and two new ones join by the mark of the third.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 139
 fn a_takeover_allows_for_servers_that_joined_while_the_log_had_more_copies() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
@@ -270,7 +268,6 @@ fn a_takeover_allows_for_servers_that_joined_while_the_log_had_more_copies() {
 
 /// The backup names two servers, on which the log then begins. It is run with three new ones, and five copies.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 139
 fn a_log_does_not_begin_again_with_five_copies_if_it_began_with_three() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 2).await;
