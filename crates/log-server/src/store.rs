@@ -128,6 +128,10 @@ impl Store {
                 Admission::Later
             }
             Fit::Now if self.journal.is_backed_up() => Admission::Later,
+            // Events wait in the queue instead, where the controller's entries can overtake them.
+            Fit::Now if write.log() != LogId::Controller && self.journal.has_long_backlog() => {
+                Admission::Later
+            }
             Fit::Now => {
                 for (info, payload) in wanted {
                     log.accept(ledger, *info, self.journal.add(write.label, *info, payload));

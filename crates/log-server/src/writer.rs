@@ -24,11 +24,15 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
         let job = shared.state.lock().store.journal.next_job().expect("only this task takes jobs");
         match job {
             Job::Batch { slot, offset, mut batch } => {
-                limit.earn(&shared.env, batch.buffer.len()).await;
+                let (taken, bytes) = (shared.env.now(), batch.buffer.len());
+                limit.earn(&shared.env, bytes).await;
                 let began = shared.env.now();
                 batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
                 shared.env.vitals().time(Timing::Sync, shared.env.now() - began);
-                shared.update(|state| state.store.note_written(batch));
+                shared.update(|state| {
+                    state.store.journal.note_pace(bytes, shared.env.now() - taken);
+                    state.store.note_written(batch);
+                });
                 shared.batch_written.notify_one();
             }
             Job::Summary { slot, offset, buffer } => {

@@ -13,6 +13,7 @@ mod geometry;
 mod manifest;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anabranch_model::{Checksum, LedgerNumber, LogId, Lsn, codec};
 use anabranch_platform::AlignedBuffer;
@@ -29,6 +30,10 @@ pub use manifest::{Listed, Manifest, Summary};
 const MAX_IDLE_BUFFERS: usize = 4;
 /// More would not make the disk any busier.
 const MAX_QUEUED_JOBS: usize = 2;
+/// Nothing can overtake what is in a batch, so those that wait should hold no more than the disk writes in this time.
+const MAX_BACKLOG: Duration = Duration::from_secs(2);
+/// They may always hold this much. A smaller batch says little about the disk's rate.
+const MIN_BACKLOG_BYTES: usize = 1 << 20;
 
 pub enum Job {
     Batch { slot: Slot, offset: u64, batch: Batch },
@@ -66,6 +71,8 @@ pub struct Journal {
     jobs: VecDeque<Job>,
     buffers: Vec<AlignedBuffer>,
     durable: Position,
+    /// What the disk writes in [`MAX_BACKLOG`], going by the last large batch.
+    backlog_bytes: usize,
 }
 
 impl Journal {
@@ -76,7 +83,18 @@ impl Journal {
         let cursor = Cursor::new(geometry, offset, records.len());
         let durable = geometry.position(Turn(manifest.next_turn.0 - 1), offset);
         let (open, jobs, buffers) = Default::default();
-        Self { manifest, files, salt, cursor, records, open, jobs, buffers, durable }
+        Self {
+            manifest,
+            files,
+            salt,
+            cursor,
+            records,
+            open,
+            jobs,
+            buffers,
+            durable,
+            backlog_bytes: usize::MAX,
+        }
     }
 
     pub fn geometry(&self) -> Geometry {
@@ -99,6 +117,23 @@ impl Journal {
 
     pub fn is_backed_up(&self) -> bool {
         self.jobs.len() >= MAX_QUEUED_JOBS
+    }
+
+    /// Whether the batches that wait will keep the disk busy for [`MAX_BACKLOG`].
+    pub fn has_long_backlog(&self) -> bool {
+        let sealed = self.jobs.iter().filter_map(|job| match job {
+            Job::Batch { batch, .. } => Some(batch),
+            _ => None,
+        });
+        sealed.chain(&self.open).map(|batch| batch.buffer.len()).sum::<usize>() >= self.backlog_bytes
+    }
+
+    /// Notes how long a batch of this size took to write.
+    pub fn note_pace(&mut self, bytes: usize, took: Duration) {
+        if bytes >= MIN_BACKLOG_BYTES {
+            self.backlog_bytes =
+                MIN_BACKLOG_BYTES.max((bytes as f64 * MAX_BACKLOG.div_duration_f64(took)) as usize);
+        }
     }
 
     /// What would be used after adding entries of these sizes.
