@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::health::{Component, LinkKind, Verdict};
+use anabranch_wire::links::SAMPLE_INTERVAL;
 
 use super::health::{Link, is_late};
 
@@ -277,12 +278,22 @@ impl<'a> Evidence<'a> {
     }
 
     /// A few connections can stall by chance, so this takes twice as long unless nothing at all is heard from the node.
+    ///
+    /// A node that stops does so toward all at once. A link that was already waiting while the node answered later calls
+    /// has stalled by itself, and is no reason for haste.
     fn is_silent(&self, node: &Component) -> bool {
         let inbound = self.inbound(node);
         let is_unheard = !self.outbound.contains_key(node)
             && inbound.iter().all(|it| it.link.overdue >= self.suspicion_timeout());
-        let timeout = if is_unheard { self.silence_timeout } else { 2 * self.silence_timeout };
-        self.is_calm(node) && most(&inbound, 2, |edge| edge.link.overdue >= timeout)
+        let last_answered = inbound.iter().filter_map(|it| it.ago(it.link.report.answered_age)).max();
+        let is_overtaken = |edge: &Edge<'_>| {
+            edge.ago(edge.link.report.unanswered_age)
+                .is_some_and(|since| Some(since + SAMPLE_INTERVAL) < last_answered)
+        };
+        let timeout = |edge: &Edge<'_>| {
+            if is_unheard && !is_overtaken(edge) { self.silence_timeout } else { 2 * self.silence_timeout }
+        };
+        self.is_calm(node) && most(&inbound, 2, |edge| edge.link.overdue >= timeout(edge))
     }
 
     /// Whether a link has waited for `timeout`, while its subject went on answering most of its other observers.

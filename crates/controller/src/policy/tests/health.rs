@@ -95,6 +95,31 @@ fn one_bad_link_convicts_neither_of_its_ends() {
     }
 }
 
+/// Two hosts watch a third, whose own reports have stopped. Each has waited so long for it, in milliseconds.
+fn verdict_after_waits(waits_ms: [u64; 2]) -> Option<Verdict> {
+    let (mut health, now) = (Health::new(&Settings::default()), some_instant() + 10 * SECOND);
+    let report = |subject, unanswered_age, answered_age| LinkReport {
+        subject,
+        samples: 1,
+        waited: Duration::ZERO,
+        unanswered_age,
+        answered_age: Some(answered_age),
+    };
+    for (observer, wait) in waits_ms.map(Duration::from_millis).into_iter().enumerate() {
+        let reports =
+            [report(host(2), Some(wait), wait + STEP / 2), report(host(1 - observer), None, Duration::ZERO)];
+        health.record(host(observer), &reports, now);
+    }
+    health.evidence(BTreeSet::new(), Settings::default().silence_timeout(0), now).verdict(&host(2))
+}
+
+#[test]
+fn link_that_stalled_while_a_host_still_answered_does_not_hasten_its_verdict() {
+    assert_eq!(verdict_after_waits([350, 305]), Some(Verdict::Silent));
+    assert_eq!(verdict_after_waits([416, 305]), None, "it answered a probe that was sent 61 ms later");
+    assert_eq!(verdict_after_waits([600, 305]), Some(Verdict::Silent));
+}
+
 #[test]
 fn host_on_a_slow_network_is_found_and_those_that_it_accuses_are_not() {
     let link = |from, to: &Component| Some(if from == 2 || *to == host(2) { 40 } else { 0 });
