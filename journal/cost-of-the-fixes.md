@@ -168,5 +168,7 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - If most hosts have lacked long-term storage for 30 s, the few that reach it get all the load ([129](bugs/129-most-hosts-without-storage.md)).
 - The controller's snapshot changed. Cuts can take `transaction-bytes` a third past its total, and outcomes that fill it take more memory ([132](bugs/132-outcomes-fill-the-controller.md)).
 - A container's window for transactions waits eight round trips to grow, after an entry was late at its narrowest ([138](bugs/138-window-hovers.md)).
+- A slow or stalled disk gets smaller batches, and more syncs ([143](bugs/143-queries-behind-slow-disks.md)).
+- A node that freezes just after one of its links has stalled is found up to 300 ms later ([144](bugs/144-late-messages-move-containers.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -32,6 +32,24 @@ fn run_without_faults_has_no_takeover_even_on_a_slow_network() {
     }
 }
 
+/// About one seed in a hundred fails.
+#[test]
+#[should_panic(expected = "a container moved without a fault")] // Known bug 144
+fn no_container_moves_in_a_thousand_runs_on_a_slow_network() {
+    for seed in 0..1000 {
+        run(seed, 3, async |cluster @ Cluster { world, .. }| {
+            let _tills = Tills::open(cluster).await;
+            world.set_conditions(Conditions {
+                spike_chance: 0.01,
+                longest_spike: SECOND / 2,
+                ..Default::default()
+            });
+            world.sleep(10 * SECOND).await;
+            assert_eq!(world.count("container_moved"), 0, "a container moved without a fault");
+        });
+    }
+}
+
 #[test]
 fn commits_resume_within_two_seconds_however_the_leader_fails() {
     for (seed, fail) in (0..9).zip([Node::crash, Node::pause, Node::lose_power].into_iter().cycle()) {
