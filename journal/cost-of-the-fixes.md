@@ -133,6 +133,8 @@ A build reads only its own versions, so a build with the fixes can neither join 
 
 The later fixes raised four of them again: the protocol to 17, the controller's log to 10, a container's log to 5, and the registry's records to 5. They also raised long-term objects from 2 to 3 ([11](bugs/11-old-copy-of-storage.md), [16](bugs/16-used-numbers.md)).
 
+Those five were then raised once more: the protocol to 18, the controller's log to 11, a container's log to 6, the registry's records to 6, and long-term objects to 4 ([67](bugs/67-slow-failovers.md), [73](bugs/73-no-witness.md), [74](bugs/74-copy-of-a-running-cluster.md), [103](bugs/103-many-deletions-on-a-full-log.md), [111](bugs/111-lookups-read-every-page.md), [113](bugs/113-index-fills-without-the-registry.md), [132](bugs/132-outcomes-fill-the-controller.md)).
+
 ## Other changes that users will notice
 
 - In Rust, `next_batch` and `Step::Events` give a `Batch` in place of a `Vec`, and some callers must call `finish_batch` ([4](bugs/04-position-past-unwritten-output.md)).
