@@ -26,7 +26,34 @@ These are from 3,000 seeds of 10 s each, on that network.
 | hosts wrongly found slow | 24 | 24 |
 | runs in which a container moved | 31 | 27 |
 
-So most such moves remain, and come from verdicts of slowness. No fix for those was tried. Another shift of the draws can fail the older test again.
+So most such moves remain, and come from verdicts of slowness. Another shift of the draws can fail the older test again.
+
+## What failed on the way
+
+A container moved in 12 of the first 1,000 seeds, always within 3 s of the network's turning bad. Ten were verdicts of slowness, and two of silence.
+Four or five late messages had struck one host's links before the few other links of a cluster of three had shown that the trouble is common.
+In seed 677 every complaint was on a link of one host, just as when that host loses packets. Only a wait for more evidence can tell the two apart, and a host that does lose packets then keeps its load for longer.
+
+Three changes to `Evidence` were built and measured. Each leaves a log server's links in the background unless most of its observers complain.
+
+| what else changed | runs in which a container moved | why it was not kept |
+| --- | --- | --- |
+| Silence has the longer limit while the background has any complaint. | 7 of 1,000 | Most moves remain, and one stray complaint delays a failover by 300 ms. |
+| That, and slowness needs 11 complaints where it needed 7. | 1 of 1,000 | Moves remain. By reading, it also forgives a third hiccup, which `two_small_hiccups_or_one_large_are_forgiven_and_the_next_is_not` forbids. |
+| Silence has the longer limit while two other links with no end in common have stalled. Slowness needs repeated complaints from most observers, or 13 complaints, or one that is 2 s old. | 2 of 3,000 | Moves remain, and a host that loses packets is found too late. |
+
+The last has no move in the 1,000 seeds of the test, but only by luck: seeds 2666 and 2821 have one. Its price was measured on 200 seeds in which one host of three loses 5% of the packets that it sends.
+
+| time until a host is found sick | as it is | with the last change |
+| --- | --- | --- |
+| median | 1.8 s | 2.5 s |
+| 90th percentile | 2.8 s | 3.2 s |
+| longest | 4.7 s | 4.7 s |
+| runs over the 2.5 s of P16 in [the promises](../../docs/promises.md) | 29 | 79 |
+
+That would spare one needless move in a hundred such spells of a bad network, and miss P16 for another quarter of the hosts that lose packets. So it was undone.
+The first column also shows that, in a cluster of three, such a host already takes longer than 2.5 s in one run of seven.
+More probes would give the same evidence sooner, at a cost in CPU time on every host. That was not tried.
 
 ## Tests
 

@@ -28,6 +28,13 @@ Two smaller designs were worked out from the code, and neither was built.
 
 Both leave a container's 45 bytes for each segment, and `metadata-bytes` is what bounds those. One client could then outgrow a container's snapshot by scaling, which is worse than a refusal. So containers must page their old segments out first.
 
+A later look at the code came to the same end, and again built nothing. Two things make the true fix large.
+
+- **The controller** has no access to long-term storage, and checks a position against its segments in memory, without waiting. Old epochs would have to be stored through a host, and fetched before each such check.
+- **A container** keeps the root of each segment's index in that segment's state, and its pages list only one segment's extents. It would need a new kind of page that lists segments, and truncation, deletion and salvage would have to read those.
+
+That changes both logs' formats, and the rule for which objects may be deleted. A mistake there loses events, while this bug only refuses a scale, and there was no time left to test and review such a change.
+
 ## Tests
 
 All are in `cargo test -p anabranch-sim --test control`.
