@@ -44,4 +44,4 @@ It also measured the three floods. Each kept a probe waiting for under 1.5 ms of
 
 A second review ran 12,000 connections of a few clients through the slices, and dropped most of them at random moments, while they waited or had the turn. None of the other 4,500 was left waiting. It ran no real processes.
 
-Heartbeats are sent outside the slices, which is [bug 141](141-heartbeats-take-a-host.md).
+Heartbeats were sent outside the slices, which was [bug 141](141-heartbeats-take-a-host.md).

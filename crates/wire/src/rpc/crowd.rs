@@ -22,6 +22,8 @@ use anabranch_model::ClientId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::heartbeats::Heartbeats;
+
 /// Room for the largest frame.
 const MIN_BYTES: usize = 128 << 20;
 const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
@@ -68,6 +70,7 @@ struct Seats {
     by_client: BTreeMap<Option<ClientId>, BTreeMap<u64, Weak<Seat>>>,
     total: usize,
     call_bytes: BTreeMap<Option<ClientId>, Arc<AtomicUsize>>,
+    heartbeats: BTreeMap<Option<ClientId>, Arc<Heartbeats>>,
 }
 
 impl Seats {
@@ -81,6 +84,7 @@ impl Seats {
         if own.is_empty() {
             self.by_client.remove(&client);
             self.call_bytes.remove(&client);
+            self.heartbeats.remove(&client);
         }
         self.total -= 1;
         Some(seat)
@@ -104,6 +108,8 @@ pub(super) struct Seat {
     call_bytes: AtomicUsize,
     /// Of all its client's connections.
     client_call_bytes: Arc<AtomicUsize>,
+    /// Without security a client cannot be told from a node, whose heartbeats must not wait.
+    pub heartbeats: Option<Arc<Heartbeats>>,
     evicted: Notify,
 }
 
@@ -135,6 +141,7 @@ impl Crowd {
             buffers: Mutex::new(Some(Buffers::default())),
             call_bytes: 0.into(),
             client_call_bytes: seats.call_bytes.entry(client).or_default().clone(),
+            heartbeats: client.map(|_| seats.heartbeats.entry(client).or_default().clone()),
             evicted: Notify::new(),
         });
         seats.by_client.entry(client).or_default().insert(seat.number, Arc::downgrade(&seat));

@@ -15,6 +15,7 @@ mod crowd;
 mod fingerprint;
 mod frame;
 mod gate;
+mod heartbeats;
 mod hello;
 mod inbox;
 mod membership;

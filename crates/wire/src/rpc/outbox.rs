@@ -161,10 +161,13 @@ impl Outbox {
         }
     }
 
-    pub fn push_heartbeat(&self) {
-        if self.queue.lock().unsent_bytes == 0 {
+    /// Gives `false` if none is needed, since something else is unsent.
+    pub fn push_heartbeat(&self) -> bool {
+        let is_needed = self.queue.lock().unsent_bytes == 0;
+        if is_needed {
             self.push_signal(Header::new(Kind::Heartbeat, 0));
         }
+        is_needed
     }
 
     /// Waits until no more than `bytes` are unsent, or nothing more will be sent.

@@ -266,7 +266,7 @@ impl Server {
             biased;
             () = branch(dismissed) => {}
             () = branch(read) => {}
-            _ = branch(session.outbox.write_to(&self.env, socket.writer, || session.note_wrote())) => {}
+            _ = branch(session.write_to(&self.env, socket.writer)) => {}
         }
         session.close();
     }

@@ -2,6 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,10 +12,12 @@ use std::time::Duration;
 use anabranch_platform::{Damper, Env, Lull};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, watch};
 
 use super::crowd::Seat;
 use super::frame::{CallId, Frame, LEISURE_SLOWS_BY};
+use super::heartbeats::Heartbeats;
 use super::outbox::Outbox;
 
 /// With this much unanswered, or unsent, a connection's further requests stay in the socket.
@@ -55,6 +60,8 @@ pub(super) struct Session {
     /// Part of a frame has come.
     is_receiving: AtomicBool,
     wrote: AtomicBool,
+    /// The next write is of a heartbeat whose cost is to be noted.
+    is_write_timed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -87,6 +94,7 @@ impl Session {
             heard: Notify::new(),
             is_receiving: false.into(),
             wrote: false.into(),
+            is_write_timed: false.into(),
         }
     }
 
@@ -187,8 +195,22 @@ impl Session {
         self.heard.notify_one();
     }
 
-    pub fn note_wrote(&self) {
-        self.wrote.store(true, Relaxed);
+    /// Writes whatever is queued, until the socket fails.
+    pub async fn write_to(&self, env: &Env, writer: impl AsyncWrite + Unpin) -> io::Error {
+        let mut write = pin!(self.outbox.write_to(env, writer, || self.wrote.store(true, Relaxed)));
+        poll_fn(|cx| {
+            let began = self.is_write_timed.swap(false, Relaxed).then(|| env.now());
+            let polled = write.as_mut().poll(cx);
+            if let Some((began, heartbeats)) = began.zip(self.heartbeats()) {
+                heartbeats.note_cost(env.now() - began);
+            }
+            polled
+        })
+        .await
+    }
+
+    fn heartbeats(&self) -> Option<&Heartbeats> {
+        self.seat.as_ref()?.heartbeats.as_deref()
     }
 
     /// Whether the caller is sure to be waiting for nothing but calls at leisure.
@@ -219,7 +241,11 @@ impl Session {
             let longest_silence = if self.is_at_leisure() { LEISURE_SLOWS_BY } else { 1 };
             if silent_intervals >= longest_silence && self.may_be_awaited() {
                 silent_intervals = 0;
-                self.outbox.push_heartbeat();
+                let send = || self.is_write_timed.store(self.outbox.push_heartbeat(), Relaxed);
+                match self.heartbeats() {
+                    Some(heartbeats) => heartbeats.in_turn(send).await,
+                    None => _ = self.outbox.push_heartbeat(),
+                }
                 self.outbox.drained_to(0).await;
                 self.wrote.store(false, Relaxed);
             }

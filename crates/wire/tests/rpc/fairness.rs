@@ -396,7 +396,6 @@ fn spin(clock: &Env, span: Duration) {
 
 /// The thread is held until every connection is due a heartbeat. As for calls, the clock is real and a count is checked.
 #[test]
-#[should_panic(expected = "heartbeats were sent in a row")] // Known bug 141
 fn a_server_does_its_other_work_between_the_heartbeats_of_a_clients_many_connections() {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let (env, writes, (asks, mut asked)) = (Env::real(), Arc::default(), mpsc::unbounded_channel());
