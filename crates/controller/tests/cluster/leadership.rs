@@ -4,7 +4,7 @@ use std::time::Duration;
 use anabranch_client::{Client, Stream, Transaction};
 use anabranch_model::LogId;
 use anabranch_wire::calls::control::{GetOutcome, ListStreams, ScalePlan, TxnStatus};
-use anabranch_world::{Conditions, Node};
+use anabranch_world::{Conditions, Impairment, Node};
 use futures::FutureExt;
 use futures::future::{join, join4};
 
@@ -46,6 +46,23 @@ fn no_container_moves_in_a_thousand_runs_on_a_slow_network() {
             });
             world.sleep(10 * SECOND).await;
             assert_eq!(world.count("container_moved"), 0, "a container moved without a fault");
+        });
+    }
+}
+
+/// About one seed in seven fails.
+#[test]
+#[should_panic(expected = "was not found sick within 2.5 s")] // Known bug 147
+fn one_host_of_three_that_loses_packets_is_always_found_sick_in_time() {
+    for seed in 0..200 {
+        run(seed, 3, async |cluster @ Cluster { world, .. }| {
+            let _tills = Tills::open(cluster).await;
+            let host = world.node("host-1");
+            for other in world.nodes().iter().filter(|it| **it != host) {
+                world.impair(&host, other, Impairment { loss_chance: 0.05, ..Default::default() });
+            }
+            world.sleep(5 * SECOND / 2).await;
+            assert!(world.count("host_found_sick") > 0, "the host was not found sick within 2.5 s");
         });
     }
 }

@@ -1,0 +1,24 @@
+# Bug 147: one host of three that loses packets is found sick too late
+
+**Open.** It loses nothing.
+
+## How it showed
+
+It was measured in the simulator, as the price of a fix for [bug 144](144-late-messages-move-containers.md) was weighed.
+One host of three loses 5% of the packets that it sends. P16 of [the promises](../../docs/promises.md) says that load leaves a slow host within 2.5 s.
+In 29 of 200 seeds no host had been found sick by then. The median was 1.8 s, and the longest 4.7 s.
+
+## Cause
+
+This is from reading. A verdict of slowness needs more complaints than a hiccup or two would explain (`policy/evidence.rs`).
+Lost packets strike by chance, and a cluster of three has few links to strike, so that many complaints can take seconds to gather.
+
+## Why it is open
+
+No fix was built. A verdict on fewer complaints would move more sound hosts' containers, which is bug 144.
+More probes would give the same evidence sooner, at a cost in CPU time on every host. That is left to try.
+
+## Test
+
+`one_host_of_three_that_loses_packets_is_always_found_sick_in_time`, in the controller's crate, is expected to fail.
+It has 200 seeds and stops at the first late one, so it is quick and does not depend on the simulator's draws.
