@@ -217,6 +217,7 @@ A second independent review ran that test with bug 110's allowance for snapshots
   Whether the copy objected to that afterwards, and so stopped them as it should, depended on the draws, and it did once those shifted. The test is about an original that goes on running. Its other steps and its assertions are the same.
   An independent review read the diff and did not run it. The wait comes before any fault, and the copy is held to as much as before.
   The test no longer reaches the case that failed: a copy that has been claimed by mistake can stop a host of the original that is still making its challenge. That costs availability, and deletes nothing.
+  It is intended, as [bug 74](bugs/74-copy-of-a-running-cluster.md#what-remains) explains, and now has a test of its own.
 ### Bugs 108 and 111: sorted pages
 - Their two tests lost their marks, and are otherwise the same.
 - In `state/tests/old_numbers.rs`, the helper `store` now also runs the sorts that are due, as a container does in the background. The state alone does no I/O. A new test in `pipeline` has the container do it.

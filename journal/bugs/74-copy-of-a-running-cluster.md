@@ -48,7 +48,10 @@ The nodes see the same in both, so the stream's objects are deleted in both or i
 O11 also rules out keeping them aside to be recovered. A strict claim gives up those promises instead.
 
 An object without a receipt is what a power cut just after the put leaves, so the copy must delete that too. The original may have counted on it, though. If each object waited for its receipt, it would not have.
-That has not been built: it adds a write to the registry and a put to every object's wait, and this copy can delete all the older objects in any case.
+That was [tried, and not kept](#making-an-object-wait-for-its-receipt). It is possible, unlike a fix for the rest.
+
+**A host of the original's that starts beside a running copy stops,** if the copy has the original's storage and has been claimed or has taken its place. That is intended. Each cluster takes itself for the original, so the host that is starting gives way.
+A host objects even before it has passed its own challenge, or two clusters that started together would both pass. The original's host starts again once the copy has been stopped, provided that the copy has put nothing.
 
 When the original starts again, it stops if the copy is running or has put anything. Otherwise `status` names the missing objects, nothing is tiered, and a read of them fails.
 
@@ -62,6 +65,8 @@ A client that is given the address of a copy's host cannot tell it from the orig
   `a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle` was expected to fail, and passes unchanged. Two more tests there show each of the two rules alone.
 - In the same module, `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` was expected to fail, and passes. Its log servers' files are on other disks than the original's.
   `a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage` is the remainder, and is expected to fail. Four tests after it have what the original then does, the strict claim, and receipts.
+- `a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped` has the object without a receipt, and is expected to fail.
+  `an_originals_host_that_starts_beside_a_claimed_copy_stops_and_runs_again_once_the_copy_has_gone` has the host that gives way, and passes.
 - `cargo test -p anabranch-cli --test operators other_machines::` has the operator's step, on real processes, also after the folders have been copied back to the same paths.
 - In `unwitnessed::control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back`, every host lacks the registry, and admits a restarted controller on the log servers' word.
 
@@ -102,6 +107,19 @@ The exchange of revoked tokens named no boot while a process had yet to register
 
 Two smaller fixes were rejected on paper. Callers could name their registry's address, but one cluster's nodes may reach it by different addresses. A log server could check a fence's epoch
 against its own registry, but that puts a read into every fence, and leaves appends, truncations and orders as they were.
+
+### Making an object wait for its receipt
+
+Holding back only the log's truncation was rejected by reading. Once a record names the object, nothing reads those events from the log, even if it still has them. Events that bypass the log were never there.
+
+So the *record* was made to wait, for the receipt and the manifest at once. A host gave a receipt straight after a put, and then paused for 10 ms for each host. The test above then passed, and so did `containers`, `log_hazards` without `reserve::`, and 253 of the 254 tests in `pipeline`.
+
+- **`the_index_is_paged_out_while_storage_cannot_keep_up` failed.** 8 of 45 objects held pages, where over a quarter must. By reading, a receipt's put waits behind the large objects in storage that is short of bandwidth, and no more of a stream's index goes out until its last pages are recorded.
+  Beginning no upload while pages waited for their receipt gave 9 of 44, and failed too.
+- **Bug [142](142-stages-with-a-slow-registry.md) grew worse.** Its patient stages took 69 s instead of 58, and the mixed ones committed 2,130 events in two minutes instead of about 2,600.
+- By reading, it narrows the case and does not close it. The snapshots can fall between a receipt and its record, and a delayed put of an old receipt can overwrite a later one.
+
+The slower paging is less bad than the loss. But the change cannot land while that test fails, and it was not mended in the time left. The storms and the tests on real processes were not run with it.
 
 ## Attempt to break it
 

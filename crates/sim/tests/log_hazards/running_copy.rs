@@ -576,6 +576,83 @@ fn a_copy_of_whole_disks_refuses_storage_that_a_stopped_original_has_added_anyth
     }
 }
 
+/// The original stops as soon as its log names the object. Only the copy's start follows, and no one deletes a stream.
+#[test]
+#[should_panic(expected = "the copy has deleted an object that the original counts on")] // Known bug 74
+fn a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        world.sleep(20 * SECOND).await;
+        let (copy, tiered) = (Copy::of_whole_disks(&rig), world.count("object_tiered"));
+        // A receipt that the record did not wait for would come well after it.
+        rig.deployment.set_storage(Conditions { latency: SECOND / 5, ..Conditions::default() }).await;
+        rig.deployment.finish("a write to the original", rig.write(1, 10)).await;
+        while world.count("object_tiered") == tiered {
+            world.sleep(SECOND / 1000).await;
+        }
+        world.sleep(SECOND / 20).await;
+        let cluster = &rig.deployment.cluster;
+        cluster
+            .processes()
+            .iter()
+            .filter(|it| !it.node.name().starts_with("files"))
+            .for_each(|it| it.crash());
+        let last = snapshots(&rig);
+        copy.take_the_originals_place().await;
+        world.sleep(60 * SECOND).await;
+
+        ["copy-host-0", "copy-controller-0"].iter().for_each(|it| world.node(it).crash());
+        for (server, disk) in cluster.log_servers.iter().zip(&last.disks) {
+            server.node.crash();
+            server.node.disk().restore(disk);
+        }
+        cluster.processes().iter().for_each(|it| it.start());
+        world.sleep(60 * SECOND).await;
+        assert!(
+            !rig.containers().await.iter().any(|it| matches!(it.object_check, ObjectCheck::Missing(_))),
+            "the copy has deleted an object that the original counts on"
+        );
+        rig.audit().await;
+    });
+}
+
+/// Neither cluster can know which is the original, so the one that is starting gives way.
+#[test]
+fn an_originals_host_that_starts_beside_a_claimed_copy_stops_and_runs_again_once_the_copy_has_gone() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        world.sleep(20 * SECOND).await;
+        let (copy, objects) = (Copy::start_registry(&rig, snapshots(&rig)), rig.deployment.objects());
+        let (hosts, controllers) = (rig.deployment.hosts(), &rig.deployment.controllers);
+        hosts.iter().for_each(|it| it.crash());
+        controllers.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));
+        copy.start_log_servers_and_controller().await;
+        copy.claim_storage().await;
+        copy.start_host(copy.originals_storage());
+        world.sleep(30 * SECOND).await;
+
+        let (name, address) = (hosts[0].name(), hosts[0].node.address(PORT));
+        let node = Node { machine: name.as_str().parse().unwrap(), name, address };
+        let (storage, settings) = (copy.originals_storage(), rig.deployment.tuning.host.clone());
+        let registry = Location::Embedded(world.node("registry").address(PORT));
+        hosts[0].node.start(async move |env| {
+            let listener = env.listen(&node.address).await.unwrap();
+            let (registry, storage) = (registry.connect(&env), Arc::new(FileStore::new(&env, &storage)));
+            let Err(error) = anabranch_host::run(&env, node, registry, storage, listener, settings).await;
+            assert!(error.to_string().contains("in use by a cluster"), "{error}");
+            env.count("original_gave_way");
+        });
+        world.sleep(30 * SECOND).await;
+        assert_eq!((world.count("original_gave_way"), world.count("copy_found_storage_ahead")), (1, 0));
+
+        world.node("copy-host-0").crash();
+        hosts[0].node.crash();
+        hosts.iter().for_each(|it| it.start());
+        world.sleep(30 * SECOND).await;
+        require_unharmed(&rig, objects).await;
+    });
+}
+
 /// The original could not object as the copy started.
 #[test]
 fn a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage() {
