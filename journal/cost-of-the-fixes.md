@@ -148,7 +148,7 @@ Those five were then raised once more: the protocol to 18, the controller's log 
 - `stream epochs` leaves out the epochs that retention has emptied. That changed the protocol, the controller's log and a container's log ([65](bugs/65-old-segments.md)).
 - In a read-only cluster, a log's first takeover waits while two log servers are away and not declared lost ([68](bugs/68-accepted-stale-registry.md)).
 - The check after a takeover also reads each partly truncated page of the index ([120](bugs/120-objects-behind-a-cut-page.md)). A stream's stored size leaves out a directory's half-written files ([124](bugs/124-half-written-file-passes.md)).
-- A relay may hold a further 32nd of `--memory`, for small appends ([127](bugs/127-relay-overdraft.md)).
+- A relay may hold a further 32nd of `--memory`, for small appends. Large ones that wait are limited by their owners, and no longer by the relay too ([127](bugs/127-relay-overdraft.md)).
 - No object's size is a multiple of 512 bytes, and every takeover of a container that has objects lists them ([11](bugs/11-old-copy-of-storage.md)).
 - Hosts that share a folder as long-term storage must run under one user id ([48](bugs/48-files-open-to-all.md)).
 - An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).

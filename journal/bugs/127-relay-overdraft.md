@@ -1,6 +1,6 @@
 # Bug 127: appends that wait at many owners make a relay turn away other streams'
 
-This is fixed for small appends, and open for large ones. Nothing is lost.
+This is **open** in part: see [What is open](#what-is-open). Nothing is lost.
 
 ## How it showed
 
@@ -16,19 +16,34 @@ Without security all callers are one client.
 
 Appends of under 16 KB also have an allowance that large ones cannot use up (`relay/backlog.rs`).
 
+A relay sends nothing twice, so it keeps no events that it has sent. A call of 16 KB or more that is all for other hosts is therefore refused for its client's total only if appends are backing up on its own way: more than a lane's share is gathered or unsent.
+The server's limit on unanswered calls counts such a call's body only while that is held (`count_while_held`).
+
+## What failed on the way
+
+The first form lacked that last part. With twelve owners the waiting appends then reached the server's limit, which turns away calls of any kind.
+
 ## What is open
 
-A larger append is still turned away, and so is a small one once the client's small ones that wait take a 64th of the memory too. The relay does not know a segment's stream, so it cannot tell a new append that will be served from one more that will wait.
-No fix for that was tried. Owners could say which appends must wait, so that the relay can answer those and stop counting them.
+A small append is still turned away once the client's small ones that wait take a 64th of the memory too. A large one still is if its call also has an append for one of the relay's own containers.
+The rule was not widened to those, since either could then reach the server's limit. A small call costs the relay about as much without its events as with them, and a container may keep a part of a body.
+
+The relay does not know a segment's stream, so it cannot tell a new append that will be served from one more that will wait. Owners could say which appends must wait, so that the relay can answer those. That changes the protocol, and was not tried.
 
 ## Tests
 
-In `containers`: `small_relayed_appends_go_on_while_another_streams_large_ones_wait_at_many_owners` fails without the fix. `large_relayed_appends_go_on_while_another_streams_large_ones_wait_at_many_owners` is expected to fail.
+In `containers shared_relay`:
+
+- `small_relayed_appends_go_on_while_another_streams_large_ones_wait_at_many_owners` failed without the allowance, and `large_relayed_appends_go_on_while_another_streams_large_ones_wait_at_many_owners` without the rule for large calls.
+- `large_relayed_appends_go_on_while_another_streams_wait_at_a_dozen_owners` failed with the first form of that rule.
+- `a_relay_holds_only_so_much_for_a_frozen_owner_however_many_segments_it_is_for` holds the bound on memory.
+- `small_relayed_appends_go_on_while_another_streams_small_ones_wait_at_many_owners` is expected to fail. The call with appends of both kinds has no test.
 
 ## Cost
 
-A relay may hold a further 32nd of `--memory`.
+A relay may hold a further 32nd of `--memory`. More of a waiting stream's large appends reach their owners, up to each owner's own limit. Each takes a few kilobytes of the relay's limit on calls.
+As before, a connection with 64 MB unanswered is not read. With under 1 GB of `--memory`, the relay used to turn appends away before that.
 
 ## Attempt to break it
 
-An independent review only read the fix. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.
+An independent review only read the allowance for small appends. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.

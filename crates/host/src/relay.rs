@@ -28,8 +28,8 @@ use tokio::sync::Notify;
 use self::backlog::{Backlog, Flow};
 use crate::departures::Departures;
 use crate::host::Host;
-use crate::tuning::{DOWN_HOST_CALLED_FOR, LEAST_LINK_CHECK_PAUSE, STEP_BYTES};
-use crate::write::{Pending, Slot};
+use crate::tuning::{DOWN_HOST_CALLED_FOR, LEAST_LINK_CHECK_PAUSE, PENDING_OVERHEAD_BYTES, STEP_BYTES};
+use crate::write::{Pending, Relaying, Slot};
 
 pub(crate) struct Relay {
     /// Transactions and reads have connections of their own, so that they never hold up a terminal.
@@ -87,7 +87,7 @@ impl Host {
         self.unless_silent(address).map(|address| self.relay.bulk.get(&address))
     }
 
-    pub fn relay_append(self: &Arc<Self>, pending: Pending) {
+    pub fn relay_append(self: &Arc<Self>, pending: Pending, relaying: Relaying) {
         let Append { container, source, .. } = pending.append;
         let way = Way { container, is_direct: matches!(source, Source::Writer(_)) };
         let mut lanes = self.relay.lanes.lock();
@@ -102,7 +102,8 @@ impl Host {
             });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });
-        if !self.relay.backlog.lock().try_add(way, flow_of(&pending), pending.held_bytes()) {
+        let unsent_bytes = || (relaying == Relaying::PassingThrough).then(|| self.unsent_bytes(lane, way));
+        if !self.relay.backlog.lock().try_add(way, flow_of(&pending), pending.held_bytes(), unsent_bytes) {
             self.env.count("relay_turned_away");
             return pending.slot.fail(Error::Unavailable(format!("container {container} is not keeping up")));
         }
@@ -115,6 +116,13 @@ impl Host {
         } else if appends.len() == 1 {
             lane.begun.notify_one();
         }
+    }
+
+    /// What the lane has gathered, and what is queued on its connection, which other lanes may share.
+    fn unsent_bytes(&self, lane: &Lane, way: Way) -> u64 {
+        let queued_bytes = self.peer_for(way).map_or(0, |peer| peer.unsent_bytes());
+        let (appends, event_bytes) = &*lane.gathered.lock();
+        (queued_bytes + event_bytes) as u64 + appends.len() as u64 * PENDING_OVERHEAD_BYTES
     }
 
     async fn send_in_time(self: Arc<Self>, lane: Arc<Lane>, way: Way) {

@@ -21,6 +21,8 @@ use crate::tuning::{PENDING_OVERHEAD_BYTES, SMALL_BYTES};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Relaying {
     Allowed,
+    /// Its call is large and all for other hosts, so its events take no room here once they have been sent.
+    PassingThrough,
     /// Its sender takes this host for the owner, and must find out if that is wrong.
     Forbidden,
 }
@@ -102,7 +104,7 @@ impl Drop for Answer {
 }
 
 impl Host {
-    pub fn take_write(self: &Arc<Self>, Inbound { request, body, mut responder }: Inbound<Write>) {
+    pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, mut responder }: Inbound<Write>) {
         // The lobby and the container limit what waits, and turn away only those that have their share.
         if request.from_relay && request.relayed {
             responder.hold_up_no_others();
@@ -113,19 +115,31 @@ impl Host {
         if request.appends.iter().any(may_follow_a_datagram) {
             self.take_datagrams();
         }
+        let relaying = self.relaying_of(&request, &body);
+        if relaying == Relaying::PassingThrough {
+            body = responder.count_while_held(body);
+        }
         let appends = match with_their_events(request.appends, body) {
             Ok(appends) => appends,
             Err(error) => return responder.fail(&error),
         };
         let (env, arrived, from_relay) = (self.env.clone(), self.env.now(), request.from_relay);
         let leisure = Duration::from_millis(request.leisure_ms.into());
-        let relaying = if request.relayed { Relaying::Forbidden } else { Relaying::Allowed };
         self.write(appends, relaying, leisure, move |written| {
             responder.reply(&written);
             if !from_relay {
                 record_latency(&env, &written, arrived);
             }
         });
+    }
+
+    fn relaying_of(&self, write: &Write, body: &Bytes) -> Relaying {
+        let is_for_others = || write.appends.iter().all(|append| self.container(append.container).is_err());
+        match write.relayed {
+            true => Relaying::Forbidden,
+            false if body.len() >= SMALL_BYTES as usize && is_for_others() => Relaying::PassingThrough,
+            false => Relaying::Allowed,
+        }
     }
 
     /// Hands each append to its container, here or elsewhere.
@@ -145,7 +159,7 @@ impl Host {
                 Ok(container) => container.submit(pending, leisure),
                 Err(error) => match self.await_takeover(pending) {
                     Some(pending) if relaying == Relaying::Forbidden => pending.slot.fail(error),
-                    Some(pending) => self.relay_append(pending),
+                    Some(pending) => self.relay_append(pending, relaying),
                     None => {}
                 },
             }

@@ -2,6 +2,9 @@
 //!
 //! A full lane is shared evenly among its clients, and a client's share among its segments. So neither a client that
 //! floods it nor a stream whose appends must wait keeps anyone else out.
+//!
+//! An append counts until it is answered, but its events take memory only until they have been sent. So a client's total
+//! is held against its large calls only where appends are backing up here. Those that wait at an owner are the owner's to limit.
 
 use std::collections::BTreeMap;
 
@@ -39,14 +42,24 @@ impl Backlog {
         Self { limit_bytes, lanes: BTreeMap::new(), clients: Holdings::default(), small: Holdings::default() }
     }
 
-    /// Counts an append, or gives `false` if it must be turned away.
-    pub fn try_add(&mut self, way: Way, flow: Flow, bytes: u64) -> bool {
+    /// Counts an append, or gives `false` if it must be turned away. `unsent_bytes` tells how much has yet to leave
+    /// on its way, if the append will take no room once it has left too.
+    pub fn try_add(
+        &mut self,
+        way: Way,
+        flow: Flow,
+        bytes: u64,
+        unsent_bytes: impl Fn() -> Option<u64>,
+    ) -> bool {
         // A flow that holds nothing is always within its share, so only this bounds a client that has very many.
         let is_overdrawn = self.clients.has_its_share(flow.client, RELAY_OVERDRAFT * self.limit_bytes)
             && (!is_small(bytes) || self.small.has_its_share(flow.client, self.limit_bytes));
         let share_bytes = (self.limit_bytes / (self.lanes.len() as u64).max(1)).min(MAX_RELAY_LANE_BYTES);
+        let is_backing_up = || unsent_bytes().is_none_or(|unsent| unsent > share_bytes);
         let lane = self.lanes.entry(way).or_default();
-        if lane.clients.total() > share_bytes && (is_overdrawn || lane.is_over_its_share(flow, share_bytes)) {
+        if lane.clients.total() > share_bytes
+            && (lane.is_over_its_share(flow, share_bytes) || (is_overdrawn && is_backing_up()))
+        {
             return false;
         }
         *lane.flows.entry(flow.client).or_default().entry(flow.segment).or_default() += bytes;
@@ -106,8 +119,9 @@ mod tests {
         Flow { client: ClientId::of(&client.parse().unwrap()), segment: SegmentId(segment) }
     }
 
+    /// Nothing leaves for the owner.
     fn fill(backlog: &mut Backlog, flow: Flow) -> u64 {
-        1024 * (0..).take_while(|_| backlog.try_add(WAY, flow, 1024)).count() as u64
+        1024 * (0..).take_while(|_| backlog.try_add(WAY, flow, 1024, || Some(u64::MAX))).count() as u64
     }
 
     #[test]

@@ -100,6 +100,10 @@ impl Connection {
         self.connected.load(Relaxed)
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.outbox.unsent_bytes()
+    }
+
     /// Whether no server of another cluster can read a call: the hello named the cluster, or the server has shown its own.
     pub fn is_cluster_checked(&self) -> bool {
         self.is_cluster_checked.load(Relaxed)

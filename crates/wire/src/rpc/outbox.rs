@@ -170,6 +170,10 @@ impl Outbox {
         is_needed
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.queue.lock().unsent_bytes
+    }
+
     /// Waits until no more than `bytes` are unsent, or nothing more will be sent.
     pub async fn drained_to(&self, bytes: usize) {
         while self.queue.lock().unsent_bytes > bytes {

@@ -101,6 +101,11 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
     }
 
+    /// How much of its calls this process still holds, since the socket has not taken it.
+    pub fn unsent_bytes(&self) -> usize {
+        self.0.connection.lock().as_ref().map_or(0, |(connection, _)| connection.unsent_bytes())
+    }
+
     pub fn shares_connection_with(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }

@@ -105,6 +105,12 @@ impl<C: Call> Responder<C> {
         self.debt.session.stop_counting(&mut self.debt.cost);
     }
 
+    /// For a body that is passed on long before the call is answered. It counts towards the server's limit on calls only
+    /// while some of it is held. It must be the one that came with this call.
+    pub fn count_while_held(&mut self, body: Bytes) -> Bytes {
+        self.debt.session.count_while_held(&mut self.debt.cost, body)
+    }
+
     /// From now on, this call's connection is served ahead of the server's other work. So its caller hears
     /// heartbeats for as long as the server's thread runs at all, however busy that is.
     pub fn hasten(&self) {

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_platform::{Damper, Env, Lull};
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
@@ -40,6 +41,23 @@ pub(super) struct Cost {
     pub kept_bytes: usize,
     at_worst_bytes: usize,
     is_at_leisure: bool,
+}
+
+struct HeldBody {
+    body: Bytes,
+    seat: Arc<Seat>,
+}
+
+impl AsRef<[u8]> for HeldBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl Drop for HeldBody {
+    fn drop(&mut self) {
+        self.seat.end_call(self.body.len());
+    }
 }
 
 /// How many more bytes a stream may send. It may overshoot by one reply. `None` once its caller has left.
@@ -126,6 +144,13 @@ impl Session {
     /// Lets the connection's further requests be read, however long this call waits.
     pub fn stop_counting(&self, cost: &mut Cost) {
         self.debts.lock().unanswered_bytes -= std::mem::take(&mut cost.bytes);
+    }
+
+    /// Moves a body's part of a call's cost to the body itself. It then ends when the last slice of that is dropped.
+    pub fn count_while_held(&self, cost: &mut Cost, body: Bytes) -> Bytes {
+        let Some(seat) = self.seat.clone() else { return body };
+        cost.at_worst_bytes -= body.len();
+        Bytes::from_owner(HeldBody { body, seat })
     }
 
     pub fn end_call(&self, id: CallId, cost: Cost) {
