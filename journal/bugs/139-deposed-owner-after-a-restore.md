@@ -58,7 +58,7 @@ The rules now count by the least quorum that any log can have, which is two, wha
 - `Testimony::for_first_start` takes only servers that started while fewer than two had.
 - A new server joins once two others have made a mark, or fewer than two have not (`join.rs`).
 
-With three copies throughout, nothing changes. A second developer read this fix, and no one has attacked it.
+With three copies throughout, nothing changes.
 
 It changes no format. It costs availability with five copies: a takeover or a roll without a witness waits while two log servers are away, where it took three. So does a new server that only one other answers.
 
@@ -70,3 +70,9 @@ It found no fault in the check of ownership. It ran 400 seeds in which an owner 
 The owner was cut off with a random set of servers. At random, its registry was slow, it was paused, a member had just died, and servers were started or restarted after the restore.
 In 330 the rival acknowledged an entry. In none of those did the old owner acknowledge another, or a successor go on without it. That test is not kept, and was not run without the fix.
 The review did not run etcd's incarnations, servers that are declared lost, or more cases of marks that are on no disk.
+
+A later review attacked the fix of 6 to 8. It ran 5,000 seeds with two to seven servers, in which each of up to four owners and the successor had three or five copies, servers were cut off or down from the backup on, and up to six joined.
+In none did a takeover go on without an entry: 4,959 waited, 22 made the cluster read-only, and 19 had every entry. That test is not kept. It declared no server lost and removed none.
+
+It found one rule that still went by the present copies. A salvage with five copies did not wait for two silent servers, though the log had gone on with those and been truncated there. It went back for good, with 2 of 21 records.
+`ledger/rediscover.rs` now counts by the least quorum too, and `a_log_that_had_three_copies_is_salvaged_whole_with_five` fails without that. With five copies, a salvage so waits for two silent servers, where it took three. Nobody else has attacked that repair.

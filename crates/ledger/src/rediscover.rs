@@ -19,7 +19,7 @@ use crate::LogClient;
 use crate::batch::{begins_snapshot, ends_snapshot};
 use crate::lost_disk::not_declared_lost;
 use crate::read::LedgerRead;
-use crate::settings::quorum;
+use crate::settings::LEAST_QUORUM;
 use crate::survey::Answers;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -61,7 +61,7 @@ pub(crate) async fn rediscover(
         let is_unrecorded = record.ledgers.is_empty();
         let (has_start, beginning) =
             (reaches_start && !is_unrecorded, (reaches_start && is_unrecorded).then_some(record.start));
-        if has_start && (silent.is_empty() || others < quorum(client.settings.copies)) {
+        if has_start && (silent.is_empty() || others < LEAST_QUORUM) {
             return Ok(None);
         }
         match silent.first() {

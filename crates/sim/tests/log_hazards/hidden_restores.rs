@@ -2,10 +2,13 @@
 
 use std::pin::pin;
 
-use anabranch_ledger::{Log, LogSettings, Urgency};
+use anabranch_ledger::{BodyPlace, Log, LogSettings, Machine, Replicated, Urgency};
 use anabranch_model::{ContainerId, LogId, OwnerEpoch};
+use anabranch_registry::Location;
+use anabranch_registry::records::Salvage;
 use anabranch_world::{Impairment, World};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::rig::SECOND;
 use crate::scene::{Scene, append, contents};
@@ -279,6 +282,63 @@ fn a_log_does_not_begin_again_with_five_copies_if_it_began_with_three() {
         world.sleep(5 * SECOND).await;
         require_no_silent_loss_with(&scene, five_copies(), 1).await;
     });
+}
+
+/// Counts its records.
+#[derive(Default, Serialize, Deserialize)]
+struct Count(u32);
+
+impl Machine for Count {
+    const VERSION: u8 = 1;
+    type Record = ();
+
+    fn apply(&mut self, (): (), _: BodyPlace) {
+        self.0 += 1;
+    }
+}
+
+/// The ledger's three servers are cut off, and keep running. The log goes on with the other two, and is truncated there.
+/// Those start last, once the stale registry has been accepted.
+#[test]
+fn a_log_that_had_three_copies_is_salvaged_whole_with_five() {
+    for successor in [LogSettings::default(), five_copies()] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 5).await;
+            let settings = LogSettings { replay_bytes: 4 << 10, ..LogSettings::default() };
+            let log = scene.own(&scene.client_with("owner", "owner", settings).await, 1).await;
+            let mut machine = Replicated::<Count>::recover(log, &drop).await.unwrap();
+            let count = async |machine: &mut Replicated<Count>| {
+                let lsn = machine.propose_with((), &vec![0; 500_000], Urgency::Data);
+                machine.flush();
+                machine.log().acknowledgement(lsn).await.unwrap();
+                world.sleep(SECOND).await;
+            };
+            count(&mut machine).await;
+            let (backup, (members, others)) =
+                (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
+            for other in ["registry", "owner"].map(|name| world.node(name)) {
+                members.iter().for_each(|server| world.cut(&server.node, &other));
+            }
+            for _ in 0..20 {
+                count(&mut machine).await;
+                machine.compact();
+            }
+            world.sleep(5 * SECOND).await;
+            restore(&scene, &backup, &members);
+            world.heal();
+            let copies = successor.copies;
+            let client = scene.client_with("successor", "successor", successor).await;
+            let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+            Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
+            let start_others = async {
+                world.sleep(20 * SECOND).await;
+                others.iter().for_each(|server| server.start());
+            };
+            let (log, ()) = futures::join!(scene.own(&client, 2), start_others);
+            let salvaged = Replicated::<Count>::recover(log, &drop).await.unwrap().state().0;
+            assert_eq!(salvaged, 21, "with {copies} copies");
+        });
+    }
 }
 
 /// The backup names three servers, which then lose the registry. The log begins on three that came later.
