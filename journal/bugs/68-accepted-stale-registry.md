@@ -86,5 +86,13 @@ Now only a member of the log's open ledger that has not restarted counts as soun
 By reading, a server that joined after the backup is not waited for, since the registry does not know of it. The runbook therefore has every log server start before the other nodes.
 
 A review of the controller found that a leader which had just made the cluster read-only still acknowledged commits that were waiting for its log or for room in a queue. They would never be merged.
-The two tests `a_leader_that_has_just_made_the_cluster_read_only_…` showed that in seven of eight runs, with the dropping of callers and the check before a decision turned off. No one else has attacked that repair.
+The two tests `a_leader_that_has_just_made_the_cluster_read_only_…` showed that in seven of eight runs, with the dropping of callers and the check before a decision turned off.
 By reading, a leader that did not itself make the cluster read-only goes on until its watch on the registry tells it, and so does a host.
+
+A later review attacked that repair on 64 seeds, with other delays, callers that also ask for outcomes, and leaders that crash before the registry has their word. That leader acknowledged nothing more.
+But **acknowledged commits for sound containers were lost** on 13 seeds. A leader that found that one container had lost orders sent no more orders to any. So what was still queued for the others was never merged, nor what its successor acknowledged before it found the same.
+A container that has lost orders says nothing against the controller's log. In that case orders now still go to the containers that are in step, as they do after `--accept-stale-registry`.
+`commits_for_a_sound_container_are_salvaged_though_another_has_lost_orders` salvaged none of five commits before. With the repair, none was missing on 128 seeds. No format changed, and nobody else has attacked it.
+
+Commits that were queued for the container which has gone back are still not merged. Nor is any, if the evidence is against the controller's own log, or a takeover finds a lost ledger.
+By reading, a host's word of a lost leader is gone if the leader that heard it crashes before the registry has its record. The containers' orders are then the only evidence.

@@ -274,8 +274,8 @@ pub fn stale_registry(evidence: impl std::fmt::Display) -> Error {
 pub struct Salvage {
     /// For an operator.
     pub evidence: String,
-    /// The controller's log has only gone back, and not gone on since. So the orders in it are the ones that containers
-    /// have had under the same numbers.
+    /// Nothing shows that the controller's log has gone back and then gone on. So the orders in it are the ones that
+    /// containers which are in step have had under the same numbers.
     pub may_deliver_orders: bool,
 }
 

@@ -195,7 +195,7 @@ impl Couriers {
         sortie: Sortie,
         accepted: OrderNumber,
         &Obeyed { through, .. }: &Obeyed,
-    ) -> Result<(), String> {
+    ) -> Result<(), Salvage> {
         let courier = self.couriers.entry(container).or_default();
         let sent = courier.ever_sent;
         if *courier.is_in_step.insert((accepted..=sent).contains(&through)) {
@@ -203,10 +203,12 @@ impl Couriers {
         }
         courier.was_in_vain = true;
         courier.obeying.end(sortie);
-        Err(format!(
+        let evidence = format!(
             "container {container} has accepted {through} orders, but by the controller's log it had accepted \
              {accepted} and been sent no more than {sent}"
-        ))
+        );
+        // One that has lost orders says nothing against this log, which may have acknowledged commits for the others.
+        Err(Salvage { evidence, may_deliver_orders: through < accepted })
     }
 
     /// Also gives the time at which the call left.

@@ -110,7 +110,7 @@ struct Leader {
     /// If there is one, the cluster is read-only.
     salvage: Option<Salvage>,
     /// Evidence that some log has gone back, which holds once this one is durable that far.
-    doubt: Option<(Lsn, String)>,
+    doubt: Option<(Lsn, Salvage)>,
     journal: Journal,
     events: Events,
     /// When this turn began.
@@ -338,9 +338,9 @@ impl Leader {
             Event::Witnessed(host) => self.condemn(host),
             Event::TokensChecked(call, has_no_token) => self.admit_free_client(*call, has_no_token),
             Event::Obeyed(container, sortie, accepted, answer) => {
-                if let Err(evidence) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
+                if let Err(salvage) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
                     self.around.env.count("answer_out_of_step");
-                    return self.declare_out_of_step_once_confirmed(evidence);
+                    return self.declare_out_of_step_once_confirmed(salvage);
                 }
                 let (progress, sent) =
                     self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);

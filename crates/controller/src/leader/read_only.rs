@@ -38,39 +38,39 @@ impl Leader {
     /// A leader asks for reports only once its ledger is in the registry, so a sound log knows of every such leader.
     pub(super) fn check_former_leader(&mut self, host: &NodeName, former: OwnerEpoch) {
         if former > self.journal.predecessor() && self.salvage.is_none() {
-            self.declare_out_of_step_once_confirmed(format!(
-                "host {host} has had a leader of epoch {former}, which the controller's log lacks"
-            ));
+            let evidence =
+                format!("host {host} has had a leader of epoch {former}, which the controller's log lacks");
+            self.declare_out_of_step_once_confirmed(Salvage { evidence, may_deliver_orders: false });
         }
     }
 
     /// A leader that has been deposed unawares hears of its successor and of its orders, and is never confirmed.
-    pub(super) fn declare_out_of_step_once_confirmed(&mut self, evidence: String) {
-        if self.doubt.is_none() {
-            self.doubt = Some((self.journal.ask_for_confirmation(), evidence));
+    pub(super) fn declare_out_of_step_once_confirmed(&mut self, salvage: Salvage) {
+        match &mut self.doubt {
+            Some((_, first)) => first.may_deliver_orders &= salvage.may_deliver_orders,
+            None => self.doubt = Some((self.journal.ask_for_confirmation(), salvage)),
         }
     }
 
     /// This comes before any answer that the same entry lets go.
     pub(super) fn settle_doubt(&mut self) {
         let durable = self.journal.durable();
-        if let Some((_, evidence)) = self.doubt.take_if(|(confirmed, _)| *confirmed <= durable) {
-            self.declare_out_of_step(evidence);
+        if let Some((_, salvage)) = self.doubt.take_if(|(confirmed, _)| *confirmed <= durable) {
+            self.declare_out_of_step(salvage);
         }
     }
 
     /// Makes the cluster read-only for good. A later leader could not tell, once it had queued as many orders.
-    fn declare_out_of_step(&mut self, evidence: String) {
+    fn declare_out_of_step(&mut self, salvage: Salvage) {
         if self.salvage.is_some() {
             return;
         }
-        tracing::error!("the cluster can only be read from now on: {evidence}");
+        tracing::error!("the cluster can only be read from now on: {}", salvage.evidence);
         self.around.env.count("logs_out_of_step");
-        let (salvage, registry) =
-            (Salvage { evidence, may_deliver_orders: false }, self.around.registry.clone());
+        let registry = self.around.registry.clone();
         self.couriers.note_salvage(&salvage);
         self.salvage = Some(salvage.clone());
-        // What they wait for may be logged, but will never be carried out.
+        // What they wait for may be logged, and yet never be carried out.
         self.drop_callers();
         self.around.env.spawn(async move { salvage.declare(&registry).await }).detach();
     }

@@ -13,6 +13,7 @@ use anabranch_world::{Conditions, Impairment, World};
 use futures::future::join_all;
 
 use crate::rig::{AGES, Rig, SECOND};
+use crate::truncated_since_backup::salvage;
 
 async fn commit(rig: &Rig) -> Result<()> {
     let mut transaction = rig.client.begin(AGES).await?;
@@ -146,6 +147,50 @@ fn a_leader_that_has_just_made_the_cluster_read_only_acknowledges_no_commit_that
 #[test]
 fn a_leader_that_has_just_made_the_cluster_read_only_acknowledges_no_commit_that_waited_for_its_log() {
     assert_eq!([0, 1, 2, 3].map(|seed| late_commits(seed, 1 << 30)), [0; 4]);
+}
+
+/// The leader has acknowledged commits for a container that it cannot reach, when another's log proves to have gone back.
+#[test]
+fn commits_for_a_sound_container_are_salvaged_though_another_has_lost_orders() {
+    for seed in 0..3 {
+        let mut tuning = Tuning::default();
+        (tuning.host.log.believe_after, tuning.controller.max_sick_hosts) = (Some(AGES), 0);
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, tuning, 3).await;
+            world.set_conditions(Conditions::default());
+            let begin = async |segment: Segment| {
+                let mut keys = (0u32..).map(|key| key.to_string());
+                let key = keys.find(|key| segment.range.contains(KeyHash::of(key.as_bytes()))).unwrap();
+                let mut transaction = rig.client.begin(AGES).await.unwrap();
+                transaction.write(&rig.stream, key, "event").await.unwrap();
+                transaction.flush().await.unwrap();
+                transaction
+            };
+            let [victim, sound, _] = rig.segments().await[..] else { panic!("there are three segments") };
+            let (log, owner) = (LogId::Container(victim.container), rig.owner_of(victim.container).await);
+            let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+            let record = async || registry.get_patiently::<LogRecord>(&log).await.unwrap().unwrap();
+            let old = record().await.value;
+            restart(&rig, std::slice::from_ref(&owner)).await;
+            begin(victim).await.commit().await.unwrap();
+            let mut transactions = join_all((0..5).map(|_| begin(sound))).await;
+            world.sleep(5 * SECOND).await;
+
+            let away = rig.owner_of(sound.container).await;
+            rig.deployment.controllers.iter().for_each(|it| world.cut(&it.node, &away.node));
+            for transaction in &mut transactions {
+                rig.deployment.finish("a commit", transaction.commit()).await;
+            }
+            let newest = record().await;
+            let set_back = LogRecord { owner: newest.value.owner, ..old };
+            registry.swap(&log, Some(newest.revision), &set_back).await.unwrap();
+            restart(&rig, &[owner]).await;
+            assert!(world.count("logs_out_of_step") > 0);
+            world.heal();
+            world.sleep(20 * SECOND).await;
+            assert_eq!(rig.deployment.finish("salvaging", salvage(&rig.stream)).await, 5, "seed {seed}");
+        });
+    }
 }
 
 /// Freezes leaders and hosts under load. Gives how often a leader heard of orders that it had not sent.

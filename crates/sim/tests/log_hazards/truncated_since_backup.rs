@@ -16,7 +16,7 @@ const KEYS: u32 = 50;
 const ROUNDS: u32 = 40;
 
 /// Counts the events that `anabranch salvage` would print.
-async fn salvage(stream: &Stream) -> Result<u32> {
+pub async fn salvage(stream: &Stream) -> Result<u32> {
     let mut events = 0;
     for segment in stream.describe().await?.segments.into_iter().map(|it| it.segment) {
         let at = |offset| Position {
