@@ -29,7 +29,7 @@ While deletions wait for longer, `status` says `CANNOT DELETE` and why. `anabran
 
 ## What remains
 
-The fifth whole restart, with no put since the first, waits for the operator. Of any number of rolling restarts in a row, only the first counts as one. The first restart waits too if the storage has taken no put since the cluster's first ten seconds, when the spares are made.
+The fifth whole restart, with no put since the first, waits for the operator. Of any number of rolling restarts in a row, only the first counts as one, if some host runs for 20 s before the last log server restarts. The first restart waits too if the storage has taken no put since the cluster's first ten seconds, when the spares are made.
 
 Some such limit cannot be avoided. After a whole restart, a cluster cannot know that it is not a copy, whose original is running and reaches only the same storage. It must not delete until that original could have objected, and the original
 can notice it only by a change there. A question that was deleted in an earlier run is no change. So each restart uses up an object, and the storage has only so many. Going ahead without asking would let a copy delete a running original's objects.
@@ -54,4 +54,8 @@ A host that has passed without puts writes to the registry once for each restart
 An independent review ran the tests above on 20 more seeds, and each did as expected. By reading, it found no way for a copy to inherit a pass, since a copy's log servers register anew. It tried no new fault. That was before the spares.
 
 A later review found that each *rolling* restart used up a question too, so that deletions waited for an operator after six, though the cluster had never stopped. The argument above does not cover that, and holds only for whole restarts.
-Hosts now hand their pass on. Nobody else has attacked that repair. In the runs for [bug 74](74-copy-of-a-running-cluster.md#attempt-to-break-it), exactly five spares were left every time, and deletions went on after one more power cut without puts.
+Hosts now hand their pass on. In the runs for [bug 74](74-copy-of-a-running-cluster.md#attempt-to-break-it), exactly five spares were left every time, and deletions went on after one more power cut without puts.
+
+A further review ran seven rolling restarts in a row in 24 ways: with two or three hosts, hosts or log servers first, 1, 5 or 15 s between nodes, and with or without a minute between rounds. Deletions went on in 18, and in all with 15 s between nodes or in the runbook's order with the minute.
+In the other six they stopped. A host looks for a pass only after 20 s, so a round in which every log server restarts before then counts as a whole restart. `quick_rolling_restarts_that_begin_with_the_hosts_never_hold_deletions_up` shows that, and is expected to fail.
+A host could look as it starts, and remember the answer. That adds calls to every start, and was not tried. By reading, handing a pass on gives a copy none.

@@ -30,4 +30,7 @@ A replay of such numbers may have to look them up in storage.
 ## Attempt to break it
 
 An independent review saw the first test fail without the fix. It found that the numbers still added up in a divided stream, if openings ended without a flush: 400 of them, with ten events or one each, wrote no page.
-A run of 9,000 did write some, and was not refused. The rule for divided streams is that review's, and nobody else has attacked it. 48 of the seeds for [bug 111](111-lookups-read-every-page.md#attempt-to-break-it) ran on it, half of them without flushes.
+A run of 9,000 did write some, and was not refused. The rule for divided streams is that review's. 48 of the seeds for [bug 111](111-lookups-read-every-page.md#attempt-to-break-it) ran on it, half of them without flushes.
+
+A later review ran that rule on 300 seeds of 120 turns each, in two to five segments. Openings wrote in overlapping ranges, came back later or were dropped with events in flight, and seldom flushed, while the stream scaled and hosts lost power.
+Every run wrote pages. No event was lost or doubled, and a replay of all numbers and those between them stored exactly the missing ones. That test is not kept.

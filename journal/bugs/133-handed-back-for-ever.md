@@ -30,4 +30,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review broke the first fix, which covered only owners with a verdict. A container on its way to a home with a slow registry still moved 22 times in 30 s, for good.
-The same fault with a draining owner, or one without the registry, settled by itself. No one else has attacked the second fix.
+The same fault with a draining owner, or one without the registry, settled by itself.
+
+A later review ran the second fix on 200 seeds with two to five hosts. At random, each had a registry that was 0.2 to 1.5 s late, lacked storage, or restarted. After 150 s no container moved for a minute, and writes were acknowledged. That test is not kept.

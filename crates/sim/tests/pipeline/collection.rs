@@ -309,6 +309,30 @@ fn rolling_restarts_on_storage_that_takes_no_puts_never_hold_deletions_up() {
     });
 }
 
+/// A host looks for a pass only after 20 s, and by then no log server is left that is older than the pass.
+#[test]
+#[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
+fn quick_rolling_restarts_that_begin_with_the_hosts_never_hold_deletions_up() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 2, ..tiering_soon() };
+        tuning.host.collect_interval = SECOND;
+        let rig = Rig::start(&world, tuning, 1).await;
+        make_objects(&rig, 20, 100).await;
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        for _ in 0..6 {
+            for process in rig.deployment.hosts().iter().chain(&rig.deployment.cluster.log_servers) {
+                process.crash();
+                process.start();
+                world.sleep(2 * SECOND).await;
+            }
+            world.sleep(60 * SECOND).await;
+        }
+        rig.deployment.finish("a deletion", rig.stream.delete()).await;
+        world.sleep(120 * SECOND).await;
+        assert_eq!(rig.deployment.objects().len(), 0, "a deleted stream's objects are kept");
+    });
+}
+
 /// The storage takes no put from before the first restart. After each but the last, a stream is deleted in good time.
 async fn delete_a_stream_after_each_of_five_whole_restarts(world: &World) -> Rig {
     let rig = start(world).await;
