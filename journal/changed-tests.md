@@ -259,3 +259,7 @@ These were changed after their first runs, and before they were committed. **No 
 
 The steps of `a_takeover_allows_for_a_lost_ledger_with_fewer_copies_than_the_open_one` moved to a helper, which takes the successor's settings. Its seed, steps, times and assertion are the same. Someone else read the diff, and agrees.
 Three new tests there then lost their marks as expected to fail, and are otherwise the same.
+
+### Bugs 127 and 141
+
+Each one's test lost its mark as expected to fail, and is otherwise the same. The helper `fill` in `relay/backlog.rs` passes a new argument, which says that nothing leaves for the owner. Its tests' assertions are the same.
