@@ -56,7 +56,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - It also waits if two other log servers stay away, and either all the members have restarted, or the owner was lost while every server that answers lacked the registry, or before the wall clock of each leapt forward. One that is declared lost counts as away, until all of them are ([73](bugs/73-no-witness.md)).
 - A log's first ledger waits for all log servers but one, unless a quorum have neither restarted nor lacked the registry since they first started. A takeover without a witness waits for the entries of an unfinished roll, while their server answers ([73](bugs/73-no-witness.md)).
 - Both waits also apply if the registry has restarted since the owner was last heard, or for a first ledger, since the first servers started. With etcd, that means that every connection of those servers to it has broken. A ledger that was opened on too few servers then needs a quorum of its own members ([73](bugs/73-no-witness.md#a-witness-without-clocks)).
-- While a quorum of log servers is away and fewer than a quorum run, a new one cannot join until the missing ones are declared lost ([73](bugs/73-no-witness.md), [119](bugs/119-late-server-cannot-join.md)).
+- While two log servers are away and fewer than two run, a new one cannot join until the missing ones are declared lost. That holds before any log has begun too, and each server but the first waits for the others' marks in its first start ([73](bugs/73-no-witness.md), [119](bugs/119-late-server-cannot-join.md)).
 - A roll waits if the registry has restarted since a quorum of the ledger's members last answered, and two log servers are away. So does a takeover without a witness, also with five copies. A takeover takes one more round trip to the registry, and each host and controller reads each of its members once more a second ([139](bugs/139-deposed-owner-after-a-restore.md)).
 - A host that starts lists every container's objects, and its first puts wait up to ten seconds for that ([130](bugs/130-verdicts-of-dead-owners.md)).
 - A salvage waits if the servers have part of a log that began after the backup, but neither its first entry nor a snapshot ([116](bugs/116-salvage-misses-added-containers.md)).

@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open).** No fix is possible for its first form. Its second has one, which is not merged.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open).** That needs a backup from before three log servers had joined and before any log began.
 
 ## How it showed
 
@@ -111,30 +111,55 @@ If the registry restarts between an owner's last word and the takeover, that wai
 A log's first ledger waits in the same way once the registry has restarted, or with etcd, the first servers have.
 A new server that is stopped for good before it has joined counts as away until it is declared lost.
 
+## A log that began on later servers
+
+A backup named three servers and no ledger. Those then lost the registry, three more came, and a log began on the new ones. After the restore the named three ran, none had seen anything, and the log began again, empty.
+The cause was an exception in `await_witnesses` (`log-server/join.rs`): a new server asked for no marks while no log had a ledger.
+
+The exception is gone. Every new server waits until two others have made a mark, or fewer than two have not, or all of those are declared lost.
+Say that three servers had joined by the backup. A log that begins later either does so on a quorum of the named servers, or needs one that came later, and then two of the named ones have made a mark since.
+Either way, two named servers refuse the backup or show the ledger, and a first ledger without a witness waits for one of them.
+
+A wait of new servers has stalled first starts before ([bug 119](119-late-server-cannot-join.md)). This one holds a server up only while two that have joined make no mark, and fewer than two make one:
+
+| a first start in which | a new server |
+| --- | --- |
+| it is the first, or the only one | asks no one |
+| the others run, however their starts are staggered | joins after their marks |
+| one other has stopped for good, or has been renamed | joins, about a second later at worst |
+| others stopped before they had joined | does not ask them |
+| two that had joined are away or lack the registry, and two others run | joins |
+| two that had joined are away or lack the registry, and fewer than two run | **waits,** until two run or the absent ones are declared lost. After 5 s its log and `/readyz` say `it is new`, and name them |
+
+The last row is the cost, and was already so once any log had begun. It can hold up a cluster with five copies of which three servers run, if two of those come after the other two have joined and stopped.
+No weaker rule will do. The two absent ones could begin the log again after a restore, and to them that would be a sound first start with one server away.
+
+The tests are in `log_hazards`:
+
+- `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` has lost its mark. [Its setup had to change](../changed-tests.md#bug-73-new-servers-wait-before-any-log-has-begun).
+- `a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run` draws which servers are away before the restore and which run after it, on 60 seeds.
+- `first_starts::` has staggered starts with three and five copies, with any one server lost, and the wait with both of its ends.
+
 ## What is open
 
-**A backup has no ledger at all, and names fewer than a quorum of the servers that the logs then began on.** If it is restored and run without those, the logs begin again, empty.
-The test is `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own`, which is expected to fail.
+**A backup has no ledger at all, and is from before three log servers had joined.** If the logs then began on servers of which it names at most one, and it is restored and run without those, the logs begin again, empty.
+The tests are `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own` and `a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_names`, which are expected to fail.
 
-No fix is possible. Take two runs, which are the same until the backup.
+No fix is possible while a first start needs only the registry and a quorum of log servers, as P1 and P2 of the [promises](../../docs/promises.md) say. Take two runs, which are the same until the backup.
 
 - In the first, servers A start, a log begins on them, and an entry is acknowledged. Before anything is tiered, every node stops, and the backup is restored. Servers B and an owner start, on machines that were off.
 - In the second, every node stops at the moment of the backup, and the registry restarts. The same servers B and the same owner start.
 
 In both, the registry has the same contents and a new incarnation, the disks of B are the same, and no message comes from A. So every node that runs does the same in both.
-The second is a sound first start with fewer than a quorum of its named servers away. It must make progress, and if the backup names none, there is not even a server to wait for. So the log begins in the first too.
-
-Long-term storage cannot tell them apart either, since the backup can be from after the hosts wrote their badge. If the storage has moved on by two generations, hosts do stop ([bug 74](74-copy-of-a-running-cluster.md)).
+The second is a sound first start with at most one of its named servers away. It must make progress, and if the backup names none, there is not even a server to wait for. So the log begins in the first too.
 The entries are still on the disks of A.
 
-B can also be servers that the backup names, however many, if they were down or lacked the registry ever since. `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` shows that, and is expected to fail too.
-The proof then needs one more premise: that a log may begin while those servers lack the registry. A rule against that closes this form, and stalls such a first start.
+Long-term storage does not tell the runs apart, since the backup can be from after the hosts wrote their badge. If the storage has moved on by two generations, or has a later receipt, hosts do stop ([bug 74](74-copy-of-a-running-cluster.md)).
 
-That rule was built: `await_witnesses` in `join.rs` no longer returns at once if no log has a ledger, and waits until two other servers have made a mark, or fewer than two have not.
-In the test, the later servers then cannot join, and the log does not begin while the named ones lack the registry. So the test fails in its setup, which requires that it does.
-Changed to mend the links if the log waits, it passes: the log begins, and does not begin again after the restore. Without the rule it still loses the entry. The other tests of `log_hazards` pass unchanged.
+Two rules would escape the proof, each by giving up its premise. **Neither has been built or tried.**
 
-It is not merged, since it came too late for the storms, the other test programs and a review. Those matter here, because a wait of new servers has stalled first starts before ([bug 119](119-late-server-cannot-join.md)).
+- **An operator starts a cluster's logs,** with a command that counts only until the registry restarts. It is one more step in every installation, and again if the registry restarts during it. Automation that repeats the step after a restore would undo it.
+- **Long-term storage records that the logs have begun,** before anything is acknowledged, and a first ledger is refused if that record is there and the registry has no ledger. No cluster could then first start while its storage is down, and the controller would need a host to begin its log. It would not help a restore that is given other storage.
 
 ## Limits
 
@@ -156,7 +181,7 @@ Availability: if all of a ledger's servers restart and two other log servers sta
 It also waits if as many are away, and the owner was lost while every log server that the new owner reaches lacked the registry, or before the wall clock of each leapt forward. The former has been seen with half of all links broken.
 A log's first ledger waits in the same way, unless a quorum of servers have neither restarted nor lacked the registry since they first started.
 A takeover without a witness also waits while a server that answers cannot give the entries of an unfinished roll. Stopping that server ends the wait.
-While a quorum of log servers is away and fewer than a quorum run, a new one cannot join until the missing ones are declared lost.
+While two log servers are away and fewer than two run, a new one cannot join until the missing ones are declared lost, even before any log has begun.
 
 Every takeover fences one round trip later. Surveys and their answers have new fields, and log servers a new call.
 

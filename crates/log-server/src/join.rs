@@ -4,6 +4,8 @@
 //! that has no witness waits while a quorum of the named servers is silent, or less than a quorum of its ledger's members
 //! answers. So it is enough that a quorum would refuse, or that less than a quorum would not.
 //!
+//! This holds before any log has begun too, since one could begin on new servers alone, and again on the named ones.
+//!
 //! The new server has made its own first mark by now, and a takeover on any later registry does miss it.
 
 use std::collections::BTreeSet;
@@ -12,7 +14,7 @@ use std::time::Duration;
 
 use anabranch_model::{BootId, ClusterId, NodeName, Result};
 use anabranch_platform::{Checkup, Env};
-use anabranch_registry::records::{LogRecord, LogServerRecord, LostDisk};
+use anabranch_registry::records::{LogServerRecord, LostDisk};
 use anabranch_registry::{Marks, Registry};
 use anabranch_wire::calls::log_server::MakeMark;
 use anabranch_wire::rpc::{PeerSettings, Peers};
@@ -33,7 +35,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const USUAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Returns once enough of the other servers, or all that are not declared lost, have made a new mark. Calls `waiting` if
-/// that takes long. It does not wait if no log has a ledger.
+/// that takes long.
 pub async fn await_witnesses(
     env: &Env,
     registry: &Registry,
@@ -44,8 +46,7 @@ pub async fn await_witnesses(
     if registry.get_patiently::<LogServerRecord>(name).await?.is_some() {
         return Ok(());
     }
-    let logs = registry.list_patiently::<LogRecord>().await?.entries;
-    if logs.iter().all(|(_, log)| log.value.ledgers.is_empty()) {
+    if registry.list_patiently::<LogServerRecord>().await?.entries.is_empty() {
         return Ok(());
     }
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());

@@ -342,21 +342,87 @@ fn a_log_that_had_three_copies_is_salvaged_whole_with_five() {
 }
 
 /// The backup names three servers, which then lose the registry. The log begins on three that came later.
+/// If those cannot join meanwhile, the named ones get the registry back for just that long.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
         let owner = scene.client_with("owner", "log-3", LogSettings::default()).await;
         let (backup, named) = (scene.cluster.registry_store.copy(), &scene.cluster.log_servers);
-        named.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        let cut_off = || named.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        cut_off();
         ["log-3", "log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
         world.sleep(5 * SECOND).await;
+        if scene.joined().await.len() == named.len() {
+            world.heal();
+            scene.await_joined(6).await;
+            cut_off();
+            world.sleep(5 * SECOND).await;
+        }
         append(&scene.own(&owner, 1).await, "since the backup").await;
+        let (_, unused) = members_and_others(&scene).await;
+        assert_eq!(unused.len(), named.len(), "the log began on a named server");
         world.sleep(10 * SECOND).await;
         restore(&scene, &backup, &[]);
         world.heal();
         named.iter().for_each(|server| server.start());
+        require_no_silent_loss(&scene, 1).await;
+    });
+}
+
+/// The backup names three or four servers, and no ledger. Some of them go away, and three more come. After the restore,
+/// those that were away run, beside any other named ones and up to three new ones.
+#[test]
+fn a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run() {
+    for seed in 0..60 {
+        World::run(seed, async |world| {
+            let mut rng = world.rng();
+            let scene = Scene::start(&world, rng.usize(3..=4)).await;
+            let owner = scene.client_with("owner", "log-4", LogSettings::default()).await;
+            let backup = scene.cluster.registry_store.copy();
+            let (away, others): (Vec<_>, Vec<_>) =
+                scene.cluster.log_servers.iter().cloned().partition(|_| rng.bool());
+            for server in &away {
+                match rng.bool() {
+                    true => server.crash(),
+                    false => world.cut(&server.node, &world.node("registry")),
+                }
+            }
+            ["log-4", "log-5", "log-6"].iter().for_each(|name| drop(scene.add_server(name, name)));
+            world.sleep(5 * SECOND).await;
+            let Ok(log) = scene.take_over(&owner, 1, 10 * SECOND).await else {
+                return assert!(away.len() >= 2, "seed {seed}: the log waits for one server");
+            };
+            append(&log, "since the backup").await;
+            world.sleep(10 * SECOND).await;
+            restore(&scene, &backup, &[]);
+            world.heal();
+            away.iter().chain(others.iter().filter(|_| rng.u8(..4) == 0)).for_each(|server| server.start());
+            ["log-7", "log-8", "log-9"][..rng.usize(..=3)]
+                .iter()
+                .for_each(|it| drop(scene.add_server(it, it)));
+            world.sleep(5 * SECOND).await;
+            require_no_silent_loss(&scene, 1).await;
+        });
+    }
+}
+
+/// The backup names two servers. One goes away, and the log begins on the other and two more. The first then returns.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_names() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 2).await;
+        let backup = scene.cluster.registry_store.copy();
+        scene.server(1).crash();
+        ["log-2", "log-3"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        scene.await_joined(4).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        restore(&scene, &backup, &[]);
+        scene.server(1).start();
+        ["log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        world.sleep(5 * SECOND).await;
         require_no_silent_loss(&scene, 1).await;
     });
 }
