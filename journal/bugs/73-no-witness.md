@@ -131,7 +131,7 @@ A wait of new servers has stalled first starts before ([bug 119](119-late-server
 | two that had joined are away or lack the registry, and two others run | joins |
 | two that had joined are away or lack the registry, and fewer than two run | **waits,** until two run or the absent ones are declared lost. After 5 s its log and `/readyz` say `it is new`, and name them |
 
-The last row is the cost, and was already so once any log had begun. It can hold up a cluster with five copies of which three servers run, if two of those come after the other two have joined and stopped.
+The last row is the cost ([bug 149](149-new-server-waits-for-two-lost-ones.md)), and was already so once any log had begun. It can hold up a cluster with five copies of which three servers run, if two of those come after the other two have joined and stopped.
 No weaker rule will do. The two absent ones could begin the log again after a restore, and to them that would be a sound first start with one server away.
 
 The tests are in `log_hazards`:
@@ -139,6 +139,9 @@ The tests are in `log_hazards`:
 - `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` has lost its mark. [Its setup had to change](../changed-tests.md#bug-73-new-servers-wait-before-any-log-has-begun).
 - `a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run` draws which servers are away before the restore and which run after it, on 60 seeds.
 - `first_starts::` has staggered starts with three and five copies, with any one server lost, and the wait with both of its ends.
+
+The first two fail without the rule, and so does the test of the wait. With it, 3,000 new seeds of the `ledger` scenario passed.
+An independent review ran 2,000 random first starts, and none stalled with at most one server lost. It ran about 86,000 `ledger` seeds, most of them only until every server had joined, and found the one stall of bug 149.
 
 ## What is open
 

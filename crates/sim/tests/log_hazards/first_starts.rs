@@ -68,3 +68,15 @@ fn a_new_server_waits_for_two_absent_ones_until_one_returns_or_both_are_declared
         });
     }
 }
+
+/// Two servers run, which is a quorum, but one of them is new.
+#[test]
+#[should_panic(expected = "log servers on 2 machines")] // Known bug 149
+fn a_log_begins_on_one_old_server_and_a_new_one_though_two_others_are_lost() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        [1, 2].iter().for_each(|&number| scene.server(number).crash());
+        scene.add_server("log-3", "log-3");
+        begin_log(&scene, 3).await;
+    });
+}
