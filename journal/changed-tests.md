@@ -249,11 +249,19 @@ An independent review agrees. The number is looser, as the fix requires, and the
 
 ### Four new scenarios of the audit
 
-These were changed after their first runs, and before they were committed. **No one else has checked the changes.** [The runs](../docs/promises-checked.md#the-runs) has both forms of each.
+These were changed after their first runs, and before they were committed. [The runs](audit-runs.md) has both forms of each.
 
 - `s3` failed because the audit ran moto under libfaketime, as it does a file store. It no longer does. The steps, load, limits and seed are the same.
 - `lowered-budget` failed because it lowered 256 MB to 24, with which a log server is documented not to start. It now lowers 64 MB to 24. The events still fit before and not after.
 - `small-appends` and `large-event` passed though their bugs were open, so both were given more load.
+
+A later independent check read the scenarios, their commit's changes to the harness, and the output of both forms. The first forms were never committed, so it had no diff of those. **It found each change sound.**
+
+- `s3` moves no clock, so libfaketime was no fault there, and every node of Anabranch still has it. The scenario says nothing of storage that stays slower than the load.
+- The first `lowered-budget` asked for what [the guarantees](../docs/guarantees.md#not-promised) rule out, and the servers' error said so. An event of 8 MB is still over a quarter of 24 MB.
+  `WithinBudget` judges this scenario by the first budget throughout, so it does not show that a server comes down to the new one.
+- `small-appends` is stricter: its second form failed with bug 113, and passed with the fix. `large-event` has five times the cap on storage, and more load to fill it. Neither form has failed, so a pass proves little about bug 117.
+- Older scenarios and storms have the same budgets, disks, clocks and limits as before that commit. The count of the stages' unfinished lanes, which came just before it, excuses none of them.
 
 ### Bug 139
 
