@@ -119,7 +119,8 @@ So the *record* was made to wait, for the receipt and the manifest at once. A ho
 - **Bug [142](142-stages-with-a-slow-registry.md) grew worse.** Its patient stages took 69 s instead of 58, and the mixed ones committed 2,130 events in two minutes instead of about 2,600.
 - By reading, it narrows the case and does not close it. The snapshots can fall between a receipt and its record, and a delayed put of an old receipt can overwrite a later one.
 
-The slower paging is less bad than the loss. But the change cannot land while that test fails, and it was not mended in the time left. The storms and the tests on real processes were not run with it.
+A third form begins no upload while any listed object has waited a second for its receipt. It passes the paging test unchanged, and the storms of `--test seeds`. The patient stages then take 72 s.
+**So the attempt did not fail, and the loss is worse than that cost.** It was not merged because it was ready too late to be attacked, or run on real processes, and it changes the timing of all tiering.
 
 ## Attempt to break it
 
