@@ -271,7 +271,14 @@ Three new tests there then lost their marks as expected to fail, and are otherwi
 ### Bugs 127 and 141
 
 Each one's test lost its mark as expected to fail, and is otherwise the same. The helper `fill` in `relay/backlog.rs` passes a new argument, which says that nothing leaves for the owner. Its tests' assertions are the same.
+An independent review read the change to `fill`. With that argument the condition for turning an append away is the old one, so those tests are as strict.
+
 ### Bug 73: new servers wait before any log has begun
 `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` required that three new servers join while the three named ones lack the registry. The fix is that they do not.
 If none has joined after the same 5 s, the test now mends the links until all have, and cuts them again. The log must still begin, and the test now also requires that it does so on the new servers alone.
 The seed, the restore and the final assertion are the same. Without the fix the new step is skipped, and the test fails as before, with `without acknowledged entries`. An independent review agrees that it is as strict.
+
+### A drain of a node that has yet to join
+
+Seeds 5028 and 8215 of the `redelivery` scenario failed, with and without the latest fix of bug 73. In the storm's first moments, an administrator drained a log server whose first start had been held up, and was rightly told that it did not exist.
+The test took that for a refusal without a reason. It now accepts that answer only if the registry's store had no record of the node as the round began. The look takes no time and no random draw. **No one else has checked the change yet.**

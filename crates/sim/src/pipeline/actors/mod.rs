@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anabranch_client::{Client, Settings, Stream};
 use anabranch_model::{AbortReason, Address, Error, ErrorKind, Result};
 use anabranch_platform::Env;
+use anabranch_registry::embedded::MemoryStore;
 use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -51,6 +52,7 @@ pub struct Play {
     pub history: History,
     pub administration: Arc<Administration>,
     hosts: Vec<Address>,
+    registry_store: MemoryStore,
     is_calm: AtomicBool,
     /// Those that have yet to finish a round after the storm.
     unfinished: Mutex<BTreeSet<String>>,
@@ -70,10 +72,25 @@ struct Actor {
 }
 
 impl Play {
-    pub fn new(workload: Workload, history: History, hosts: Vec<Address>) -> Arc<Self> {
+    pub fn new(
+        workload: Workload,
+        history: History,
+        hosts: Vec<Address>,
+        registry_store: MemoryStore,
+    ) -> Arc<Self> {
         let (is_calm, unfinished, outboxes, memos) = Default::default();
         let administration = Administration::new(&history);
-        Arc::new(Self { workload, history, administration, hosts, is_calm, unfinished, outboxes, memos })
+        Arc::new(Self {
+            workload,
+            history,
+            administration,
+            hosts,
+            registry_store,
+            is_calm,
+            unfinished,
+            outboxes,
+            memos,
+        })
     }
 
     pub fn calm_down(&self) {

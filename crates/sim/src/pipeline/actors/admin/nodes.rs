@@ -2,6 +2,9 @@
 
 use anabranch_client::NodeRole;
 use anabranch_model::{Error, Result};
+use anabranch_registry::Record;
+use anabranch_registry::embedded::Store;
+use anabranch_registry::records::{HostRecord, LogServerRecord};
 
 use super::{Actor, LONGEST_WAIT};
 use crate::Chance;
@@ -14,6 +17,17 @@ impl Actor {
             1 => (NodeRole::LogServer, "log-0"),
             _ => (NodeRole::LogServer, "log-1"),
         };
+        let folder = if role == NodeRole::Host { HostRecord::FOLDER } else { LogServerRecord::FOLDER };
+        let rows = self.play.registry_store.open(&self.env).load().await?;
+        let has_joined = rows.contains_key(&format!("{folder}{name}"));
+        match self.drain_and_undrain_node(role, name).await {
+            // The storm can hold up a node's first start.
+            Err(Error::NotFound(_)) if !has_joined => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn drain_and_undrain_node(&mut self, role: NodeRole, name: &str) -> Result<()> {
         let draining = self.play.administration.draining.of(name);
         if !self.play.is_calm() {
             let drain = draining.set(true, self.client.drain_node(role, name, |_| {}));
