@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open).** That needs a backup from before three log servers had joined and before any log began.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open).** That needs a backup from before any log began, and either from before three log servers had joined or from before two were declared lost.
 
 ## How it showed
 
@@ -148,6 +148,9 @@ An independent review ran 2,000 random first starts, and none stalled with at mo
 **A backup has no ledger at all, and is from before three log servers had joined.** If the logs then began on servers of which it names at most one, and it is restored and run without those, the logs begin again, empty.
 The tests are `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own` and `a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_names`, which are expected to fail.
 
+**A backup that names three servers can do the same, if two of them are then declared lost and run again after the restore.** New servers joined without their marks, and the restore undoes the declarations.
+`a_log_does_not_begin_again_with_two_servers_that_were_declared_lost_before_it_began` is expected to fail. With a ledger in the backup, the same steps lost nothing.
+
 No fix is possible while a first start needs only the registry and a quorum of log servers, as P1 and P2 of the [promises](../../docs/promises.md) say. Take two runs, which are the same until the backup.
 
 - In the first, servers A start, a log begins on them, and an entry is acknowledged. Before anything is tiered, every node stops, and the backup is restored. Servers B and an owner start, on machines that were off.
@@ -239,3 +242,10 @@ Another review attacked the fixes of the roll without a mark and of the backup f
 - Of 7,500 new seeds of the `ledger` scenario, three stalled. They stall without these fixes too: the rule for new servers causes that ([bug 119](119-late-server-cannot-join.md)).
 - By reading, servers learn a ledger's end only from a record that the registry has taken, so a sound takeover's copies are not refused.
 - By reading, a takeover asks only one server for the entries of an unfinished roll, and picks the same one each time. If that one answers surveys but its reads hang, the takeover waits until it is stopped, though others have the entries. A test then showed that, and it now asks every server that has them.
+
+An independent review attacked the rule that new servers wait before any log has begun, in the simulator only. The rule stays. It found the form with servers that were declared lost, and [bug 149](149-new-server-waits-for-two-lost-ones.md).
+
+- It ran 2,000 random first starts with the rule and without: 2 to 7 servers, 3 or 5 copies, with and without security, starts up to 5 s apart, pauses and power cuts, and a registry that restarted or was up to 900 ms late.
+  With at most one server lost, every other joined and the log began. With five copies and two lost, no log began in 60 of 175 runs, against 59 without the rule. In 16 of those a server could not join, against none.
+  The longest wait to join rose from 20 s to 27 s. With no fault and a prompt registry it was about 0.1 s.
+- Of 206,000 seeds of the `ledger` scenario, one stalled. All but 6,000 were stopped as soon as every server had joined. So were 30,000 each of `pipeline` and `redelivery`, of which two failed by [a fault of the test](../changed-tests.md#a-drain-of-a-node-that-has-yet-to-join).

@@ -426,3 +426,25 @@ fn a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_
         require_no_silent_loss(&scene, 1).await;
     });
 }
+
+/// The backup names three servers. Two are declared lost, and the log begins on the third and two more. The two then return.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_log_does_not_begin_again_with_two_servers_that_were_declared_lost_before_it_began() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (backup, lost) = (scene.cluster.registry_store.copy(), [scene.server(1), scene.server(2)]);
+        for server in lost {
+            server.crash();
+            scene.cluster.declare_lost(server).await.unwrap();
+        }
+        ["log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        scene.await_joined(5).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        restore(&scene, &backup, &[]);
+        lost.iter().for_each(|server| server.start());
+        world.sleep(5 * SECOND).await;
+        require_no_silent_loss(&scene, 1).await;
+    });
+}
