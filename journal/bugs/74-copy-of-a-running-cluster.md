@@ -141,3 +141,7 @@ Another review read the claim and the challenge, and ran no copy against them. I
 A further review looked for false alarms from the folders and the receipts, on 80 seeds under load. Each had 14 faults: power cuts of the whole cluster or the registry, rolling restarts, paused and cut-off hosts, and storage that was slow, out or took no puts.
 No host stopped, and nothing waited for an operator. On a real file system it found [bug 137](137-folder-on-an-overlay.md). It only read the rest: no device number is used, and one log server's replaced disk leaves the others' claim.
 It ran no new copy, no reboot and no etcd. It agrees that the remainder cannot be closed, since a copy may be written back to the very same disks. It corrected conditions 1 and 3, which had promised too much.
+
+An independent review ran an early form of the wait for receipts, which was not merged, in the simulator: 3 and 12 hosts, three file stores and a log of 24 MB, with one seed.
+It crashed a file store, cut one off from a host, damaged and lost the receipt, and slowed the registry and the storage. Tiering always resumed once the fault was over.
+Against the same code without the wait, writes took 60 to 70% longer with 100 ms of latency in the storage, and up to 30% longer under a cap on its bandwidth.
