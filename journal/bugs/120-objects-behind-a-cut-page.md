@@ -37,4 +37,5 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review only read the fix, and found no hole.
+An independent review read the fix, and found no hole. Another ran 12 seeds with scales, commits, pages of two to eight extents, and a retention that cut at random.
+It restarted the hosts without each of the 133 remaining objects in turn. Each was named as missing, and the cluster was whole once it was back. That test is not kept.

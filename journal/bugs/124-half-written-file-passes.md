@@ -31,4 +31,5 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review only read the fix, and found no hole.
+An independent review read the fix, and found no hole. Another ran real processes, and replaced each of six objects in turn by two half-written files, of which one filled it up to a multiple of 512 bytes.
+Each was reported as missing. With the object back beside those files the cluster was whole, and all events were read. That test is not kept.

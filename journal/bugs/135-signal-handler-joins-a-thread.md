@@ -30,4 +30,7 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review read the fix for writers, and found only the hang with a reader, which it ran and fixed. With 262 handlers that each joined two reading threads, each of 600 events was read once. Nobody else has attacked that repair.
+An independent review read the fix for writers, and found only the hang with a reader, which it ran and fixed. With 262 handlers that each joined two reading threads, each of 600 events was read once.
+
+A later review ran that repair with streams of one and four segments. Over 1,200 handlers each started up to two reading threads with short timeouts, and most joined them, while one more thread read all the time.
+Nothing hung, and each of 3,000 events was read once. No handler raised an exception, and workers were not run. That test is not kept.

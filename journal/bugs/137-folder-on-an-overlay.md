@@ -13,7 +13,7 @@ A log server read the time as it locked the folder, before it had written anythi
 
 ## Fix
 
-It reads the time as it registers, when its files exist (`platform/real_disk.rs`). Nobody else has attacked this repair.
+It reads the time as it registers, when its files exist (`platform/real_disk.rs`).
 
 ## Tests
 
@@ -22,3 +22,8 @@ It reads the time as it registers, when its files exist (`platform/real_disk.rs`
 ## Cost
 
 None.
+
+## Attempt to break it
+
+An independent review started a real cluster three times on an overlay, with all its folders in the lower layer. It tiered each time, and was never unclaimed.
+With the log servers' folders then replaced by copies, it was unclaimed and tiered nothing.

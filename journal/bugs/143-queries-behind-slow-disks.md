@@ -25,4 +25,5 @@ By reading, a disk that writes under about 6 MiB a second, or has just stalled, 
 
 ## Attempt to break it
 
-A second developer read the fix. No one has attacked it.
+An independent review ran 16 seeds with 37 MB of events, some of 900 KB, while disks hung, synced 3 s late or wrote 0.2 to 1 MB a second, and hosts crashed. Every event was stored once.
+Half a minute after the disks were well again, a burst of 24 MB took at most 0.33 s, with the fix and without it. That test is not kept, and timed no query.

@@ -69,4 +69,5 @@ By reasoning, a node that freezes just after one of its links has stalled is fou
 
 ## Attempt to break it
 
-A second developer read the fix. No one has attacked it.
+An independent review froze a host on that network in 200 whole clusters of three to six hosts, in half of them just after one of its links was cut. In 192 a container moved within 2.5 s, and the median was 1.1 s.
+In the other eight, that host had lost its containers to a wrong verdict in the five or six seconds before. So with real hosts, what is open of this bug is more frequent than the table says. That was not run without the fix, and the test is not kept.
