@@ -51,6 +51,11 @@ impl Claim {
         self.storage.require_not_overtaken()
     }
 
+    /// This host has taken a container's log over, or begun it.
+    pub fn note_log(&self) {
+        self.storage.note_log();
+    }
+
     pub fn allows_deletions(&self) -> bool {
         self.is_at_home.initialized() && self.is_unopposed.initialized()
     }

@@ -239,6 +239,7 @@ impl Host {
         let stopped = match taken {
             Ok((machine, fenced_in)) => {
                 tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, ?fenced_in, "took over");
+                self.surroundings.claim.note_log();
                 let container = Arc::new(Container::new(id, machine, self.surroundings.clone()));
                 self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
                 self.empty_lobby(id, epoch);

@@ -45,6 +45,14 @@ impl Receipts {
 }
 
 impl Badged {
+    /// The first receipt does not wait for the first object. It shows that the logs have begun, or a registry from before
+    /// that would pass for a new cluster's.
+    pub fn note_log(&self) {
+        if self.receipts.named.load(SeqCst) == 0 {
+            self.receipts.note_put();
+        }
+    }
+
     /// For a host that is starting. Waits for the storage and the registry for as long as it takes.
     pub(super) async fn require_no_later_receipt(&self, registry: &Registry) -> Result<()> {
         persist(&self.env, || self.compare_receipts(registry)).await?;

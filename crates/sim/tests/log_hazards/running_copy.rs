@@ -11,6 +11,7 @@ use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::records::StorageClaim;
 use anabranch_registry::{Location, Registry, Tokens};
 use anabranch_sim::Credential;
+use anabranch_sim::pipeline::Deployment;
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
 use anabranch_wire::calls::events::GetRoutes;
 use anabranch_wire::calls::orders::ObjectCheck;
@@ -688,4 +689,42 @@ fn a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage() {
         assert!(rig.deployment.objects() == objects, "the copy has changed the original's objects");
         require_unharmed(&rig, objects).await;
     });
+}
+
+/// Bug 73. The backup has the hosts' badge, and neither a log server nor a ledger. Nothing is tiered before the restore.
+#[test]
+fn hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiered() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut tuning = tiering_soon();
+            tuning.host.tier_after = 3600 * SECOND;
+            let deployment = Deployment::start(&world, tuning).await;
+            let cluster = deployment.cluster.clone();
+            cluster.log_servers.iter().for_each(|it| it.crash());
+            world.sleep(20 * SECOND).await;
+            let backup = Snapshots {
+                registry: cluster.registry_store.copy(),
+                disks: cluster.log_servers.iter().map(|server| server.node.disk().copy()).collect(),
+                objects: BTreeMap::new(),
+            };
+            cluster.log_servers.iter().for_each(|it| it.start());
+            let rig = Rig::on(&world, deployment, 3).await;
+            write(&rig).await;
+            world.sleep(2 * SECOND).await;
+            assert_eq!(world.count("object_tiered"), 0);
+
+            let host = Copy::start_registry(&rig, backup).take_the_originals_place().await;
+            world.sleep(60 * SECOND).await;
+            let env = world.env();
+            let find = async {
+                Client::connect_with(&env, &[host], Default::default()).await?.stream("payments").await
+            };
+            let answer = env.timeout(30 * SECOND, find).await.map(|it| it.map(drop));
+            assert!(
+                !matches!(answer, Some(Err(Error::UnknownStream(_)))),
+                "the cluster has begun again, empty"
+            );
+            assert_eq!(world.count("copy_found_storage_ahead"), 1);
+        });
+    }
 }

@@ -34,7 +34,10 @@ pub struct Rig {
 impl Rig {
     /// The stream is spread over all the hosts.
     pub async fn start(world: &World, tuning: Tuning, segments: u32) -> Self {
-        let deployment = Deployment::start(world, tuning).await;
+        Self::on(world, Deployment::start(world, tuning).await, segments).await
+    }
+
+    pub async fn on(world: &World, deployment: Arc<Deployment>, segments: u32) -> Self {
         let client = deployment.client().await;
         let all_serve = async || {
             let hosts = client.status().await.map_err(|error| error.to_string())?.hosts;
