@@ -23,7 +23,8 @@ pub struct Cluster {
     datagrams: bool,
 }
 
-/// Runs a scenario on a new cluster for each of some seeds, without datagrams and with. `SEEDS=n` asks for more.
+/// Runs a scenario on a new cluster for each of some seeds, without datagrams and with. `SEEDS=n` asks for more,
+/// and `FIRST_SEED` for others.
 pub fn run(seeds: u64, scenario: impl AsyncFn(Cluster)) {
     run_on(MACHINES, seeds, scenario);
 }
@@ -34,7 +35,9 @@ pub fn run_on(machines: usize, seeds: u64, scenario: impl AsyncFn(Cluster)) {
 
 pub fn run_with(datagrams: bool, machines: usize, seeds: u64, scenario: impl AsyncFn(Cluster)) {
     println!("with datagrams: {datagrams}");
-    for seed in 0..std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap()) {
+    let asked = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let first = asked("FIRST_SEED", 0);
+    for seed in first..first + asked("SEEDS", seeds) {
         World::run(seed, async |world| scenario(Cluster::start(world, machines, datagrams).await).await);
     }
 }
