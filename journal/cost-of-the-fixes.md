@@ -168,7 +168,7 @@ Those five were then raised once more: the protocol to 18, the controller's log 
 - A client with a token and over 100 connections to one host may get heartbeats less often than it asks. With a `patience` far below the default, it can then take that host for silent ([141](bugs/141-heartbeats-take-a-host.md)).
   So can one with the default, if over about 10,000 of its connections have calls waiting at a host whose other work keeps taking 20 ms at a time.
 - The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).
-- If most hosts have lacked long-term storage for 30 s, the few that reach it get all the load ([129](bugs/129-most-hosts-without-storage.md)).
+- If most hosts have lacked long-term storage for 30 s, the few that reach it get all the load ([129](bugs/129-most-hosts-without-storage.md)). They do even if they are slow or silent ([146](bugs/146-only-a-sick-host-has-storage.md)).
 - The controller's snapshot changed. Cuts can take `transaction-bytes` a third past its total, and outcomes that fill it take more memory ([132](bugs/132-outcomes-fill-the-controller.md)).
 - A container's window for transactions waits eight round trips to grow, after an entry was late at its narrowest ([138](bugs/138-window-hovers.md)).
 - A slow or stalled disk gets smaller batches, and more syncs ([143](bugs/143-queries-behind-slow-disks.md)).

@@ -272,8 +272,9 @@ impl<'a> Evidence<'a> {
         most(&self.outbound(node, LinkKind::Storage), 1, |edge| {
             let age = edge.link.report.unanswered_age.filter(|age| *age >= LONG_STORAGE_TIMEOUT);
             let Some(since) = edge.ago(age) else { return false };
-            let witnesses = self.inbound(&Component::Storage);
-            witnesses.iter().any(|it| it.is_answered_after(since + LONG_STORAGE_TIMEOUT / 2))
+            // An answer is proof, whatever else is wrong with the host that got it.
+            let mut witnesses = self.inbound.get(&Component::Storage).into_iter().flatten();
+            witnesses.any(|it| it.is_answered_after(since + LONG_STORAGE_TIMEOUT / 2))
         })
     }
 

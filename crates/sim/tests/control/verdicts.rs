@@ -121,3 +121,49 @@ fn writes_go_on_though_most_hosts_have_lost_long_term_storage() {
         });
     }
 }
+
+/// The last host reaches all that it needs, but no other host, so it is found silent. The others then lose long-term
+/// storage. Without the fault it reaches them.
+#[test]
+fn old_events_can_be_read_though_the_only_host_with_long_term_storage_has_a_verdict() {
+    without_and_with_the_fault(3, async |world, has_fault| {
+        let rig = start(world, sized(4, 3)).await;
+        rig.await_tiering().await;
+        let hosts = rig.deployment.hosts();
+        let (last, others) = hosts.split_last().unwrap();
+        others.iter().filter(|_| has_fault).for_each(|host| world.cut(&host.node, &last.node));
+        world.sleep(5 * SECOND).await;
+        assert_eq!(rig.client.status().await.unwrap().hosts[3].verdict.is_some(), has_fault);
+
+        others.iter().for_each(|host| world.cut(&host.node, &world.node("files-0")));
+        world.sleep(60 * SECOND).await;
+        let (held, moves) =
+            (rig.client.status().await.unwrap().hosts[3].containers.len(), world.count("container_moved"));
+        if held < hosts.len() {
+            return Err(format!("the only host with storage has {held} containers"));
+        }
+        require_progress(&rig).await?;
+        rig.audit().await;
+        world.sleep(60 * SECOND).await;
+        assert_eq!(world.count("container_moved"), moves);
+        Ok(())
+    });
+}
+
+/// The leader reaches two hosts, which lack long-term storage. The standbys reach two as well, one of which has it.
+#[test]
+#[should_panic(expected = "with the fault")] // Known bug 67
+fn a_leader_whose_hosts_lack_storage_gives_way_to_a_standby_that_reaches_as_many_and_a_better_one() {
+    without_and_with_the_fault(2, async |world, has_fault| {
+        let rig = start(world, sized(3, 3)).await;
+        let (hosts, leader) = (rig.deployment.hosts(), rig.leader().await);
+        standbys(&rig).await.iter().for_each(|standby| world.cut(&standby.node, &hosts[0].node));
+        if has_fault {
+            world.cut(&leader.node, &hosts[2].node);
+        }
+        hosts[..2].iter().for_each(|host| world.cut(&host.node, &world.node("files-0")));
+        world.sleep(TEN_MINUTES / 2).await;
+        let held = rig.client.status().await.unwrap().hosts[2].containers.len();
+        (held == hosts.len()).then_some(()).ok_or(format!("the only host with storage has {held} containers"))
+    });
+}

@@ -4,11 +4,11 @@
 //! what the owner cannot, and each takeover in a row is given longer than the last. It moves without such proof only
 //! if its host is down, or if its takeover is stuck for no known reason.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, NodeName, OwnerEpoch};
-use anabranch_wire::calls::health::{Component, Reach};
+use anabranch_wire::calls::health::{Component, Reach, Verdict};
 use anabranch_wire::calls::orders::Phase;
 
 use super::{Contact, Plan, Roster};
@@ -25,7 +25,6 @@ const SLOW_FACTOR: f64 = 1.3;
 const SEARCH_SHARE: u32 = 8;
 
 /// The time since a container was last served.
-#[derive(Clone, Copy)]
 pub(super) struct Outage {
     began: Instant,
     /// Of the present try, with when that began, and how many came before it.
@@ -35,6 +34,8 @@ pub(super) struct Outage {
     /// Since when the present try has had no excuse.
     pub unexcused_since: Instant,
     times_stuck: u32,
+    /// The hosts that it has been stuck on, or been given to for that reason. Every other comes before their next turn.
+    tried_on: BTreeSet<NodeName>,
     /// When the present successor began to look for a missing log server.
     search_began: Instant,
     /// The epoch in which a makeshift owner last served it.
@@ -51,6 +52,7 @@ impl Outage {
             tries: 0,
             unexcused_since,
             times_stuck: 0,
+            tried_on: BTreeSet::new(),
             search_began,
             served_in: None,
         }
@@ -86,7 +88,9 @@ impl Roster {
             return self.plan_search(container, seat, reach, placement, now);
         }
         let is_stuck = !matches!(phase, Some(Phase::Lost(_))) && self.is_stuck(container, now);
-        let other = || self.replacement(container, seat, placement, spread, now);
+        let untried =
+            if is_stuck { self.next_in_turn(container, seat, placement, spread, now) } else { None };
+        let other = || self.replacement(container, seat, placement, spread, now, |_| true);
         let is_fit = |host: &NodeName| is_fit(placement, host);
         let (has_owner_failed, is_overdue) =
             (has_failed(placement, &seat.host), self.is_overdue(container, now));
@@ -107,8 +111,8 @@ impl Roster {
                     .filter(|it| has_owner_failed && is_fit(it))
                     .map_or(Plan::Reclaim(owner), Plan::FailOver),
             ),
-            None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
-            _ if is_stuck => other().map(Plan::FailOver),
+            None if is_stuck => Some(untried.map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
+            _ if is_stuck => untried.map(Plan::FailOver),
             _ if self.is_out_of_reach(container, seat, now) => {
                 let will_any_do = is_overdue || self.is_takeover_hopeless(container, seat, now);
                 let successor = other().filter(|it| will_any_do || !has_failed(placement, it))?;
@@ -132,6 +136,13 @@ impl Roster {
             // Its log cannot be truncated, and would in time fill the log servers for all.
             Some(Phase::Serving) if self.has_long_lacked_registry(&seat.host, now) => {
                 other().filter(|it| self.has_long_had_registry(it, now)).map(Plan::HandOver)
+            }
+            // Its old events cannot be read, and its log would fill. So a host with any other verdict is better.
+            Some(Phase::Serving) if self.is_sick_without_storage(&seat.host, placement) && may_leave => {
+                let will_do = |it: &NodeName| {
+                    !self.is_sick_without_storage(it, placement) && !placement.draining.contains(it)
+                };
+                self.replacement(container, seat, placement, spread, now, will_do).map(Plan::HandOver)
             }
             Some(Phase::Serving) if !is_fit(&seat.host) && may_leave => {
                 other().filter(is_fit).map(Plan::HandOver)
@@ -253,6 +264,12 @@ impl Roster {
         self.without_storage.contains(&Component::Host(host.clone()))
     }
 
+    fn is_sick_without_storage(&self, host: &NodeName, placement: &Placement) -> bool {
+        placement
+            .verdict_on(host)
+            .is_some_and(|it| it == Verdict::CutOffFromStorage || self.lacks_storage(host))
+    }
+
     /// Hosts notice at different moments that the registry has gone, or is back. That is no difference between them.
     fn has_long_lacked_registry(&self, host: &NodeName, now: Instant) -> bool {
         self.contacts.get(host).is_some_and(|it| it.lacks_registry && self.is_registry_news_old(it, now))
@@ -296,7 +313,9 @@ impl Roster {
             *outage = Outage::new(seat.epoch, now);
         } else if outage.epoch != seat.epoch {
             let Outage { began, tries, times_stuck, .. } = *outage;
-            *outage = Outage { began, tries: tries + 1, times_stuck, ..Outage::new(seat.epoch, now) };
+            let tried_on = std::mem::take(&mut outage.tried_on);
+            *outage =
+                Outage { began, tries: tries + 1, times_stuck, tried_on, ..Outage::new(seat.epoch, now) };
         }
         if !is_in_touch {
             outage.unexcused_since = now;
@@ -363,7 +382,26 @@ impl Roster {
         placement.hosts.keys().filter(move |&host| *host != seat.host && is_able(host))
     }
 
-    /// The best of the candidates. A successor that has been named is kept while it is well.
+    /// The host to try for a takeover that is stuck. Nothing is known of why, so any host may be the one that can finish it.
+    fn next_in_turn(
+        &mut self,
+        container: ContainerId,
+        seat: &Seat,
+        placement: &Placement,
+        spread: &Spread,
+        now: Instant,
+    ) -> Option<NodeName> {
+        let mut tried = std::mem::take(&mut self.outages.get_mut(&container)?.tried_on);
+        if self.candidates(seat, placement).all(|host| tried.contains(host)) {
+            tried.clear();
+        }
+        let next = self.replacement(container, seat, placement, spread, now, |host| !tried.contains(host));
+        tried.extend(next.iter().chain([&seat.host]).cloned());
+        self.outages.get_mut(&container)?.tried_on = tried;
+        next
+    }
+
+    /// The best of the candidates that `will_do`. A successor that has been named is kept while it is well.
     fn replacement(
         &self,
         container: ContainerId,
@@ -371,6 +409,7 @@ impl Roster {
         placement: &Placement,
         spread: &Spread,
         now: Instant,
+        will_do: impl Fn(&NodeName) -> bool,
     ) -> Option<NodeName> {
         let mut loads = BTreeMap::<_, (usize, u64)>::new();
         for (&container, seat) in &placement.seats {
@@ -379,7 +418,7 @@ impl Roster {
             *guests += usize::from(*host != seat.home);
             *load += spread.load(container) as u64;
         }
-        let others = || self.candidates(seat, placement);
+        let others = || self.candidates(seat, placement).filter(|host| will_do(host));
         let last_miss = |host: &NodeName| self.contacts[host].missed.get(&container).copied();
         // If many have missed the log, it is probably slow for all, and the latest must be given time.
         let is_slow_for_all = self.have_many_missed(container, others());
@@ -392,7 +431,8 @@ impl Roster {
         // A verdict may be on the only host that reaches the log. So once the others have missed it, all take turns.
         let is_anyones_turn = (self.is_overdue(container, now)
             || self.is_takeover_hopeless(container, seat, now)
-            || self.has_long_lacked_registry(&seat.host, now))
+            || self.has_long_lacked_registry(&seat.host, now)
+            || self.is_sick_without_storage(&seat.host, placement))
             && self.have_many_missed(container, others().filter(|host| !has_failed(placement, host)));
         let is_strained = self.strained();
         let rank = |host: &&NodeName| {
