@@ -17,11 +17,12 @@ Without security all callers are one client.
 Appends of under 16 KB also have an allowance that large ones cannot use up (`relay/backlog.rs`).
 
 A relay sends nothing twice, so it keeps no events that it has sent. A call of 16 KB or more that is all for other hosts is therefore refused for its client's total only if appends are backing up on its own way: more than a lane's share is gathered or unsent.
-The server's limit on unanswered calls counts such a call's body only while that is held (`count_while_held`).
+The server's and the connection's limits on unanswered calls count such a call's body only while that is held (`count_while_held`).
 
 ## What failed on the way
 
 The first form lacked that last part. With twelve owners the waiting appends then reached the server's limit, which turns away calls of any kind.
+The second form left the connection's limit as it was, and caused a stall: see [below](#attempt-to-break-it).
 
 ## What is open
 
@@ -36,14 +37,20 @@ In `containers shared_relay`:
 
 - `small_relayed_appends_go_on_while_another_streams_large_ones_wait_at_many_owners` failed without the allowance, and `large_relayed_appends_go_on_while_another_streams_large_ones_wait_at_many_owners` without the rule for large calls.
 - `large_relayed_appends_go_on_while_another_streams_wait_at_a_dozen_owners` failed with the first form of that rule.
+- `a_connection_is_still_read_while_its_large_appends_wait_at_a_dozen_owners` failed with the second form.
 - `a_relay_holds_only_so_much_for_a_frozen_owner_however_many_segments_it_is_for` holds the bound on memory.
-- `small_relayed_appends_go_on_while_another_streams_small_ones_wait_at_many_owners` is expected to fail. The call with appends of both kinds has no test.
+- `small_relayed_appends_go_on_while_another_streams_small_ones_wait_at_many_owners` and `a_large_call_of_local_and_relayed_appends_goes_on_while_another_streams_wait_at_many_owners` are expected to fail.
 
 ## Cost
 
 A relay may hold a further 32nd of `--memory`. More of a waiting stream's large appends reach their owners, up to each owner's own limit. Each takes a few kilobytes of the relay's limit on calls.
-As before, a connection with 64 MB unanswered is not read. With under 1 GB of `--memory`, the relay used to turn appends away before that.
+One connection can now have more than 64 MB of them waiting. Its small calls, and those with an append for the relay itself, still count in full: with 64 MB of those unanswered it is not read.
 
 ## Attempt to break it
 
 An independent review only read the allowance for small appends. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.
+
+Another review ran the rule for large calls in the simulator, and found a stall. With 13 hosts of 512 MB and no controller, 150 appends of 750 KB to a new stream came on one connection. The relay now took over 64 MB of them, and so stopped reading that connection.
+A small append to an open stream then had no answer in a minute. The review made the connection's limit count a body only while it is held. **Nobody else has attacked that repair.**
+
+By reading, it found no unbounded use of memory: a body counts for as long as any part of it is held, and a lobby copies what it keeps.

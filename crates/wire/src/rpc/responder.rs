@@ -105,8 +105,8 @@ impl<C: Call> Responder<C> {
         self.debt.session.stop_counting(&mut self.debt.cost);
     }
 
-    /// For a body that is passed on long before the call is answered. It counts towards the server's limit on calls only
-    /// while some of it is held. It must be the one that came with this call.
+    /// For a body that is passed on long before the call is answered. It counts towards the server's and the connection's
+    /// limits only while some of it is held. It must be the one that came with this call, and that must still count.
     pub fn count_while_held(&mut self, body: Bytes) -> Bytes {
         self.debt.session.count_while_held(&mut self.debt.cost, body)
     }

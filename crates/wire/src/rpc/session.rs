@@ -45,7 +45,7 @@ pub(super) struct Cost {
 
 struct HeldBody {
     body: Bytes,
-    seat: Arc<Seat>,
+    session: Arc<Session>,
 }
 
 impl AsRef<[u8]> for HeldBody {
@@ -56,7 +56,10 @@ impl AsRef<[u8]> for HeldBody {
 
 impl Drop for HeldBody {
     fn drop(&mut self) {
-        self.seat.end_call(self.body.len());
+        let Self { body, session } = self;
+        session.seat.iter().for_each(|seat| seat.end_call(body.len()));
+        session.debts.lock().unanswered_bytes -= body.len();
+        session.answered.notify_one();
     }
 }
 
@@ -147,10 +150,13 @@ impl Session {
     }
 
     /// Moves a body's part of a call's cost to the body itself. It then ends when the last slice of that is dropped.
-    pub fn count_while_held(&self, cost: &mut Cost, body: Bytes) -> Bytes {
-        let Some(seat) = self.seat.clone() else { return body };
+    pub fn count_while_held(self: &Arc<Self>, cost: &mut Cost, body: Bytes) -> Bytes {
+        if self.seat.is_none() {
+            return body;
+        }
+        cost.bytes -= body.len();
         cost.at_worst_bytes -= body.len();
-        Bytes::from_owner(HeldBody { body, seat })
+        Bytes::from_owner(HeldBody { body, session: self.clone() })
     }
 
     pub fn end_call(&self, id: CallId, cost: Cost) {
