@@ -72,7 +72,8 @@ In 330 the rival acknowledged an entry. In none of those did the old owner ackno
 The review did not run etcd's incarnations, servers that are declared lost, or more cases of marks that are on no disk.
 
 A later review attacked the fix of 6 to 8. It ran 5,000 seeds with two to seven servers, in which each of up to four owners and the successor had three or five copies, servers were cut off or down from the backup on, and up to six joined.
-In none did a takeover go on without an entry: 4,959 waited, 22 made the cluster read-only, and 19 had every entry. That is weak evidence, since 1,500 of those seeds also pass without the fix. The test is not kept. It declared no server lost and removed none.
+In none did a takeover go on without an entry: 4,959 waited, 22 made the cluster read-only, and 19 had every entry. That is weak evidence, since 1,500 of those seeds also pass without the fix.
+A harsher form, with all but one or two servers away, lost entries on 3 of 1,000 seeds with the old rule for new servers, and on none with the fix. Neither test is kept. They declared no server lost and removed none.
 
 It found one rule that still went by the present copies. A salvage with five copies did not wait for two silent servers, though the log had gone on with those and been truncated there. It went back for good, with 2 of 21 records.
 `ledger/rediscover.rs` now counts by the least quorum too, and `a_log_that_had_three_copies_is_salvaged_whole_with_five` fails without that. With five copies, a salvage so waits for two silent servers, where it took three. An independent review read that repair, and did not attack it by running. It only adds waits. One silent server is enough for one, if two servers are not unrestarted members of the ledger, as with three copies.
