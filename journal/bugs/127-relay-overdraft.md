@@ -51,6 +51,6 @@ One connection can now have more than 64 MB of them waiting. Its small calls, an
 An independent review only read the allowance for small appends. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.
 
 Another review ran the rule for large calls in the simulator, and found a stall. With 13 hosts of 512 MB and no controller, 150 appends of 750 KB to a new stream came on one connection. The relay now took over 64 MB of them, and so stopped reading that connection.
-A small append to an open stream then had no answer in a minute. The review made the connection's limit count a body only while it is held. **Nobody else has attacked that repair.**
+A small append to an open stream then had no answer in a minute. Without the rule it was stored, so the rule had caused this. The review made the connection's limit count a body only while it is held. **Nobody else has attacked that repair.**
 
 By reading, it found no unbounded use of memory: a body counts for as long as any part of it is held, and a lobby copies what it keeps.

@@ -56,4 +56,8 @@ With the default of a second, it does so in the last row above, where the host s
 
 ## Attempt to break it
 
-None yet.
+An independent review read the batches, and found no way to stop a client's heartbeats and no leak. The line is first come, first served, no heartbeat asks for more than a whole slice, and a connection that closes gives back its room.
+A client's batches are forgotten with its last connection. The review did not repeat the runs with thousands of connections, with or without TLS. `hostile` and `one_client` pass.
+
+Both unit tests fail without batches. The first also fails with batches of one, and the second if clients share their batches. Neither reads a clock.
+The test on a real clock passed 60 runs of 60, six at a time on one core of a crowded machine. A slower machine only makes its batches smaller.
