@@ -284,4 +284,8 @@ The seed, the restore and the final assertion are the same. Without the fix the 
 ### A drain of a node that has yet to join
 
 Seeds 5028 and 8215 of the `redelivery` scenario failed, with and without the latest fix of bug 73. In the storm's first moments, an administrator drained a log server whose first start had been held up, and was rightly told that it did not exist.
-The test took that for a refusal without a reason. It now accepts that answer only if the registry's store had no record of the node as the round began. The look takes no time and no random draw. **No one else has checked the change yet.**
+The test took that for a refusal without a reason. It now accepts that answer only if the registry's store had no record of the node as the round began. The look takes no time and no random draw.
+
+An independent review read the change, and ran the look: it finds the three nodes once they have joined. The old test refused a right answer. For a node that had joined as the round began, the new one is as strict.
+It is laxer in one way. The accepted answer also counts as the whole round that each actor must finish after the storm, so this actor no longer fails on a node that never joins.
+By reading, the last check of room still fails on such a log server, unless it was lost for good. Nothing fails on such a host.

@@ -92,7 +92,12 @@ By reading, a leader that did not itself make the cluster read-only goes on unti
 A later review attacked that repair on 64 seeds, with other delays, callers that also ask for outcomes, and leaders that crash before the registry has their word. That leader acknowledged nothing more.
 But **acknowledged commits for sound containers were lost** on 13 seeds. A leader that found that one container had lost orders sent no more orders to any. So what was still queued for the others was never merged, nor what its successor acknowledged before it found the same.
 A container that has lost orders says nothing against the controller's log. In that case orders now still go to the containers that are in step, as they do after `--accept-stale-registry`.
-`commits_for_a_sound_container_are_salvaged_though_another_has_lost_orders` salvaged none of five commits before. With the repair, none was missing on 128 seeds. No format changed, and nobody else has attacked it.
+`commits_for_a_sound_container_are_salvaged_though_another_has_lost_orders` salvaged none of five commits before. With the repair, none was missing on 128 seeds. No format changed.
 
 Commits that were queued for the container which has gone back are still not merged. Nor is any, if the evidence is against the controller's own log, or a takeover finds a lost ledger.
 By reading, a host's word of a lost leader is gone if the leader that heard it crashes before the registry has its record. The containers' orders are then the only evidence.
+
+Another review attacked that last repair, on 16 seeds for each case. No commit was missing from the salvage when the controllers or all nodes restarted before the sound container could be reached, or when each commit went to two sound containers.
+It then set back the controller's log as well as a container's, with `--believe-after`. Orders stopped if the evidence against the controller's log came first.
+If all hosts had restarted and the container that had lost orders answered first, the registry's record allowed orders, and **later evidence does not change it.**
+By reading, containers that are in step then still get what the leader had queued before it made the cluster read-only, as they would have if they had answered sooner. No wrong event was shown, and none was looked for in those runs.

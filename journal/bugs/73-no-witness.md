@@ -249,3 +249,10 @@ An independent review attacked the rule that new servers wait before any log has
   With at most one server lost, every other joined and the log began. With five copies and two lost, no log began in 60 of 175 runs, against 59 without the rule. In 16 of those a server could not join, against none.
   The longest wait to join rose from 20 s to 27 s. With no fault and a prompt registry it was about 0.1 s.
 - Of 206,000 seeds of the `ledger` scenario, one stalled. All but 6,000 were stopped as soon as every server had joined. So were 30,000 each of `pipeline` and `redelivery`, of which two failed by [a fault of the test](../changed-tests.md#a-drain-of-a-node-that-has-yet-to-join).
+
+Another attacked the receipt that the storage is given as soon as a log has begun, in the simulator only. It found no false alarm in 150 first starts with one to five hosts, each with up to seven power cuts of the registry, the hosts, some nodes or all.
+The storage always had its receipt ten seconds after the containers served. It ran two forms that the receipt misses. In both, the restored cluster began again, empty, and acknowledged a write.
+
+- The storage took no put between the logs' beginning and the restore.
+- It has the receipt, but is out when the hosts start on the backup. They stop once it is back. `a_cluster_does_not_begin_again_on_a_backup_from_before_any_log_began_while_its_storage_is_out` is expected to fail.
+  Hosts that waited for the storage would close this, but no cluster could then first start while its storage is down. That was not tried.

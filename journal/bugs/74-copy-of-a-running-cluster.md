@@ -143,3 +143,21 @@ It ran no new copy, no reboot and no etcd. It agrees that the remainder cannot b
 An independent review ran an early form of the wait for receipts, which was not merged, in the simulator: 3 and 12 hosts, three file stores and a log of 24 MB, with one seed.
 It crashed a file store, cut one off from a host, damaged and lost the receipt, and slowed the registry and the storage. Tiering always resumed once the fault was over.
 Against the same code without the wait, writes took 60 to 70% longer with 100 ms of latency in the storage, and up to 30% longer under a cap on its bandwidth.
+
+Another attacked the present form, in the simulator only, and found neither a lasting stall nor a false alarm. It ran 60 seeds with one to five hosts and a log of 8 MB, under writes and transactions.
+Each drew ten faults: power cuts of the cluster or the registry, lost answers and writes of the registry, crashed and paused hosts, a lost log server, a lost or emptied receipt, and storage that was slow, cut off or took no puts.
+Every run tiered all its events, and no host stopped. Read-only clusters, deleted streams and hosts that are not at home were only read.
+
+It measured the wait, on one seed, with three file stores and a log of 24 MB. These are the seconds that writing 80 MB took, without the wait and with it. The log is full for most of that time, so writes go as fast as tiering.
+
+| storage | 3 hosts, objects of 256 KB | 3 hosts, objects of 16 MB | 12 hosts, objects of 256 KB |
+| --- | --- | --- | --- |
+| prompt | 2.3, 2.2 | | |
+| 20 ms late | 2.5, 2.7 | | |
+| 100 ms late | 7.0, 7.3 | 3.6, 5.8 | 3.2, 5.6 |
+| 500 ms late | 32, 54 | 8.5, 20 | |
+| 2 s late | 190, 239 | | |
+| capped at 500 KB a second | 161, 170 | 278, 218 | 144, 155 |
+
+With 40 hosts and storage that was 200 ms late, the last events were tiered about a second later than without the wait.
+By reading, one receipt that S3 never answers holds up all of a host's tiering for at least 30 s. A store that limits the rate of puts to one name would limit the whole cluster's receipts.

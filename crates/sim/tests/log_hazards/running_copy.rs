@@ -727,3 +727,34 @@ fn hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiere
         });
     }
 }
+
+/// As above, but a host serves without the storage, and so without having seen the receipt.
+#[test]
+#[should_panic(expected = "the cluster has begun again, empty")] // Known bug 73
+fn a_cluster_does_not_begin_again_on_a_backup_from_before_any_log_began_while_its_storage_is_out() {
+    World::run(0, async |world| {
+        let deployment = Deployment::start(&world, Default::default()).await;
+        let cluster = deployment.cluster.clone();
+        cluster.log_servers.iter().for_each(|it| it.crash());
+        world.sleep(20 * SECOND).await;
+        let backup = Snapshots {
+            registry: cluster.registry_store.copy(),
+            disks: cluster.log_servers.iter().map(|server| server.node.disk().copy()).collect(),
+            objects: BTreeMap::new(),
+        };
+        cluster.log_servers.iter().for_each(|it| it.start());
+        let rig = Rig::on(&world, deployment, 3).await;
+        write(&rig).await;
+        world.sleep(2 * SECOND).await;
+        assert!(rig.deployment.shelf.objects().keys().any(|name| name.contains("receipt")));
+
+        rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
+        let host = Copy::start_registry(&rig, backup).take_the_originals_place().await;
+        world.sleep(60 * SECOND).await;
+        let env = world.env();
+        let find =
+            async { Client::connect_with(&env, &[host], Default::default()).await?.stream("payments").await };
+        let answer = env.timeout(30 * SECOND, find).await;
+        assert!(!matches!(answer, Some(Err(Error::UnknownStream(_)))), "the cluster has begun again, empty");
+    });
+}
