@@ -288,4 +288,5 @@ The test took that for a refusal without a reason. It now accepts that answer on
 
 An independent review read the change, and ran the look: it finds the three nodes once they have joined. The old test refused a right answer. For a node that had joined as the round began, the new one is as strict.
 It is laxer in one way. The accepted answer also counts as the whole round that each actor must finish after the storm, so this actor no longer fails on a node that never joins.
-By reading, the last check of room still fails on such a log server, unless it was lost for good. Nothing fails on such a host.
+By reading, the last check of room still fails on such a log server, unless it was lost for good. Nothing failed on such a host.
+So that review made the round count as unfinished if the node is a host. The actor then repeats it, and fails unless the host joins.

@@ -21,8 +21,11 @@ impl Actor {
         let rows = self.play.registry_store.open(&self.env).load().await?;
         let has_joined = rows.contains_key(&format!("{folder}{name}"));
         match self.drain_and_undrain_node(role, name).await {
-            // The storm can hold up a node's first start.
-            Err(Error::NotFound(_)) if !has_joined => Ok(()),
+            // The storm can hold up a node's first start. A log server may be lost for good first, but a host must join.
+            Err(Error::NotFound(what)) if !has_joined => match role {
+                NodeRole::Host => Err(Error::Unavailable(format!("{what} has yet to join"))),
+                _ => Ok(()),
+            },
             outcome => outcome,
         }
     }
