@@ -273,7 +273,7 @@ Three new tests there then lost their marks as expected to fail, and are otherwi
 Each one's test lost its mark as expected to fail, and is otherwise the same. The helper `fill` in `relay/backlog.rs` passes a new argument, which says that nothing leaves for the owner. Its tests' assertions are the same.
 Someone else read the diffs, and agrees that they are as strict: with that argument, `try_add` decides exactly as it did before.
 
-That reviewer then split the helper `send_with` in `shared_relay.rs`, so that a new test can send two appends in one call. Older tests send the same calls as before. **Nobody else has checked that.**
+That reviewer then split the helper `send_with` in `shared_relay.rs`, so that a new test can send two appends in one call. Older tests send the same calls as before. Someone else read the diff, and agrees.
 An independent review read the change to `fill`. With that argument the condition for turning an append away is the old one, so those tests are as strict.
 
 ### Bug 73: new servers wait before any log has begun
@@ -290,3 +290,8 @@ An independent review read the change, and ran the look: it finds the three node
 It is laxer in one way. The accepted answer also counts as the whole round that each actor must finish after the storm, so this actor no longer fails on a node that never joins.
 By reading, the last check of room still fails on such a log server, unless it was lost for good. Nothing failed on such a host.
 So that review made the round count as unfinished if the node is a host. The actor then repeats it, and fails unless the host joins.
+So that reviewer made it stricter again: for a host, the administrator repeats its round until the host has joined. Someone else read that change, and agrees.
+
+### Where the clients' scenarios begin
+
+`FIRST_SEED` moved from `storms.rs` to `run_with`, so that a run of later seeds need not start the clusters of all before them. Without the variable, the seeds are the same. Someone else read the diff, and agrees.

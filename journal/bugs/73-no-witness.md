@@ -160,9 +160,12 @@ In both, the registry has the same contents and a new incarnation, the disks of 
 The second is a sound first start with at most one of its named servers away. It must make progress, and if the backup names none, there is not even a server to wait for. So the log begins in the first too.
 The entries are still on the disks of A.
 
-Long-term storage does not tell the runs apart, since the backup can be from after the hosts wrote their badge. If the storage has moved on by two generations, or has a later receipt, hosts do stop ([bug 74](74-copy-of-a-running-cluster.md)).
+**Long-term storage does tell the runs apart, if it is the same one and answers.** Hosts stop on storage that has a later receipt than the registry ([bug 74](74-copy-of-a-running-cluster.md)). The first receipt used to come with the first object,
+ten seconds after the first event. A host now gives one as soon as it has begun a container's log (`note_log` in `badge/receipts.rs`), and nothing waits for that. It costs one write to the registry and one small put for each host, at a first start.
+Without it, `hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiered` finds the restored cluster running, and without its stream. The three tests above have logs alone, and no storage.
+So in a whole cluster, the bug also needs other storage, storage that took no put after the logs began, or storage that is out as the hosts start on the backup.
 
-Two rules would escape the proof, each by giving up its premise. **Neither has been built or tried.**
+Two rules would close that too, each by giving up the proof's premise, and so breaking P1 and P2 in every first start. **Neither has been built or tried.**
 
 - **An operator starts a cluster's logs,** with a command that counts only until the registry restarts. It is one more step in every installation, and again if the registry restarts during it. Automation that repeats the step after a restore would undo it.
 - **Long-term storage records that the logs have begun,** before anything is acknowledged, and a first ledger is refused if that record is there and the registry has no ledger. No cluster could then first start while its storage is down, and the controller would need a host to begin its log. It would not help a restore that is given other storage.
