@@ -173,5 +173,6 @@ Those five were then raised once more: the protocol to 18, the controller's log 
 - A container's window for transactions waits eight round trips to grow, after an entry was late at its narrowest ([138](bugs/138-window-hovers.md)).
 - A slow or stalled disk gets smaller batches, and more syncs ([143](bugs/143-queries-behind-slow-disks.md)).
 - A node that freezes just after one of its links has stalled is found up to 300 ms later ([144](bugs/144-late-messages-move-containers.md)).
+- Without security, a stalled controller's log takes some of its servers' reserve for request ids and for opening streams ([150](bugs/150-no-deletion-without-security.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -27,5 +27,5 @@ A whole cluster on etcd, or with five copies. The second form of the faster surv
 
 Both failed once with the repair of bug 139, and passed when other changes had shifted the draws again. Neither was changed, and neither cause is confirmed.
 
-- In `a_deletion_makes_room_though_it_was_decided_before_the_containers_first_answer`, the deletion had no answer. A new leader starts on a full log there, as in bug 136.
+- In `a_deletion_makes_room_though_it_was_decided_before_the_containers_first_answer`, the deletion had no answer. That was put down to bug 136, but failed again after its fix. See [bug 150](bugs/150-no-deletion-without-security.md).
 - In `a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage`, the copy's objection stopped a host of the original. The test seems to cut the hosts from storage just as their ten seconds of challenge end.

@@ -191,7 +191,11 @@ impl Leader {
         let has_certificate = self.around.env.is_shielded() && !is_from_host;
         let is_administrator =
             self.caller.as_ref().map_or(has_certificate, |it| it.principal.is_cluster_admin());
+        // Without security anyone may delete a stream. The calls that lead up to that have other uses, and are repeated.
+        let is_insecure = !self.around.env.is_shielded();
         match call {
+            C::DeleteStream(_) if is_insecure => Some(Urgency::Administration),
+            C::OpenStream(_) | C::NewRequestId(_) if is_insecure => Some(Urgency::Listing),
             _ if !is_administrator || adds_to_state(call) => None,
             C::GetStatus(_) => None,
             C::ListStreams(_) | C::ListGroups(_) | C::ListTxns(_) | C::DescribeStream(_) => {
