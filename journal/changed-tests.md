@@ -290,7 +290,7 @@ An independent review read the change, and ran the look: it finds the three node
 It is laxer in one way. The accepted answer also counts as the whole round that each actor must finish after the storm, so this actor no longer fails on a node that never joins.
 By reading, the last check of room still fails on such a log server, unless it was lost for good. Nothing failed on such a host.
 So that review made the round count as unfinished if the node is a host. The actor then repeats it, and fails unless the host joins.
-So that reviewer made it stricter again: for a host, the administrator repeats its round until the host has joined. Someone else read that change, and agrees.
+Someone else read that change, and agrees.
 
 ### Where the clients' scenarios begin
 
