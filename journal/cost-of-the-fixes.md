@@ -158,7 +158,7 @@ Those five were then raised once more: the protocol to 18, the controller's log 
 - With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short. What TLS keeps of an unfinished record counts too, and clients' records are decrypted one at a time ([105](bugs/105-stalled-tls-connections.md)).
 - Where snapshots take much of a log server's budget, throttling begins later and more abruptly, and a busy log has less room for large events. That changed the protocol ([110](bugs/110-large-snapshots.md)).
 - The containers share 70 KB a second of writes to the registry for their manifests. With 80 busy containers, an object can wait about 1 s to count if each has 200 streams, and a minute if 10,000 ([115](bugs/115-manifests-fill-the-registry.md)).
-- Every host reads two more small objects and a record of the registry every 2 s. One that puts objects also writes a receipt to the registry and the storage, after each put, and a hundred a second at most in the whole cluster. An object waits for that, so with a registry that is 400 ms late a small log takes about a fifth less. Writes to a full log of 24 MB take up to 80% longer if the storage is 100 ms late, and up to 130% longer if it is 500 ms late. The registry has two new records, and `LogServerRecord`,
+- Every host reads two more small objects and a record of the registry every 2 s. One that puts objects also writes a receipt to the registry and the storage, about twice a second at most. The registry has two new records, and `LogServerRecord`,
   `StorageClaim` and `ContainerReport` changed ([74](bugs/74-copy-of-a-running-cluster.md), [114](bugs/114-no-deletions-from-full-storage.md)).
 - Named writers' irregular numbers may be rewritten several times, in the background. That changed a container's log and snapshot, and the pages in objects ([108](bugs/108-forgotten-names-keep-pages.md), [111](bugs/111-lookups-read-every-page.md)).
 - A replay may have to look up the numbers of earlier openings in storage, though they were never flushed. That changed how a container's log is applied ([128](bugs/128-short-openings-keep-their-numbers.md)).

@@ -31,8 +31,7 @@ That misses an original that has been idle. An earlier version of this file argu
   A cluster that starts on other machines, or in other folders, waits for `anabranch node claim-storage`. This needs nothing of the original, which may be switched off.
 - **Who else is there.** A starting host writes its boot to the storage ten times, a second apart, and deletes nothing until then. Every host reads that object, and objects to a boot that its registry lacks. The copy's host then stops (`badge/challenge.rs`). This needs no difference in addresses.
 - **Who else has been there.** Later objects, and one later badge, do not show a copy to be one, since a host that is killed after its put leaves the same. The copy took them for such leftovers, and deleted them without being asked.
-  So after a put, a host raises a number in the registry, and only then writes it to the storage as a *receipt* (`badge/receipts.rs`). A higher number there can only be another registry's.
-  No record names an object until its receipt is in the storage (`container/tiering.rs`), so an object without one is indeed a leftover.
+  So within about a second of a put, a host raises a number in the registry, and only then writes it to the storage as a *receipt* (`badge/receipts.rs`). A higher number there can only be another registry's.
   A host that starts on such storage stops. A running one looks every 2 s, before each receipt and before each batch of deletions, and then puts and deletes nothing.
 - **A strict claim,** which an operator can ask for with `node claim-storage --strict=true`, also names the log servers' boots. Every copy has new ones, so it waits for the operator wherever it runs. So does the cluster itself after a power cut.
 
@@ -42,16 +41,14 @@ That misses an original that has been idle. An earlier version of this file argu
 
 1. It has one log server's address and a copy of that server's whole file system, and the claim was not strict when the snapshots were taken. Or an operator has claimed the storage for it.
 2. No host of the original's reaches both the storage and its registry as the copy's host starts. With 1 and 3 alone, the copy can put objects for the few seconds until it is stopped.
-3. The original has left no receipt since the snapshots. So it counts on no object that it has put since, but for a receipt that was then on its way (see below).
+3. The original has left no receipt since the snapshots. So it has put nothing, or only in about the last two seconds before the host that put it stopped or lost the storage or the registry. No other host makes up for that until its own next put.
 
 No fix keeps both this and recovery from a power cut. Cut the power of a cluster, take snapshots of its disks, start nodes at the same addresses, and delete a stream. In one run they start from the disks, and in the other from the snapshots.
 The nodes see the same in both, so the stream's objects are deleted in both or in neither. P2 and O11 of the promises require that they are in the first, unaided, and the original then lacks them in the second.
 O11 also rules out keeping them aside to be recovered. A strict claim gives up those promises instead.
 
-An object without a receipt is what a power cut just after the put leaves, so the copy must delete that too. The original does not count on such an object. Two narrow cases are left, both known only by reading, in which this copy deletes an object unasked:
-
-- The snapshots fall between an object's receipt and its record, and nothing is put afterwards.
-- The put of a receipt from before the snapshots is delayed until it overwrites all the later ones, and the original stops within the 4 s in which it would have put that right.
+An object without a receipt is what a power cut just after the put leaves, so the copy must delete that too. The original may have counted on it, though. If each object waited for its receipt, it would not have.
+That was [tried, and not kept](#making-an-object-wait-for-its-receipt). It is possible, unlike a fix for the rest.
 
 **A host of the original's that starts beside a running copy stops,** if the copy has the original's storage and has been claimed or has taken its place. That is intended. Each cluster takes itself for the original, so the host that is starting gives way.
 A host objects even before it has passed its own challenge, or two clusters that started together would both pass. The original's host starts again once the copy has been stopped, provided that the copy has put nothing.
@@ -68,8 +65,8 @@ A client that is given the address of a copy's host cannot tell it from the orig
   `a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle` was expected to fail, and passes unchanged. Two more tests there show each of the two rules alone.
 - In the same module, `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` was expected to fail, and passes. Its log servers' files are on other disks than the original's.
   `a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage` is the remainder, and is expected to fail. Four tests after it have what the original then does, the strict claim, and receipts.
-- `a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped` fails if a record does not wait for the receipt.
-  `an_originals_host_that_starts_beside_a_claimed_copy_stops_and_runs_again_once_the_copy_has_gone` has the host that gives way.
+- `a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped` has the object without a receipt, and is expected to fail.
+  `an_originals_host_that_starts_beside_a_claimed_copy_stops_and_runs_again_once_the_copy_has_gone` has the host that gives way, and passes.
 - `cargo test -p anabranch-cli --test operators other_machines::` has the operator's step, on real processes, also after the folders have been copied back to the same paths.
 - In `unwitnessed::control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back`, every host lacks the registry, and admits a restarted controller on the log servers' word.
 
@@ -84,10 +81,7 @@ those records every 5 s. A host also lists the badges as it starts, and reads th
 A host deletes nothing for ten seconds after it starts, and for as long as the storage then refuses its puts, unless an earlier host's challenge [still counts](114-no-deletions-from-full-storage.md). It makes ten small puts as it starts, and one more small read every 2 s for ever. The registry has a new record, `StorageClaim`.
 A restore of every log server's files into new folders needs the claim too. So does each whole restart on a file system that keeps neither a folder's time of birth nor its inode number. `LogServerRecord` has a new field.
 
-**Receipts.** After a put, a host reads the registry twice, tries a write there, and makes two small reads and a small put. It then pauses for 10 ms for each host, so a cluster gives at most a hundred receipts a second.
-An object waits for that while it waits for the manifest, and so do events that bypass the log. Among 80 hosts the pause alone can add 0.8 s, which was not measured. Nothing is tiered while the first file store, which has the receipt, takes no puts.
-With a registry that is 400 ms late, the patient stages of [bug 142](142-stages-with-a-slow-registry.md) take 72 s where they took 58, and the mixed ones commit about 2,000 events in two minutes instead of 2,600.
-Every host makes one more small read every 2 s, and one before each batch of deletions.
+**Receipts.** A host that puts objects reads the registry and tries a write there about twice a second at most, and makes a small put if it came first. Every host makes one more small read every 2 s, and one before each batch of deletions.
 The registry has a new record, `StorageReceipt`. A host now refuses a registry that is older than the last put, where it used to allow one renewal of the badge.
 
 **Availability.** A node that is cut off from the registry counts as down towards every process that starts later, unless it reaches a log server that has seen that process listed. So if all log servers are cut off, such a process cannot take the log over until a link is back,
@@ -111,14 +105,22 @@ At first, hosts that ran for a few seconds on a stale registry went on renewing 
 
 The exchange of revoked tokens named no boot while a process had yet to register, and so was let in. It now waits for that.
 
-At first nothing waited for a receipt, so a copy could delete what the original had stored in its last two seconds. Holding back only the log's truncation was rejected by reading. Once a record names the object,
-nothing reads those events from the log, even if it still has them, and events that bypass the log were never there.
-
 Two smaller fixes were rejected on paper. Callers could name their registry's address, but one cluster's nodes may reach it by different addresses. A log server could check a fence's epoch
 against its own registry, but that puts a read into every fence, and leaves appends, truncations and orders as they were.
 
-Waiting for receipts at first failed `the_index_is_paged_out_while_storage_cannot_keep_up`: 8 of 45 objects held pages. By reading, a receipt's put waits behind the large objects in storage that is short of bandwidth.
-Beginning no upload while *pages* waited for a receipt gave 9 of 44. A container now begins none while any listed object has waited for a second, and the test passes unchanged.
+### Making an object wait for its receipt
+
+Holding back only the log's truncation was rejected by reading. Once a record names the object, nothing reads those events from the log, even if it still has them. Events that bypass the log were never there.
+
+So the *record* was made to wait, for the receipt and the manifest at once. A host gave a receipt straight after a put, and then paused for 10 ms for each host. The test above then passed, and so did `containers`, `log_hazards` without `reserve::`, and 253 of the 254 tests in `pipeline`.
+
+- **`the_index_is_paged_out_while_storage_cannot_keep_up` failed.** 8 of 45 objects held pages, where over a quarter must. By reading, a receipt's put waits behind the large objects in storage that is short of bandwidth, and no more of a stream's index goes out until its last pages are recorded.
+  Beginning no upload while pages waited for their receipt gave 9 of 44, and failed too.
+- **Bug [142](142-stages-with-a-slow-registry.md) grew worse.** Its patient stages took 69 s instead of 58, and the mixed ones committed 2,130 events in two minutes instead of about 2,600.
+- By reading, it narrows the case and does not close it. The snapshots can fall between a receipt and its record, and a delayed put of an old receipt can overwrite a later one.
+
+A third form begins no upload while any listed object has waited a second for its receipt. It passes the paging test unchanged, and the storms of `--test seeds`. The patient stages then take 72 s.
+**So the attempt did not fail, and the loss is worse than that cost.** It was not merged because it was ready too late to be attacked, or run on real processes, and it changes the timing of all tiering.
 
 ## Attempt to break it
 

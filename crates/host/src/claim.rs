@@ -56,16 +56,6 @@ impl Claim {
         self.storage.note_log();
     }
 
-    /// See [`Badged::puts`].
-    pub fn puts(&self) -> u64 {
-        self.storage.puts()
-    }
-
-    /// No object may be recorded before this.
-    pub async fn await_receipt(&self, puts: u64) {
-        self.storage.await_receipt(puts).await
-    }
-
     pub fn allows_deletions(&self) -> bool {
         self.is_at_home.initialized() && self.is_unopposed.initialized()
     }
@@ -87,12 +77,11 @@ impl Claim {
         self.storage.require_not_overtaken()
     }
 
-    /// Fails if another cluster objects. `hosts_up` and `is_current` are as for the badge's renewal.
+    /// Fails if another cluster objects. `is_current` is as for the badge's renewal.
     pub async fn keep<F: Future<Output = Result<()>>>(
         &self,
         logs: &LogClient,
         boot: BootId,
-        hosts_up: impl Fn() -> usize,
         is_current: impl Fn() -> F,
     ) -> Result<Infallible> {
         let Self { env, registry, storage, .. } = self;
@@ -115,7 +104,7 @@ impl Claim {
             let at_home = async {
                 self.is_at_home.wait().await;
                 let questions = storage.answer_questions(registry, &spares_are_used);
-                futures::join!(questions, storage.keep_receipts(registry, hosts_up, is_current)).0
+                futures::join!(questions, storage.keep_receipts(registry, is_current)).0
             };
             tokio::select! {
                 biased;

@@ -158,7 +158,7 @@ pub async fn run(
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
-        failed = host.surroundings.claim.keep(&host.logs, boot, || host.hosts_up(), is_current) => failed,
+        failed = host.surroundings.claim.keep(&host.logs, boot, is_current) => failed,
         never = server.run(listener) => Ok(never),
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),

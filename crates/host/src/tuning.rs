@@ -240,11 +240,8 @@ pub const CHALLENGES: u32 = 10;
 pub const CHALLENGE_PATIENCE: Duration = CHALLENGE_INTERVAL.saturating_mul(2 * CHALLENGES);
 /// So many times can a whole cluster restart on storage that takes no put in between, and still delete there unaided.
 pub const SPARE_QUESTIONS: u8 = 4;
-/// A receipt that could not be given is tried again after this time. Hosts look at the storage's half as often.
+/// The storage has a receipt for an object within about this time.
 pub const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
-/// The objects that are put meanwhile share the next receipt. So all hosts together give at most a hundred a second,
-/// which takes a quarter as much of the registry as the manifests may.
-pub const RECEIPT_PAUSE_PER_HOST: Duration = Duration::from_millis(10);
 /// A host that is more generations behind than this must list the badges before each put.
 pub const KEPT_BADGES: u64 = 16;
 /// A sort of a name's old numbers waits for the log after so many pages, which are about a kilobyte each.

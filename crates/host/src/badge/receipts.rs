@@ -3,8 +3,6 @@
 //! Neither the object nor the next badge shows that, since a host that is killed leaves the same. So after every put the
 //! registry's *receipt* gets a higher number, and only then is that written to the storage. A higher one there is another
 //! registry's. A host that starts on such storage stops. One that is running puts and deletes nothing while it is so.
-//!
-//! A log counts on an object only once it has a receipt. A copy would take one without for a killed host's leftover, and delete it.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,11 +11,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use anabranch_model::{Error, Result};
 use anabranch_registry::records::{Salvage, StorageReceipt};
 use anabranch_registry::{Registry, Swap};
-use futures::future::{join, try_join};
-use tokio::sync::{Notify, watch};
+use futures::future::join;
+use tokio::sync::Notify;
 
 use super::{Badged, SLOT_PLACE, persist};
-use crate::tuning::{RECEIPT_INTERVAL, RECEIPT_PAUSE_PER_HOST};
+use crate::tuning::RECEIPT_INTERVAL;
 
 const RECEIPT: &str = "receipt";
 
@@ -27,15 +25,14 @@ pub(super) struct Receipts {
     named: AtomicU64,
     /// The storage had a higher one.
     is_overtaken: AtomicBool,
-    puts: AtomicU64,
-    /// How many of those have a receipt in the storage.
-    covered: watch::Sender<u64>,
+    /// An object has been put since the number was last raised.
+    is_owed: AtomicBool,
     due: Notify,
 }
 
 impl Receipts {
     pub fn note_put(&self) {
-        self.puts.fetch_add(1, SeqCst);
+        self.is_owed.store(true, SeqCst);
         self.due.notify_one();
     }
 
@@ -90,26 +87,10 @@ impl Badged {
         Ok(stored)
     }
 
-    /// How many objects this host has put.
-    pub fn puts(&self) -> u64 {
-        self.receipts.puts.load(SeqCst)
-    }
-
-    /// Returns once the storage has a receipt that was given after so many of them.
-    pub async fn await_receipt(&self, puts: u64) {
-        self.receipts
-            .covered
-            .subscribe()
-            .wait_for(|covered| *covered >= puts)
-            .await
-            .expect("this has the sender");
-    }
-
     /// A receipt is given only if `is_current` finds the registry so, or the right one would then be behind the storage.
     pub async fn keep_receipts<F: Future<Output = Result<()>>>(
         &self,
         registry: &Registry,
-        hosts_up: impl Fn() -> usize,
         is_current: impl Fn() -> F,
     ) -> Infallible {
         self.is_found[SLOT_PLACE].wait().await;
@@ -117,11 +98,10 @@ impl Badged {
             loop {
                 self.receipts.due.notified().await;
                 if let Err(error) = self.give_receipt(registry, &is_current).await {
-                    tracing::warn!(%error, "cannot give the storage a receipt, so the latest objects do not count yet");
+                    tracing::debug!(%error, "cannot give the storage a receipt yet");
                     self.receipts.due.notify_one();
                     self.env.sleep(RECEIPT_INTERVAL).await;
                 }
-                self.env.sleep(RECEIPT_PAUSE_PER_HOST * hosts_up() as u32).await;
             }
         };
         join(self.watch_receipts(registry), give).await.0
@@ -146,26 +126,27 @@ impl Badged {
         registry: &Registry,
         is_current: impl Fn() -> F,
     ) -> Result<()> {
-        let puts = self.puts();
-        let is_owed = puts > *self.receipts.covered.borrow();
-        let (last, ()) = try_join(registry.get::<StorageReceipt>(StorageReceipt::KEY), is_current()).await?;
-        let stored = self.compare_receipts(registry).await?;
-        self.require_not_overtaken()?;
-        let mut number = last.as_ref().map_or(0, |it| it.value.number);
-        if is_owed {
-            let own = StorageReceipt { number: number + 1 };
-            number = match registry.swap(StorageReceipt::KEY, last.map(|it| it.revision), &own).await? {
-                Swap::Written(_) => own.number,
-                // Whichever host has raised it meanwhile has done so for all, but may be killed before its put.
-                Swap::Conflict(Some(other)) if other.value.number > number => other.value.number,
-                Swap::Conflict(_) => return Err(Error::Unavailable("the registry has gone back".into())),
-            };
-            self.receipts.named.fetch_max(number, SeqCst);
+        let is_owed = self.receipts.is_owed.swap(false, SeqCst);
+        let raise = async {
+            let last = registry.get::<StorageReceipt>(StorageReceipt::KEY).await?;
+            // Whichever host raises it meanwhile does so for all.
+            self.env.sleep(RECEIPT_INTERVAL.mul_f64(self.env.random_fraction())).await;
+            is_current().await?;
+            let stored = self.compare_receipts(registry).await?;
+            self.require_not_overtaken()?;
+            let named = last.as_ref().map_or(0, |it| it.value.number);
+            if !is_owed {
+                return Ok((stored < named).then_some(named));
+            }
+            let own = StorageReceipt { number: named + 1 };
+            let swap = registry.swap(StorageReceipt::KEY, last.map(|it| it.revision), &own).await?;
+            // If the other host is killed before its put, this one then notices.
+            self.receipts.named.fetch_max(own.number, SeqCst);
+            Ok::<_, Error>(matches!(swap, Swap::Written(_)).then_some(own.number))
+        };
+        match raise.await.inspect_err(|_| _ = self.receipts.is_owed.fetch_or(is_owed, SeqCst))? {
+            Some(number) => self.write_slot(RECEIPT, number).await,
+            None => Ok(()),
         }
-        if stored < number {
-            self.write_slot(RECEIPT, number).await?;
-        }
-        self.receipts.covered.send_replace(puts);
-        Ok(())
     }
 }

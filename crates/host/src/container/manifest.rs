@@ -49,10 +49,6 @@ impl Updates {
         *self.asked.borrow()
     }
 
-    pub fn is_done(&self, request: u64) -> bool {
-        *self.done.borrow() >= request
-    }
-
     /// Returns once the manifest is no older than that request. It never does if a later owner has written one.
     pub async fn await_done(&self, request: u64) {
         self.done.subscribe().wait_for(|done| *done >= request).await.expect("this has the sender");

@@ -1,8 +1,7 @@
 //! Moves events from the log to long-term storage, shadows included, so that nothing pins the log.
 //!
-//! An object counts only when it is durable, the `manifest` lists it, the storage has a receipt for it, *and* a record
-//! names it. The log is truncated only when that record is durable too.
-//! Uploads overlap, and each stream's are recorded in the order in which they were planned.
+//! An object counts only when it is durable, the `manifest` lists it, *and* a record names it. The log is truncated only
+//! when that record is durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
 //!
 //! Pages of the index go out with a stream's events. An idle stream has none, and a wide one may never fill a page. So
 //! the index of all streams has a limit, beyond which the largest get objects for their pages alone.
@@ -67,15 +66,13 @@ impl Ingredients {
     }
 }
 
-/// An object that has been put, and waits for the manifest and its receipt.
+/// An object that has been put, and waits for the manifest.
 struct Uploaded {
     tiered: Tiered,
     /// For the cache, unless too many are waiting.
     blocks: Vec<Bytes>,
     /// To bring the manifest up to date.
     request: u64,
-    /// How many of the host's puts the receipt must cover.
-    puts: u64,
     took: Duration,
     ended: Instant,
 }
@@ -101,13 +98,8 @@ pub(super) async fn tier(container: Arc<Container>) {
             });
             paged_at = now;
         }
-        // In storage that is short of bandwidth, a receipt waits behind every object that was begun before it.
-        let is_receipt_late = uploaded.front().is_some_and(|it| {
-            now >= it.ended + MANIFEST_PATIENCE && container.manifest_updates.is_done(it.request)
-        });
         // The records that wait for the manifest are an index too, and cannot be paged out.
         while uploads.has_room()
-            && !is_receipt_late
             && uploaded_runs < settings.max_logged_extents()
             && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
         {
@@ -116,7 +108,7 @@ pub(super) async fn tier(container: Arc<Container>) {
         }
         let is_holding = divert_overdue(&container, now);
         let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
-        let listed = uploaded.front().map(|it| await_listing_and_receipt(&container, it));
+        let listed = uploaded.front().map(|it| container.manifest_updates.await_done(it.request));
         tokio::select! {
             biased;
             Some(()) = OptionFuture::from(listed) => {
@@ -135,22 +127,13 @@ pub(super) async fn tier(container: Arc<Container>) {
                     container.manifest_updates.ask()
                 });
                 uploaded_runs += tiered.run_count();
-                let puts = tiered.object.map_or(0, |_| container.claim.puts());
-                uploaded.push_back(Uploaded { tiered, blocks, request, puts, took, ended: env.now() });
+                uploaded.push_back(Uploaded { tiered, blocks, request, took, ended: env.now() });
             }
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
             () = env.sleep_until(look_at_index), if is_idle => {}
             () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
         }
-    }
-}
-
-/// A deleted stream's object needs no receipt, and must not hold up the records behind it while the storage is out.
-async fn await_listing_and_receipt(container: &Container, uploaded: &Uploaded) {
-    container.manifest_updates.await_done(uploaded.request).await;
-    if container.inspect(|state| state.shelves().contains_key(&uploaded.tiered.stream)) {
-        container.claim.await_receipt(uploaded.puts).await;
     }
 }
 
