@@ -120,7 +120,13 @@ So the *record* was made to wait, for the receipt and the manifest at once. A ho
 - By reading, it narrows the case and does not close it. The snapshots can fall between a receipt and its record, and a delayed put of an old receipt can overwrite a later one.
 
 A third form begins no upload while any listed object has waited a second for its receipt. It passes the paging test unchanged, and the storms of `--test seeds`. The patient stages then take 72 s.
-**So the attempt did not fail, and the loss is worse than that cost.** It was not merged because it was ready too late to be attacked, or run on real processes, and it changes the timing of all tiering.
+That form was merged as commit 6918ccd, since it fixed a loss. **It caused two new faults, and was undone.**
+
+- On real processes, with a slow registry, a patient worker made no commit in two minutes (`slow-registry`, seed 55197, secure). In three runs the longest waits were 63 s, 65 s and over 120 s. With the same seeds and without it, they were 17 to 33 s.
+- `a_worker_that_falls_behind_on_a_throttled_log_soon_commits_on_time_again` failed, with 8.3 s between two commits.
+
+A receipt takes several round trips to the registry and the storage, one after another, and a full log frees no room until they end. No way to shorten that was found in the time left.
+Those faults meet any cluster whose log is throttled. The loss needs a copy that is given the original's storage against the documents, and such a copy can still delete every object. So the old bug was judged the lesser.
 
 ## Attempt to break it
 
@@ -142,11 +148,11 @@ A further review looked for false alarms from the folders and the receipts, on 8
 No host stopped, and nothing waited for an operator. On a real file system it found [bug 137](137-folder-on-an-overlay.md). It only read the rest: no device number is used, and one log server's replaced disk leaves the others' claim.
 It ran no new copy, no reboot and no etcd. It agrees that the remainder cannot be closed, since a copy may be written back to the very same disks. It corrected conditions 1 and 3, which had promised too much.
 
-An independent review ran an early form of the wait for receipts, which was not merged, in the simulator: 3 and 12 hosts, three file stores and a log of 24 MB, with one seed.
+An independent review ran an early form of the wait for receipts in the simulator: 3 and 12 hosts, three file stores and a log of 24 MB, with one seed.
 It crashed a file store, cut one off from a host, damaged and lost the receipt, and slowed the registry and the storage. Tiering always resumed once the fault was over.
 Against the same code without the wait, writes took 60 to 70% longer with 100 ms of latency in the storage, and up to 30% longer under a cap on its bandwidth.
 
-Another attacked the present form, in the simulator only, and found neither a lasting stall nor a false alarm. It ran 60 seeds with one to five hosts and a log of 8 MB, under writes and transactions.
+Another attacked the third form, in the simulator only, and found neither a lasting stall nor a false alarm. It ran 60 seeds with one to five hosts and a log of 8 MB, under writes and transactions.
 Each drew ten faults: power cuts of the cluster or the registry, lost answers and writes of the registry, crashed and paused hosts, a lost log server, a lost or emptied receipt, and storage that was slow, cut off or took no puts.
 Every run tiered all its events, and no host stopped. Read-only clusters, deleted streams and hosts that are not at home were only read.
 
