@@ -51,6 +51,9 @@ One connection can now have more than 64 MB of them waiting. Its small calls, an
 An independent review only read the allowance for small appends. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.
 
 Another review ran the rule for large calls in the simulator, and found a stall. With 13 hosts of 512 MB and no controller, 150 appends of 750 KB to a new stream came on one connection. The relay now took over 64 MB of them, and so stopped reading that connection.
-A small append to an open stream then had no answer in a minute. Without the rule it was stored, so the rule had caused this. The review made the connection's limit count a body only while it is held. **Nobody else has attacked that repair.**
+A small append to an open stream then had no answer in a minute. Without the rule it was stored, so the rule had caused this. The review made the connection's limit count a body only while it is held.
 
 By reading, it found no unbounded use of memory: a body counts for as long as any part of it is held, and a lobby copies what it keeps.
+
+A third review only read that repair, and found nothing. A held body still counts for the connection and the server, and a waiting call's head and overhead count until it is answered.
+No call's bytes are taken off twice, since only a call that is already relayed stops counting, and such a call is never passed on.

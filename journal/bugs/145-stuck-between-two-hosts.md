@@ -29,4 +29,5 @@ Nothing.
 
 ## Attempt to break it
 
-No one has attacked it. It has run under [fresh seeds](../fresh-seeds.md).
+It has run under [fresh seeds](../fresh-seeds.md). An independent review kept a takeover stuck on every host for 20 minutes, with one further host frozen, dead or slow, on six seeds.
+There were six moves in each, and none in the last ten minutes. That host held nothing at the end, and work went on about a second after the links were mended. By reading, only hosts that are in touch with the leader are tried.

@@ -31,4 +31,5 @@ The second part alone mended only four of the eight seeds. A leader that does no
 
 ## Attempt to break it
 
-No one has attacked it. It has run under [fresh seeds](../fresh-seeds.md).
+It has run under [fresh seeds](../fresh-seeds.md). An independent review ran 66 cases with three to five hosts. One was silent or slow, and the others lacked storage or log servers, or were slow, at random.
+In most, the first then froze, died, or lost its storage or log servers. Of four writes a minute apart none took over 5 s, and no container moved in the last two minutes. Faults that come and go were not run.

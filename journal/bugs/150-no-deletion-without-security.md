@@ -1,6 +1,6 @@
 # Bug 150: without security, a stream could not be deleted while the controller's log was full
 
-Fixed. It lost nothing. The deletion, which would have freed the log, waited for long-term storage to return.
+This is fixed in part, and [the rest](#what-is-open) is **open**. It lost nothing. The deletion, which would have freed the log, waited for long-term storage to return.
 
 ## How it showed
 
@@ -26,7 +26,12 @@ since other clients may repeat them for as long as the log is full. Nothing chan
 
 Without security, a stalled log takes an entry from the reserve about once a second while such calls wait. The part for takeovers and for freeing room is not touched. No format or protocol changed.
 
-**Limit.** Clients that go on asking for request ids, as those that renew transactions do, can use up the listings' share in a long outage. A deletion then waits, as it did before. That is from reading, and was not run.
+## What is open
+
+Clients that go on asking for request ids or opening streams use up the listings' share in a long outage. A deletion then waits, as it did before. With a budget of 2 MB the share took about 80 entries.
+A worker that gives up on each renewal and tries again does this. One that waits for its renewal takes one entry. No fix was tried: without security, nothing tells a deletion's request id from another.
+
+Expected to fail: `a_stream_can_be_deleted_on_a_full_log_without_security_though_a_worker_has_kept_renewing`, in `control`.
 
 ## What failed on the way
 
@@ -34,4 +39,6 @@ The first failure was put down to [bug 136](136-new-leader-never-compacts.md) wi
 
 ## Attempt to break it
 
-None yet.
+An independent review ran twelve cases with and without the fix, on budgets of 768 KB to 2.3 MB, with snapshots of up to nearly a quarter of that. Eleven had clients that kept opening streams, asking for ids or deleting.
+Each had ten minutes on a full log and then 400 restarts of hosts, and some had restarts of the leader too. None of them was worse with the fix.
+It showed that the limit above is real, and found [bug 151](151-request-ids-use-up-the-reserve.md), which is older than the fix. By reading, neither share reaches the part for takeovers, and a secure cluster is not affected.

@@ -1,0 +1,28 @@
+# Bug 151: request ids that pile up on a full log use up the reserve
+
+This bug is **open**. It stalls writes. It is a way to [bug 23](23-reserve.md) that its fix left.
+
+## How it showed
+
+An independent review of [bug 150](150-no-deletion-without-security.md) asked the leader for request ids while long-term storage was out and the log was full, without waiting for the answers. Hosts restarted meanwhile.
+When storage returned, no write was acknowledged in ten minutes. It happens without that bug's fix too, and with security, where the caller had a node's certificate.
+
+The budget was 2 MB. It took 28,000 ids with 400 restarts, 120,000 with ten, or 300,000 with one, and not every seed failed. Without a restart, 300,000 did no harm.
+Restarting every node ended the stall in six runs of eight. Larger budgets and clients with tokens were not run.
+
+## Cause
+
+A full log turns away the calls that add to the controller's state, but not `NewRequestId`. Each adds a record to the open batch, and the next placement carries all of them into the reserve.
+The records also count towards the expected size of the next snapshot, which may keep servers from asking for one. That part is from reading.
+
+## What to do
+
+Restart every node. Raising the log servers' `--budget` should give the room back too, but was not run.
+
+## Why it is not fixed
+
+It was found after the code had been frozen for the last check.
+
+## Tests
+
+Expected to fail: `a_full_cluster_recovers_though_very_many_request_ids_were_asked_for_before_hosts_restarted`, in `control`.
