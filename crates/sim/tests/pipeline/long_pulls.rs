@@ -11,7 +11,7 @@ use anabranch_wire::calls::orders::Obey;
 use anabranch_world::World;
 
 use crate::raw::{Part, RawTransaction, call, peer_at};
-use crate::rig::{AGES, Rig, tiering_soon};
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 /// Both streams are in the cluster's one container.
 async fn with_neighbour(world: &World, mut tuning: Tuning, segments: u32) -> (Rig, Stream) {
@@ -94,6 +94,30 @@ fn more_unreadable_pieces_than_a_call_can_ask_for_hold_up_no_other_streams_pulls
         rig.deployment.finish("a scale", neighbour.scale(ScalePlan::To(2))).await;
         commit_and_merge(&rig, scaled).await;
         rig.require_waiting("a merge", transaction.wait_until_readable()).await;
+    });
+}
+
+/// Each of its events fills a reply and leaves no room for another piece, and every call brings it further.
+#[test]
+fn a_huge_piece_that_can_be_read_holds_up_no_other_streams_pulls() {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        tuning.host.bulk_window_bytes = 64 << 10;
+        let (rig, neighbour) = with_neighbour(&world, tuning, 2).await;
+        let mut transaction = rig.begin_filled(AGES, 0).await;
+        rig.deployment.finish("a flush", rig.fill_with(&mut transaction, 60, 100 << 10)).await;
+        rig.scale(1).await;
+        let scaled = flushed_to(&rig, &neighbour).await;
+        rig.deployment.finish("a scale", neighbour.scale(ScalePlan::To(2))).await;
+        rig.await_tiering().await;
+        rig.deployment.set_storage(Conditions { latency: SECOND / 2, ..Conditions::default() }).await;
+        rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
+
+        commit_and_merge(&rig, scaled).await;
+        rig.require_waiting("the huge merge", transaction.wait_until_readable()).await;
+
+        rig.deployment.set_storage(Conditions::default()).await;
+        assert_eq!(rig.audit().await, 60);
     });
 }
 
