@@ -3,13 +3,14 @@
 use std::pin::pin;
 
 use anabranch_client::{ScalePlan, TxnStatus};
-use anabranch_model::{MAX_PAYLOAD_BYTES, Offset};
+use anabranch_model::{MAX_PAYLOAD_BYTES, Offset, OrderNumber};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::orders::Obey;
 use anabranch_world::World;
 use futures::future::{join, try_join};
 
-use crate::raw::{Part, RawTransaction};
+use crate::raw::{Part, RawTransaction, peer_at};
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 const KEYS: u32 = 200;
@@ -203,6 +204,32 @@ fn pulls_wait_outside_a_full_log_and_go_on_at_the_pace_of_storage() {
         rig.deployment.set_storage(storing(50_000)).await;
         assert_eq!(rig.audit().await as u32, ROUNDS * KEYS);
         assert_eq!(world.count("log_server_full"), 0);
+    });
+}
+
+/// The controller asks for as long as a pull takes, and the log may be full for all of that time.
+#[test]
+fn a_question_about_waiting_orders_is_answered_again_without_the_log() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let txn = rig.commit_behind_a_stuck_pull(KEYS).await;
+        rig.require_waiting("a merge", rig.await_merges(txn)).await;
+        let container = rig.segments().await[0].container;
+        let owner = peer_at(&rig, &*rig.owner_of(container).await);
+        let (epoch, logged) = Default::default();
+        let question =
+            Obey { container, epoch, first: OrderNumber(0), orders: Vec::new(), logged, is_urgent: false };
+        let answer = rig.deployment.finish("a question", owner.call(&question)).await;
+
+        let stall = |is_stalled| {
+            rig.deployment.cluster.surviving_log_servers().for_each(|it| it.node.disk().stall(is_stalled));
+        };
+        stall(true);
+        let again = world.env().timeout(SECOND, owner.call(&question)).await;
+        assert_eq!(again, Some(Ok(answer)), "the same answer needed an entry of the log");
+        stall(false);
+        rig.deployment.set_storage(Conditions::default()).await;
+        assert_eq!(rig.audit().await, KEYS as usize);
     });
 }
 
