@@ -21,7 +21,8 @@ Restart every node. Raising the log servers' `--budget` should give the room bac
 
 ## Why it is not fixed
 
-It was found after the code had been frozen for the last check.
+It was found after the code had been frozen for the last check. One repair was tried, and not merged: a full log took only eight ids into each batch, apart from an administrator's.
+The test below and seven other cases then passed, but 50 ids a second with 1,200 restarts still stopped writes, even after every node was restarted. Five a second did not, with or without the fix of bug 150. Why it still failed was not traced.
 
 ## Tests
 
