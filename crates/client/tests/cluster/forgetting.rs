@@ -122,6 +122,38 @@ fn crash_while_forgetting(name: &'static str) {
     });
 }
 
+/// A flush would leave the numbers with the primary. Without one, only each container's marks say what it has stored.
+#[test]
+fn a_writer_that_never_flushed_is_forgotten_everywhere_or_nowhere_if_its_client_and_a_host_crash() {
+    for name in ["import", "export", "backfill", "replay"] {
+        at_every_step(async |cluster, host, steps| {
+            let (admin, node) = (cluster.stream("events", 3).await, cluster.world.node("till"));
+            let (mut writer, mut acks) = (admin.named_writer(name).await.unwrap(), Vec::new());
+            for number in 0..EVENTS {
+                acks.push(writer.write(Sequence(number + 1), key(number), payload(number)).await.unwrap());
+            }
+            futures::future::try_join_all(acks).await.unwrap();
+            let stream = cluster.client("till").await.stream("events").await.unwrap();
+            let paused = host.pause_after(steps);
+            let mut forget = node.env().spawn(async move { stream.forget_writer(name).await.unwrap() });
+            tokio::select! {
+                biased;
+                () = paused => {}
+                () = &mut forget => return false,
+            }
+            cluster.world.sleep(50 * MILLISECOND).await;
+            node.crash();
+            host.crash();
+            cluster.world.sleep(3 * SECOND).await;
+
+            let is_current = admin.named_writer(name).await.unwrap().generation() == writer.generation();
+            import_as(name, &admin, 0..EVENTS).await;
+            assert_eq!(read(&admin).await.len() as u64, if is_current { EVENTS } else { 2 * EVENTS });
+            true
+        });
+    }
+}
+
 #[test]
 fn a_forgotten_writer_cannot_begin_in_a_container_that_has_never_heard_of_it() {
     run_with(false, 3, 1, async |cluster| {
