@@ -167,6 +167,22 @@ fn a_forgotten_writer_cannot_begin_in_a_container_that_has_never_heard_of_it() {
     });
 }
 
+/// It has its term already, so it need not go to the primary before it registers with another container.
+#[test]
+fn a_writer_that_is_forgotten_after_its_first_event_registers_with_no_further_container() {
+    run_with(false, 3, 1, async |cluster| {
+        let stream = cluster.stream("events", 3).await;
+        for number in 0..EVENTS {
+            let mut writer = stream.named_writer("import").await.unwrap();
+            write(&mut writer, number..number + 1).await.unwrap();
+            stream.forget_writer("import").await.unwrap();
+            let ack = writer.write(Sequence(2), key(number + 1), payload(number + 1)).await.unwrap();
+            assert_eq!(ack.await.err(), Some(Error::WriterForgotten));
+            require_nothing_held(&cluster, &stream).await;
+        }
+    });
+}
+
 #[test]
 fn a_writer_that_is_still_running_when_it_is_forgotten_stops_and_leaves_nothing_in_any_container() {
     run_with(false, 3, 60, async |cluster| {
