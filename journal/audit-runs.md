@@ -4,6 +4,99 @@ These came before [the latest check of the promises](../docs/promises-checked.md
 All ran on one machine of 32 cores. Up to 274dc29 they had the `dev` profile, and other work kept the load at 20 to 310. Every run is here, failed ones included, but for some that were made while 18 of the scenarios were being written, whose record was lost.
 A storm's events are those in its final read. A scenario's are those that its load wrote, and its faults are its harmful steps, such as each kill.
 
+## From 9471e84d to 26c8a529
+
+All had a release build, and storms and `applications` had Python's clients. Commit 38bcc0bf was never merged: it is e2396c48 with the rule of bug 73 that makes new log servers wait. Those two had 8 cores, which a build shared for eight minutes.
+Commit 26c8a529 had a wait for receipts, as a fix of [bug 74](bugs/74-copy-of-a-running-cluster.md), which these runs helped to undo. It had 18 cores, but other work shared ten of them and left under 5% idle for most of that time.
+Scenarios had seeds from 55101 up. A number in brackets is how often one ran.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| 9471e84d | A storm, seed 5500003, with five copies | on | 35 | 2,350,056 | Passed |
+| 9471e84d | A storm, seed 5500251, with five copies | off | 35 | 1,765,898 | Passed |
+| 9471e84d | A storm, seed 5500006 | on | 35 | 2,213,357 | Passed |
+| 9471e84d | `hostile-client`, seed 55122 | on | 7 | 121,594 | **Failed:** bug 100. A flooded host was found slow, with 4 to 6% of the cores idle |
+| 9471e84d | `accepted-stale-registry`, `applications`, `failing-disks`, `five-copies`, `late-log-server`, `lost-log-server`, `many-hosts`, `moved-disks`, `no-controller`, `short-reads`, `slow-registry`, `stale-takeover`, `total-power-cuts`, `unwitnessed-stale-registry`, `wide-commits` | on | 151 | 4,576,524 | Passed |
+| 9471e84d | `changing-leaders`, `empty-folders`, `five-copies`, `large-event`, `lost-machines`, `restored-registry`, `s3`, `stale-registry`, `stale-takeover`, `unwitnessed-stale-registry` | off | 97 | 1,916,709 | Passed |
+| 38bcc0bf | A storm, seed 5500008 | off | 35 | 2,513,356 | Passed |
+| 38bcc0bf | `slow-registry`, seed 55197 | on | 2 | 340,036 | Passed. To test that diagnosis, with the clients of 26c8a529. No patient client waited over 23 s |
+| 38bcc0bf | `slow-registry`, seed 55274 | off | 2 | 453,224 | Passed. The same test, and 17 s |
+| 38bcc0bf | `slow-registry`, seed 55501 | on | 2 | 466,161 | Passed. The same test, and 33 s |
+| 38bcc0bf | `accepted-stale-registry`, `drains`, `failed-writers`, `late-log-server`, `long-outage`, `lost-log-server`, `lost-relay`, `restored-copy`, `stranger`, `unmounted-storage`, `used-numbers` | off | 56 | 676,601 | Passed |
+| 38bcc0bf | `commands`, `commit-without-hosts`, `contracts`, `doors`, `empty-file-store`, `empty-folders`, `five-copies`, `lost-host`, `lost-piece`, `lowered-budget`, `many-writers`, `old-storage`, `other-build`, `revocation`, `running-copy`, `shared-storage`, `small-appends`, `stale-registry`, `stale-takeover`, `tampering`, `unwitnessed-stale-registry` | on | 129 | 1,845,768 | Passed |
+| 26c8a529 | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 58 | 0 | Stopped and not judged, since the code had changed. Nothing had failed |
+| 26c8a529 | A storm, seed 8215 | on | 35 | 3,032,865 | Passed |
+| 26c8a529 | A storm, seed 5600001 | off | 35 | 2,259,391 | Passed |
+| 26c8a529 | A storm, seed 5600002 | on | 13 | 0 | Stopped and not judged, for the same reason |
+| 26c8a529 | `slow-registry`, seed 55197 | on | 2 | 956,810 | **Failed:** `Progress`, by the wait for receipts. A patient worker waited 39 s for one commit, and then over 97 s in one write |
+| 26c8a529 | `slow-registry`, seed 55274 | off | 2 | 1,144,865 | Passed, though a patient client waited 65 s |
+| 26c8a529 | `slow-registry`, seed 55501 | on | 2 | 1,026,068 | Passed, though a patient client waited 63 s |
+| 26c8a529 | `accepted-stale-registry`, `changing-leaders`, `commands`, `commit-without-hosts`, `contracts`, `damaged-disk-and-pause`, `doors`, `drains`, `empty-disk-and-pause`, `empty-folders`, `failed-writers`, `five-copies`, `frozen-standbys`, `hostile-client`, `large-event`, `late-appends`, `late-log-server`, `long-outage`, `lost-log-server`, `lost-machines`, `lost-piece`, `lost-relay`, `lowered-budget`, `many-writers`, `no-controller`, `old-disk-and-pause`, `other-build`, `restored-copy`, `restored-registry`, `revocation`, `running-copy`, `shared-storage`, `small-appends`, `stale-takeover`, `stranger`, `unmounted-storage`, `unwitnessed-stale-registry` | on | 231 | 2,153,128 | Passed |
+| 26c8a529 | `exposed-nodes` | off | 0 | 0 | Passed |
+
+That is 110 runs (8 of them storms), 964 faults (702 with security) and 29,812,411 events. Two failed, and two were stopped. No run that was judged lost, repeated or reordered an event.
+In the failed `slow-registry`, `StagesExactlyOnce` reported 160 unfinished lanes. Each was right as far as it went.
+
+## From 5479974 to 99013bb
+
+All but one had servers from a release build of the commit that is named, on 12 cores of a machine whose other 20 were busy, with at most three clusters at once. Builds shared those cores, for two or three minutes each and at the lowest priority.
+Two commits were not yet merged: b7bf3ed+ has the first fixes of bugs 113, 117 and 118, and 205eda8+ has the last of bug 118 and that of bug 132. Scenarios at 5479974 had a `dev` build of the audit. Storms and `applications` had Python's clients.
+A storm's events are those in its final read. A scenario's are those that its load wrote, without its own requests, and its faults are its harmful steps, such as each kill. Scenarios had seeds from 44101 up, unless another is named.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| 5479974 | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 54 | 5,908,193 | **Failed:** bug 110, though it had its first fix. A write waited over two minutes, and the stages did not catch up |
+| 5479974 | A storm of `--faults 18`, seed 3310013 | on | 24 | 1,468,971 | Passed |
+| 5479974 | A storm, seed 8215 | on | 35 | 3,013,145 | Passed |
+| 5479974 | `exposed-nodes`, `total-power-cuts`, `five-copies`, `wide-commits`, `many-hosts`, `other-build`, `lowered-budget`, `running-copy`, `restored-copy` | off | 72 | 1,831,210 | Passed |
+| 5479974 | `s3`, seed 44103 | off | 4 | 431,541 | **Failed:** `Progress`, by a fault of the new scenario. It ran moto under libfaketime, which left it about 22 requests a second |
+| 5479974 | `commit-without-hosts`, `failed-writers`, `many-writers`, `stranger`, `shared-storage` | on | 25 | 218,486 | Passed |
+| 5479974 | `lowered-budget`, seed 44105 | off | 1 | 5,590 | **Failed:** by a fault of the new scenario. It lowered 256 MB to 24, and log servers refused to start, as the guarantees say. It now starts at 64 MB |
+| 5479974 | A storm of `--faults 12 --failover-faults 0`, seed 7051 | on | 12 | 894,415 | Passed. A `dev` build that also logged the parts of each snapshot, for the diagnosis of bug 110 |
+| 5479974 | `large-event`, seed 44111 | off | 2 | 32,215 | Passed, though bug 117 was open. So it was given more load and larger events |
+| 5479974 | `small-appends`, seed 44112 | off | 2 | 0 | Passed, though bug 113 was open. So it was given 128 segments in one container |
+| 5479974 | `late-log-server`, seed 44113 | off | 1 | 10,268 | **Failed:** bug 119 |
+| 5479974 | `large-event`, seed 44111 | off | 2 | 93,633 | Passed. Its three events waited about 50 s in all, so it does not show bug 117 |
+| 5479974 | `small-appends`, seed 44112 | off | 1 | 0 | **Failed:** bug 113. Appends stopped after 496,000 |
+| 5479974 | `s3`, seed 44103 | off | 13 | 753,897 | Passed, with moto on the true clock and nothing else changed |
+| b7bf3ed+ | `small-appends`, seed 44112 | off | 2 | 0 | Passed, with the fix of bug 113 |
+| b7bf3ed+ | `large-event`, `applications`, `stale-registry`, `empty-file-store`, `accepted-stale-registry`, `short-reads`, `used-numbers`, `frozen-standbys`, `lost-log-server`, `host-without-registry`, `slow-registry`, `last-hosts-apart`, `leader-without-registry`, `lost-relay`, `power-cuts`, `commands`, `damaged-disk-and-pause`, `empty-disk-and-pause`, `restored-registry`, `host-cannot-write-registry`, `leader-cannot-write-registry`, `leader-cannot-write-registry`, `leader-cannot-write-registry`, `leader-cannot-write-registry`, `leader-cannot-write-registry`, `leader-cannot-write-registry` | off | 120 | 7,555,516 | Passed |
+| b7bf3ed+ | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 57 | 3,428,258 | **Failed:** bug 132. Until then every healing took 12 s at most, and the stages kept up |
+| b7bf3ed+ | `contracts`, `unmounted-storage`, `stale-takeover`, `unwitnessed-stale-registry`, `empty-folders`, `old-disk-and-pause`, `old-storage`, `long-outage`, `lost-host`, `changing-leaders`, `no-controller`, `late-appends`, `drains`, `moved-disks`, `lost-machines`, `lost-piece`, `failing-disks`, `doors`, `revocation`, `tampering` | on | 153 | 3,047,050 | Passed |
+| b7bf3ed+ | `hostile-client`, seed 44156 | on | 7 | 121,063 | **Failed:** bug 100. A build left no core idle, and a host and two leaders were found slow |
+| b7bf3ed+ | `leader-cannot-write-registry`, seed 44161 | off | 1 | 56,498 | **Failed:** bug 136. The other nine runs of it up to 659d726 were attempts to see that again |
+| 0612f1d | `running-copy`, `restored-copy`, `s3` | on | 24 | 1,377,520 | Passed |
+| 0612f1d | `shared-storage` | off | 2 | 47,525 | Passed |
+| 659d726 | `leader-cannot-write-registry`, `leader-cannot-write-registry`, `leader-cannot-write-registry`, `host-cannot-write-registry`, `unmounted-storage`, `old-storage` | off | 11 | 2,390,625 | Passed |
+| 659d726 | `used-numbers`, `total-power-cuts` | on | 22 | 623,820 | Passed |
+| 659d726 | A storm, seed 4410001 | on | 35 | 2,006,256 | Passed |
+| 659d726 | A storm, seed 4410003 | off | 35 | 1,870,946 | Passed |
+| 17e46f5 | `late-log-server`, seed 44113 | off | 1 | 16,120 | Passed, with the fix of bug 119 |
+| 17e46f5 | `late-log-server`, `stale-takeover`, `accepted-stale-registry`, `stale-registry`, `restored-registry`, `empty-folders`, `lost-log-server`, `five-copies`, `many-hosts`, `leader-without-registry`, `changing-leaders` | on | 72 | 1,561,795 | Passed |
+| 17e46f5 | `unwitnessed-stale-registry`, `old-disk-and-pause`, `last-hosts-apart` | off | 19 | 124,828 | Passed |
+| 17e46f5 | `hostile-client`, seed 21712 | on | 7 | 114,177 | Passed, with the fix of bug 100, while a build left few cores idle |
+| 205eda8+ | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 104 | 5,886,912 | Passed, for the first time. The longest healing took 38 s |
+| 205eda8+ | `drains`, `long-outage`, `lost-host`, `frozen-standbys`, `no-controller`, `leader-cannot-write-registry`, `stranger`, `contracts`, `late-appends`, `lost-piece`, `commit-without-hosts`, `failed-writers`, `many-writers`, `empty-file-store`, `failing-disks`, `moved-disks`, `lost-machines`, `host-cannot-write-registry` | off | 129 | 3,944,582 | Passed |
+| 205eda8+ | `slow-registry`, seed 44183 | on | 2 | 2,169,259 | **Failed:** bug 142. The stages took over two minutes to catch up |
+| 205eda8+ | `host-without-registry`, `applications`, `commands`, `lost-relay`, `wide-commits`, `lowered-budget`, `small-appends`, `large-event`, `other-build`, `short-reads`, `power-cuts`, `damaged-disk-and-pause`, `empty-disk-and-pause` | on | 92 | 2,325,015 | Passed |
+| 41bca45 | A storm, seed 4410010 | on | 35 | 2,368,848 | Passed |
+| 41bca45 | A storm, seed 4410015 | off | 35 | 1,973,725 | Passed |
+| 41bca45 | `leader-cannot-write-registry`, seed 44161 | off | 1 | 471,379 | Passed, with the fix of bug 136 |
+| 41bca45 | `stale-takeover`, `accepted-stale-registry`, `small-appends`, `restored-registry`, `lost-log-server`, `empty-folders`, `restored-copy`, `changing-leaders` | off | 43 | 432,203 | Passed |
+| 41bca45 | `unwitnessed-stale-registry`, `stale-registry`, `late-log-server`, `no-controller`, `running-copy` | on | 29 | 81,168 | Passed |
+| 41bca45 | `hostile-client`, seed 44156 | on | 7 | 117,502 | Passed, with the latest fix of bug 100, while a build left few cores idle |
+| 99013bb | `accepted-stale-registry`, `doors`, `tampering`, `revocation` | on | 22 | 668,047 | Passed |
+| 99013bb | `applications`, `many-hosts`, `total-power-cuts`, `used-numbers`, `host-without-registry`, `leader-without-registry` | off | 47 | 2,430,444 | Passed |
+| 99013bb | A storm of `--faults 18`, seed 3310013 | on | 24 | 1,418,405 | Passed |
+| 99013bb | A storm, seed 4410021 | off | 35 | 2,037,718 | Passed |
+| 99013bb | A storm, seed 4410022 | on | 35 | 2,394,189 | Passed |
+
+That is 169 runs (13 of them storms), 1,456 faults (877 with security) and 67,722,957 events. 9 failed, two of them by faults of new scenarios. No run that was judged lost, repeated or reordered an event. A scenario that stalled had no final read, so it was judged only for progress.
+Where the stages did not catch up, `StagesExactlyOnce` reported their lanes too. Every one of those lanes was right as far as it went.
+
+Seed 7051 passed its 104 faults once, in 20 minutes. By then its snapshots took about a fifth of the budget, and were still growing. [Progress is promised](../docs/guarantees.md#not-promised) only up to a quarter, so a much longer storm would probably stall.
+Bug 136 was a race that showed in one run of ten, so the pass with its fix proves little. Its test in the simulator does more.
+
 ## From 8387e64 to b54fe3d
 
 All had a release build of the commit that is named, on 14 cores of a machine whose other 18 were busy, with at most three clusters at once. The simulator had three of those cores during most runs at 8387e64. Storms and `applications` had Python's clients.
