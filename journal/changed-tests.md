@@ -295,3 +295,16 @@ Someone else read that change, and agrees.
 ### Where the clients' scenarios begin
 
 `FIRST_SEED` moved from `storms.rs` to `run_with`, so that a run of later seeds need not start the clusters of all before them. Without the variable, the seeds are the same. Someone else read the diff, and agrees.
+
+### A full log whose servers are not equally full
+
+`storage_slows_then_stops_then_everything_restarts_and_the_backlog_drains_unaided` failed once, on a very busy machine. It waited for every log server to have under a 16th of its room left, which is 12 MB. One had 2.7 MB, and the others 17.2 MB each.
+Writers stop when the fullest server of their log has a 64th left, so the others could never get there. Nothing promises that servers fill evenly.
+
+Freezing one log server for 3 to 5 s, some time before the outage, reproduced it in 3 of 10 runs. One left 2.9, 17.8 and 17.8 MB. In two of them, a trace showed that all three servers had the same truncations, and the same live bytes to within 0.2%.
+The server that had been frozen was given what it had missed later, so 11 and 16 MB of old entries lay among newer ones. These were truncated, but a file is free only once all of its entries are, and another log still had entries in each.
+So that server used up to two more files of 8 MB. The failed run's files were not kept, so this cause is inferred for it.
+
+The test now waits until every container's log has a server with under a 64th left. Each server must also be under a 16th, or use at least as much room as the whole backlog.
+That is four times as strict for the fullest server, so the takeovers now begin with writers stopped. It no longer bounds how much emptier the others are, if they use that much. The later wait for full speed still requires that the logs' servers get their room back.
+The wait took 15 to 20 s of its 120. The limits, the workload and the other steps are the same. With a frozen server that left 2.8, 34.1 and 34.1 MB, the whole test passes.

@@ -4,8 +4,10 @@ use std::iter::zip;
 
 use anabranch_client::{Client, Status, Stream, StreamSettings};
 use anabranch_drills::{Load, Shape, Site};
+use anabranch_model::LogId;
 use anabranch_processes::{Plan, Role, wait_for};
 use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::control::{LogServerStatus, LogStatus};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 
@@ -36,8 +38,22 @@ pub fn require_within_budgets(site: &Site) -> Result<()> {
     Ok(())
 }
 
-fn is_nearly_full(status: &Status) -> bool {
-    status.log_servers.iter().all(|it| it.room.is_some_and(|room| room.free_bytes < room.total_bytes / 16))
+/// Writers stop when the fullest server of their log has a 64th of its room left. The others may keep more, since room
+/// comes back in whole files, and one that has fallen behind has its entries in another order. But each has the backlog.
+fn is_full(status: &Status) -> bool {
+    let servers = &status.log_servers;
+    let has_under = |server: &LogServerStatus, share| {
+        server.room.is_some_and(|room| room.free_bytes < room.total_bytes / share)
+    };
+    let is_stopped =
+        |log: &LogStatus| servers.iter().any(|it| log.servers.contains(&it.name) && has_under(it, 64));
+    let reports = status.hosts.iter().flat_map(|host| &host.containers);
+    let backlog_bytes: u64 = reports.map(|it| it.backlog_bytes).sum();
+    let holds_backlog = |server: &LogServerStatus| {
+        server.room.is_some_and(|room| room.total_bytes - room.free_bytes >= backlog_bytes)
+    };
+    let stopped = status.logs.iter().filter(|it| it.log != LogId::Controller && is_stopped(it));
+    stopped.count() == status.hosts.len() && servers.iter().all(|it| has_under(it, 16) || holds_backlog(it))
 }
 
 #[test]
@@ -53,7 +69,7 @@ fn storage_slows_then_stops_then_everything_restarts_and_the_backlog_drains_unai
     require_within_budgets(&site)?;
 
     site.set_storage(Conditions { outage: true, ..Conditions::default() })?;
-    site.wait_until("the log to fill", is_nearly_full)?;
+    site.wait_until("the log to fill", is_full)?;
     require_within_budgets(&site)?;
     site.host(0).kill()?;
     site.wait_until_replaced(0)?;
