@@ -26,7 +26,7 @@ These are from 3,000 seeds of 10 s each, on that network.
 | hosts wrongly found slow | 24 | 24 |
 | runs in which a container moved | 31 | 27 |
 
-So most such moves remain, and come from verdicts of slowness. Another shift of the draws can fail the older test again.
+So most such moves remain, and come from verdicts of slowness. A later shift of the draws made seed 3 of the older test fail again, with a move away and back. That test passed at 52adcb5, and is now expected to fail, with its seeds and limits unchanged.
 
 ## What failed on the way
 
