@@ -1,11 +1,43 @@
 # What the fixes cost
 
-The fixes in [bugs/](bugs) were kept whatever they cost. On the `pipeline` workload, **the score fell by about 10%**, and the logs write about 15% more bytes.
+The fixes in [bugs/](bugs) were kept whatever they cost. On the `pipeline` workload, **the median score fell by 23%**, in runs that differ widely, and the logs write about 15% more bytes.
 Nothing was tuned, and the cost has not been traced to particular fixes.
 
 ## Speed
 
-Commit 52adcb5 is before the fixes, and 587ad4e is after nearly all of them. The two ran in turn, three times each and with no warm-up, on a virtual machine
+### After all the fixes
+
+Commit 85ddd46 has the final code of the servers and clients. It ran in turn with 52adcb5, three times each and with no warm-up, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its physical host was shared.
+Each run was of `pipeline` and then of `fast-failover`, with the commands [below](#earlier-measurements). None had a violation.
+
+| run | commit | `pipeline`: `score` | `ack_p99_ms` | `commit_p99_ms` | `stall_s` | `log_bytes_per_byte` | limits missed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 52adcb5 | 27,507 | 13.2 | 25.8 | 0.044 | 3.78 | |
+| 2 | 85ddd46 | 24,357 | 13.9 | 31.9 | 0.061 | 4.46 | |
+| 3 | 52adcb5 | 28,770 | 14.1 | 90.6 | 0.105 | 3.86 | |
+| 4 | 85ddd46 | 21,205 | 20.0 | 59.9 | 0.098 | 4.46 | `ack_p99_ms` |
+| 5 | 52adcb5 | 18,348 | 28.6 | 98.7 | 0.109 | 3.91 | `ack_p99_ms`, `read_p99_ms` |
+| 6 | 85ddd46 | 21,007 | 15.6 | 54.4 | 0.061 | 4.52 | |
+| median before | | 27,507 | 14.1 | 90.6 | 0.105 | 3.86 | |
+| median after | | 21,205 | 15.6 | 54.4 | 0.061 | 4.46 | |
+
+| run | commit | `fast-failover`: `score` | `ack_p99_ms` | `commit_p99_ms` | `stall_s` | `commit_stall_s` | limits missed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 52adcb5 | 11,027 | 53.4 | 101.7 | 0.53 | 0.23 | `ack_p99_ms`, `commit_p99_ms` |
+| 2 | 85ddd46 | 9,840 | 28.5 | 51.4 | 0.45 | 0.10 | `ack_p99_ms` |
+| 3 | 52adcb5 | 10,073 | 16.4 | 32.8 | 0.49 | 0.10 | |
+| 4 | 85ddd46 | 7,410 | 23.4 | 46.8 | 0.64 | 0.17 | |
+| 5 | 52adcb5 | 8,501 | 72.0 | 137.3 | 0.49 | 0.46 | `ack_p99_ms`, `ack_p999_ms`, `commit_p99_ms`, `commit_stall_s` |
+| 6 | 85ddd46 | 8,205 | 17.2 | 30.1 | 0.54 | 0.10 | |
+| median before | | 10,073 | 53.4 | 101.7 | 0.49 | 0.23 | |
+| median after | | 8,205 | 23.4 | 46.8 | 0.54 | 0.10 | |
+
+The median scores fell by 23% and 19%. But the ranges overlap, so the size is rough. In the first pair, where the machine's cores waited least for its host, both fell by 11%. The further bytes in the logs show in every run of `pipeline`.
+The latencies and stalls are too noisy to show a change.
+
+### Earlier measurements
+
+Commit 52adcb5 is before the fixes, and 587ad4e is after the first of them. The two ran in turn, three times each and with no warm-up, on a virtual machine
 with 32 AMD EPYC cores that ran nothing else. Its physical host was shared. To repeat this, run the following in a checkout of each commit:
 
 ```
@@ -30,8 +62,6 @@ Every run verified all of its 2,400,843 events. The score is events for each CPU
 - Each run after the fixes is worse than each run before them in score, in both latencies and in bytes written to logs. Three runs give the size only roughly: the scores before the fixes differ by 10% among themselves.
 - Run 6 had a stall of 152 ms, and its acknowledgements took 86 ms at p99.9, against a limit of 100 ms. The other runs took 16 to 19 ms. The cause is not known, and may be the machine or a fix.
 - The medians of the clients' CPU time went from 152 to 164 s, and those of the fullest log server's disk from 772 to 872 MB.
-
-`pipeline` has not been measured since 587ad4e.
 
 `fast-failover` ran in the same way against 8a5ab3c, which has most of the later fixes. Every run verified all of its 3,682,839 events, had 8 takeovers and no violation, and wrote 4.7 bytes to logs for each byte.
 **All six runs missed a limit of latency,** with and without the fixes. The machine's physical host was busy, and its cores waited for it for 270 to 900 s in each run.
