@@ -314,3 +314,5 @@ Someone else read the change, and agrees that it is as strict where the store pr
 
 `run_without_faults_has_no_takeover_even_on_a_slow_network` fails on its last seed since the last fixes shifted the draws: a container moves away and back. That is what [bug 144](bugs/144-late-messages-move-containers.md) describes, for which three fixes were tried and undone.
 The test is now marked as expected to fail with exactly that outcome, which is two moves and no takeover of the controller's log. Its seeds, times and assertions are the same. It cannot tell which seed had the moves.
+An independent review read the change and the failing run's output, in which seeds 0 to 2 pass and seed 3 fails only the last assertion, after its events were audited. It accepts the mark as a record of an open bug, and not as a replacement that is as strict.
+Two moves in an earlier seed would now pass and skip the later seeds, and the test no longer shows that the partial fix is needed. Any other failure still fails it. The review did not trace which verdict caused the moves.

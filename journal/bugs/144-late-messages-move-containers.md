@@ -59,7 +59,7 @@ More probes would give the same evidence sooner, at a cost in CPU time on every 
 
 All are in the controller's crate.
 
-- The older test is unchanged, and fails without the fix.
+- The older test failed without the fix and passed with it, until the draws shifted again. It is now expected to fail.
 - `link_that_stalled_while_a_host_still_answered_does_not_hasten_its_verdict` is a unit test of the rule. It was not run without the fix.
 - `no_container_moves_in_a_thousand_runs_on_a_slow_network` is expected to fail.
 
