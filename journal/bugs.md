@@ -333,7 +333,7 @@ The README's [known issues](../README.md#known-issues) list the bugs that are op
 | where | what happens |
 | --- | --- |
 | the audit, seed 7051 with `--faults 46`, at 4719101, on an overloaded machine | A host was found silent while connections were being reset, and was still called sick two minutes after that had ended, so `node wait` did not return. No other promise was broken. It is not diagnosed. A guess is that a verdict is lifted only while most observers have no complaint at all, which overload may never allow. That rule has since been changed, but this run has not been repeated. |
-| the audit, seed 7051 with `--faults 104`, at fce263f, with 100 runnable threads on 20 cores | One hasty administrator, whose deadlines are at most 1.5 s, finished nothing in 120 s. The patient clients all made progress. Neither run reached the round in which this seed first stalled. |
+| the audit, seed 7051 with `--faults 104`, at fce263f, with 100 runnable threads on 20 cores | One hasty administrator, whose deadlines are at most 1.5 s, finished nothing in 120 s. The patient clients all made progress. Neither run reached the round in which this seed first stalled. A later stall of this kind was [the audit's own doing](changed-tests.md#the-audit-hasty-administrators-on-a-slow-machine). |
 | `pipeline` 5000872, at de37c48 | The last reading takes longer than the scenario allows, and given longer it ends with every promise kept. Hosts have 256 KB of memory and objects of 1 MB, so the cache keeps no block, and 2,420 are fetched in 140 s. The `anabranch` command never makes objects larger than a 48th of the memory. |
 | `load_finds_the_nodes_that_still_work_when_random_links_break`, which is [bug 67](bugs/67-slow-failovers.md) | With up to a quarter of all links among the nodes broken, nothing should wait for over 100 ms after the first 3 s. About one seed in a hundred still misses that, for the reasons in the bug's file. |
 | the audit, seed 8215, at 8ce390c | One member of etcd ended by itself with a panic, which the audit counts as a failure. It is not diagnosed. |

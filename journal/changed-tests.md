@@ -316,3 +316,18 @@ Someone else read the change, and agrees that it is as strict where the store pr
 The test is now marked as expected to fail with exactly that outcome, which is two moves and no takeover of the controller's log. Its seeds, times and assertions are the same. It cannot tell which seed had the moves.
 An independent review read the change and the failing run's output, in which seeds 0 to 2 pass and seed 3 fails only the last assertion, after its events were audited. It accepts the mark as a record of an open bug, and not as a replacement that is as strict.
 Two moves in an earlier seed would now pass and skip the later seeds, and the test no longer shows that the partial fix is needed. Any other failure still fails it. The review did not trace which verdict caused the moves.
+
+### The audit: hasty administrators on a slow machine
+
+`anabranch-audit run --seed 2 --faults 6` broke `Progress` before its first fault, in a dev build with a load of 150 to 250 on 16 cores. The hasty Rust client that reuses a writer's name completed no cycle in 120 s. Every other client made progress, the patient ones within 18.4 s.
+
+The audit was wrong. A cycle opens a stream, forgets the name, opens and flushes it up to three times, and reads back. Each step must meet one deadline of 50 to 1,500 ms, and the audit itself cuts the connection for a quarter of the calls that it picks. It picks each kind of call every 400 ms, so on a slow machine it picks nearly all.
+
+- In that record, a forget that succeeded took 0.79 s at the median and 2.35 s at the 90th percentile, against a mean deadline of 0.78 s.
+- The client began 57 cycles, which failed at different steps. 24 ended with a connection closed or silent, which is what the audit's cuts look like, and 20 with no answer in time. Six had forgotten the name at its primary, and seven got as far as writing under it again.
+- The same load on four busy cores showed it again. The hasty Rust client completed 6 cycles of 36, and its patient twin 11 of 11. The hasty HTTP client failed 58 in a row, and then completed its first one without deadlines in 8.4 s, under the same name.
+
+Now a hasty administrator that has been awaited for 60 s goes on without deadlines, and with none of its calls picked, until it completes something. It keeps its stream, its name and whatever its failed cycles left there, and is then hasty again.
+The limit of 120 s, the seed and the faults are the same, and so is every run in which no wait reaches 60 s. With that client made to hang at its forget, the run still breaks `Progress` at 120 s.
+
+The audit no longer requires that an administrator's whole cycle ever meets a deadline of 1.5 s, which the store does not promise. Hasty writers, transactions and workers must still meet theirs, mortal ones must finish within a life, and patient ones over HTTP need a cycle with no broken call. So a machine that is slow enough can still fail the run.

@@ -87,6 +87,8 @@ pub struct Shared {
 struct Pulse {
     /// When the actor began the latest thing that it completed.
     began: Time,
+    /// It has been awaited for long, and has completed nothing since.
+    is_overdue: bool,
     last_error: Option<String>,
     /// How many of its lives have failed since then with each error, less its numbers.
     errors: BTreeMap<String, usize>,
@@ -205,6 +207,20 @@ impl Shared {
             .collect()
     }
 
+    pub fn mark_overdue(&self, since: Time) {
+        self.pulses.lock().values_mut().for_each(|pulse| pulse.is_overdue = pulse.began < since);
+    }
+
+    fn is_overdue(&self, name: &str) -> bool {
+        self.pulses.lock()[name].is_overdue
+    }
+
+    async fn wait_while_overdue(&self, name: &str) {
+        while self.is_overdue(name) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// Says so if `last` has yet to get all that was written to `first`, which is at least `written` events.
     pub fn undrained(&self, first: Topic, last: Topic, written: u64) -> Vec<String> {
         let followed = self.followed.lock();
@@ -280,6 +296,7 @@ impl Life {
         let mut pulses = self.shared.pulses.lock();
         let pulse = pulses.get_mut(&*self.name).expect("every actor has a pulse");
         pulse.began = pulse.began.max(began);
+        pulse.is_overdue = false;
         pulse.errors.clear();
     }
 
@@ -337,6 +354,14 @@ pub fn start<A: Actor>(
         loop {
             // Now and then a life is long, so that even a slow machine gets something done in one.
             let lifespan = Duration::from_millis(rng.u64(200..4000) * if rng.u8(..8) == 0 { 4 } else { 1 });
+            // An administrator's cycle is many calls, of which the picker breaks some. On a slow machine they may never
+            // all meet a hasty deadline. So one that is overdue has neither trouble until it completes a cycle.
+            let is_reprieved = A::IS_ADMINISTRATOR && temper == Temper::Hasty && shared.is_overdue(&name);
+            let temper = if is_reprieved { Temper::Patient } else { temper };
+            picker.set_paused(is_reprieved);
+            if is_reprieved {
+                println!("{name} is overdue, and tries without deadlines");
+            }
             let live = async {
                 let token = actor.token().or(shared.token());
                 let through = (A::IS_ADMINISTRATOR || fastrand::bool()).then_some(&picker);
@@ -351,6 +376,7 @@ pub fn start<A: Actor>(
                     biased;
                     _ = stop.wait_for(|&stop| stop) => None,
                     () = tokio::time::sleep(lifespan), if temper == Temper::Mortal => Some(Ok(())),
+                    () = shared.wait_while_overdue(&name), if is_reprieved => Some(Ok(())),
                     result = live => Some(result),
                 }
             });

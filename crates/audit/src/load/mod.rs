@@ -39,6 +39,8 @@ use crate::rights::Guise;
 
 /// Long enough that only a hang reaches it, however slow the machine.
 pub const STALLED_AFTER: Duration = Duration::from_secs(120);
+/// A hasty administrator that has been awaited for this long tries without deadlines or broken calls.
+const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 /// For the final read of a run that has failed already, which only adds evidence.
 const LAST_LOOK: Duration = Duration::from_secs(15);
 /// Of each temper, for each stream.
@@ -280,8 +282,11 @@ impl Load {
     /// Waits until every actor has done something that it began after this call, or records those that have not.
     /// `meanwhile` is told who they are.
     pub fn require_progress(&self, mut meanwhile: impl FnMut(&[String]) -> Result<()>) -> Result<bool> {
-        let since = self.recorder().now();
+        let (since, start) = (self.recorder().now(), Instant::now());
         self.require(|| {
+            if start.elapsed() > OVERDUE_AFTER {
+                self.shared.mark_overdue(since);
+            }
             let idle = self.shared.idle_since(since);
             meanwhile(&idle).map(|()| idle)
         })

@@ -6,6 +6,7 @@
 mod connection;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
@@ -60,16 +61,24 @@ pub struct Picker {
     redelivery: Arc<Redelivery>,
     rng: Mutex<Rng>,
     last_picked: Mutex<FxHashMap<&'static str, Instant>>,
+    is_paused: AtomicBool,
 }
 
 impl Picker {
     pub fn new(redelivery: &Arc<Redelivery>, rng: Rng) -> Arc<Self> {
-        Arc::new(Self { redelivery: redelivery.clone(), rng: Mutex::new(rng), last_picked: Mutex::default() })
+        let (last_picked, is_paused) = Default::default();
+        Arc::new(Self { redelivery: redelivery.clone(), rng: Mutex::new(rng), last_picked, is_paused })
+    }
+
+    /// Copies of calls that it has already picked are still delivered.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Relaxed);
     }
 
     pub fn pick(&self, call: &'static str) -> Option<Fate> {
         let mut last_picked = self.last_picked.lock();
         if last_picked.get(call).is_some_and(|last| last.elapsed() < PICK_EVERY)
+            || self.is_paused.load(Relaxed)
             || self.redelivery.runtime.lock().is_none()
         {
             return None;
