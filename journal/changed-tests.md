@@ -331,3 +331,4 @@ Now a hasty administrator that has been awaited for 60 s goes on without deadlin
 The limit of 120 s, the seed and the faults are the same, and so is every run in which no wait reaches 60 s. With that client made to hang at its forget, the run still breaks `Progress` at 120 s.
 
 The audit no longer requires that an administrator's whole cycle ever meets a deadline of 1.5 s, which the store does not promise. Hasty writers, transactions and workers must still meet theirs, mortal ones must finish within a life, and patient ones over HTTP need a cycle with no broken call. So a machine that is slow enough can still fail the run.
+Someone else read the change, and accepts it: it drops only a demand that the store never promised to meet, and a hang still fails. It would no longer catch a call that can never finish within 1.5 s.
