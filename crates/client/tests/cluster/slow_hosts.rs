@@ -254,6 +254,32 @@ fn no_call_on_a_commits_path_waits_for_a_gateway_that_is_cut_off() {
     requests_are_prompt_whichever_gateway(|cluster, host| cluster.isolate(host));
 }
 
+/// A transaction soon gives up asking for a map if its own is only seconds old, but not if that is too old to trust.
+#[test]
+fn a_transaction_whose_map_is_minutes_old_does_not_wait_for_a_frozen_gateway() {
+    run(1, async |cluster| {
+        let world = &cluster.world;
+        cluster.stream("user", 1).await;
+        let clients = join_all((0..4 * HOSTS).map(|_| cluster.client("newcomer"))).await;
+        let streams = join_all(clients.iter().map(async |client| client.stream("user").await.unwrap())).await;
+        world.sleep(90 * SECOND).await;
+        for (host, users) in cluster.hosts.iter().zip(Vec::from_iter(clients.iter().zip(&streams)).chunks(4))
+        {
+            let idle = join_all(users.iter().map(|(client, _)| client.begin(60 * SECOND))).await;
+            host.pause();
+            let began = world.elapsed();
+            let writes = users.iter().zip(idle).map(async |((_, stream), transaction)| {
+                transaction.unwrap().write(stream, "key", "dropped").await.unwrap();
+            });
+            join_all(writes).await;
+            let took = world.elapsed() - began;
+            assert!(took < LIMIT, "{took:?}");
+            host.resume();
+        }
+        assert!(world.count("commit_request_repeated") > 0, "no client had a frozen gateway");
+    });
+}
+
 #[test]
 fn a_request_goes_first_through_a_host_that_has_just_answered() {
     run(1, async |cluster| {
