@@ -355,6 +355,28 @@ fn terminals_leave_a_home_that_is_cut_off_within_two_seconds() {
     });
 }
 
+/// The owner writes to its log as soon as a first append waits for an opening. If it did not, it would find out only
+/// later, by other means, that it is cut off.
+#[test]
+fn terminals_leave_a_home_that_is_cut_off_soon_after_their_first_append() {
+    run_on(8, 3, async |cluster| {
+        cluster.stream("events", 8).await;
+        let terminals = (0..80).map(async |number| {
+            let stream = cluster.client("terminal").await.stream("events").await.unwrap();
+            cluster.world.sleep(SECOND + MILLISECOND * 10 * number as u32).await;
+            let sent = cluster.world.elapsed();
+            write(&stream, number..number + 1).await;
+            let took = cluster.world.elapsed() - sent;
+            assert!(took < SECOND * 3 / 2, "{took:?}");
+        });
+        let strike = async {
+            cluster.world.sleep(SECOND).await;
+            cluster.isolate(&cluster.hosts[7]);
+        };
+        futures::join!(join_all(terminals), strike);
+    });
+}
+
 #[test]
 fn terminals_open_no_connection_when_a_host_other_than_their_home_crashes() {
     run(3, async |cluster| {
