@@ -17,7 +17,7 @@ The leader remembers on which hosts it has tried since the container was last se
 
 ## Tests
 
-`a_stuck_takeover_comes_to_try_the_only_host_that_can_finish_it`, in `control`. Each of four hosts in turn is the able one. It fails without the fix. Seed 51000169 passes with it.
+`a_stuck_takeover_comes_to_try_the_only_host_that_can_finish_it`, in `control`. Each of four hosts in turn is the able one. Without the fix, one of the four cases made no progress in ten minutes. Seed 51000169 passes with it.
 
 ## Cost
 

@@ -4,7 +4,7 @@ This is fixed. It lost nothing.
 
 ## How it showed
 
-In 8 of about 1,250 fresh seeds of `work_goes_on_among_distant_racks_after_long_outages_of_storage`, old events could not be read, and nothing was tiered.
+In 8 of 1,473 fresh seeds of `work_goes_on_among_distant_racks_after_long_outages_of_storage`, old events could not be read, and nothing was tiered.
 They were 51000375, 51000464, 51000632, 51000638, 51000797, 51000898, 51000971 and 51001148. The usual case was a host that reached all that it needed, but had been found silent or slow by the other hosts, which lacked the storage.
 
 ## Causes

@@ -6,6 +6,7 @@ This bug is **open**. It loses nothing. It comes from the fixes of [bug 73](73-n
 
 Seed 51001607 of `work_goes_on_whenever_a_working_set_is_left` acknowledged no write for ten minutes. The registry's answers were 738 ms late. The leader lost its link to one log server of three, and rolled to the other two.
 One of those was then lost. The standby that took over reached both servers that were left, and waited for good for the third. Progress is promised with a quorum.
+In all it stalled 3 of 11,600 [fresh seeds](../fresh-seeds.md), each with a registry that was over half a second late.
 
 ## Cause
 

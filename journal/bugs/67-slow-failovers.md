@@ -43,8 +43,8 @@ In the test of random links, 13 of 40 fresh seeds missed a limit before these fi
   Later changes drew other links at that seed, so a test makes such a split by hand. It stalled for 8 s at each of three seeds. In the one that was traced, the last move came 4 s after the split.
   So most of the stall comes after the duel. Probably the clients keep the routes of the side that lost, whose hosts hear of no later ones. That was not confirmed.
 - The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches. This has a test.
-- The same happens though a standby reaches those servers and a host with storage, unless it reaches more hosts than the leader does. A leader cannot tell that storage answers a host which it does not hear, and standbys do not ask.
-  [Fresh seeds](../fresh-seeds.md) of lasting faults met this about once in 400. No fix was tried. It has a test: `a_leader_whose_hosts_lack_storage_gives_way_to_a_standby_that_reaches_as_many_and_a_better_one`, in `control`.
+- The same happens though a standby reaches those servers and a host with storage, unless it reaches more hosts than the leader does. Hosts that are gone count against the standby. A leader cannot tell that storage answers a host which it does not hear, and standbys do not ask.
+  [Fresh seeds](../fresh-seeds.md) of lasting faults among racks met this 7 times in 4,200. No fix was tried. It has a test: `a_leader_whose_hosts_lack_storage_gives_way_to_a_standby_that_reaches_as_many_and_a_better_one`, in `control`.
 - If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
 - A leader that lacks both the registry and an owner for some container tells standbys only the first, so it is replaced some seconds later. This is from reading.
 
