@@ -235,6 +235,18 @@ fn an_abandoned_commit_must_be_refused() {
     assert_eq!(answered(Answer::Unknown), [Breach::WrongOutcome]);
 }
 
+/// The run stopped before the worker's replacement had joined, so the store had no reason to refuse.
+#[test]
+#[should_panic(expected = "a right answer is held against the store")] // Known bug 152
+fn an_abandoned_commit_may_succeed_if_the_run_stops_before_its_worker_is_replaced() {
+    let breaches = breaches(|history| {
+        history.notes.ending = Some(Ending { at: at(10), drained: false, parts: 1 });
+        history.attempts[2] =
+            Attempt { request: Request::LateCommit, answered: at(11), ..history.attempts[2] };
+    });
+    assert!(!breaches.contains(&Breach::WrongOutcome), "a right answer is held against the store");
+}
+
 #[test]
 fn rejects_damage_strangers_wrong_balances_and_missing_acknowledgements() {
     let last = |history: &mut History| of(history, Reader::Tail(0))[5].digest = Digest(1);
