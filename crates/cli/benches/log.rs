@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Parts, Urgency};
+use anabranch_ledger::{Log, LogClient, LogSettings, Parts, SpaceClass};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use anabranch_processes::{Flags, Launcher, Node, Port, Role};
@@ -141,7 +141,7 @@ async fn write_round(env: &Env, log: &Log) -> Result<f64> {
             env.sleep(TICK).await;
         }
         log.ready().await?;
-        log.append(Bytes::new(), body(log.next(), ENTRY_BYTES), Urgency::Data);
+        log.append(Bytes::new(), body(log.next(), ENTRY_BYTES), SpaceClass::Data);
         if done % TRUNCATE_EVERY == 0 {
             let start = Lsn((first.0 + done).saturating_sub(entries));
             log.truncate(start, start);
@@ -167,7 +167,7 @@ async fn write_lightly(env: &Env, log: &Log, entry_bytes: usize) -> Result<Vec<f
             }
             () = env.sleep_until(began + TICK * sent), if sent < LIGHT_TICKS => {
                 let (body, at) = (body(log.next(), entry_bytes), env.now());
-                in_flight.push_back((log.append(Bytes::new(), body, Urgency::Data), at));
+                in_flight.push_back((log.append(Bytes::new(), body, SpaceClass::Data), at));
                 sent += 1;
             }
         }

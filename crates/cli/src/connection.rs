@@ -53,7 +53,7 @@ impl ClientArgs {
         let outcome = runtime.block_on(async {
             let env = Env::real();
             let credentials = self.credentials()?;
-            self.require_a_host(&env.with_shield(credentials.clone())).await?;
+            self.require_a_host(&env.with_tls(credentials.clone())).await?;
             let deadline = Some(self.wait);
             let settings = Settings {
                 credentials,
@@ -73,7 +73,7 @@ impl ClientArgs {
     pub fn run_as_node(&self, command: impl AsyncFnOnce(&Env, Output) -> Result<()>) -> Result<()> {
         let certs = self.certs.as_deref().map(NodeCerts::load).transpose()?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let env = Env::real().with_shield(certs);
+            let env = Env::real().with_tls(certs);
             let outcome = env.timeout(self.wait, command(&env, Output { json: self.json })).await;
             let advice =
                 "Check --registry, and --certs if the cluster is secure. It is safe to run this again";

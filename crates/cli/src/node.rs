@@ -77,7 +77,7 @@ impl NodeArgs {
                 runtime
             }
         };
-        run_until_stopped(runtime, async |env| role(env.with_shield(self.certs.clone())).await)
+        run_until_stopped(runtime, async |env| role(env.with_tls(self.certs.clone())).await)
     }
 
     pub fn certs(&self) -> Option<&NodeCerts> {

@@ -11,7 +11,7 @@ use anabranch_model::{Address, LedgerNumber, LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use anabranch_processes::Process;
 use anabranch_wire::calls::log_server::{
-    Append, Entry, Fence, LogStart, MAX_ENTRY_BYTES, Parts, Read, Stored, Survey, Tail, Urgency,
+    Append, Entry, Fence, GetReplicaStatus, LogStart, MAX_ENTRY_BYTES, Parts, Read, SpaceClass, Stored, Tail,
 };
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use bytes::Bytes;
@@ -51,7 +51,7 @@ impl Cluster {
     /// Starts the log server, and fences its ledger.
     async fn log_server(&self) -> Server {
         let mut process = Process::start_node(self.command("a", &self.data_dir())).unwrap();
-        let settings = PeerSettings { cluster: None, patience: Duration::from_secs(120) };
+        let settings = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(120) };
         let peer = Peer::new(&Env::real(), process.listening().unwrap(), settings);
         let tail = peer.call(&Fence { log: LOG, owner: OWNER, ledger: LEDGER }).await.unwrap().unwrap();
         Server { _process: process, peer, tail }
@@ -79,7 +79,7 @@ impl Server {
             boot: self.tail.identity.boot,
             first: Lsn(0),
             acknowledged: Lsn(0),
-            urgency: Urgency::Data,
+            urgency: SpaceClass::Data,
             entry: entry.info,
         };
         self.peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]).await.unwrap().0
@@ -142,7 +142,7 @@ async fn the_folder_stays_within_its_budget_as_files_are_used_again() {
         assert!(cluster.files().values().map(Vec::len).sum::<usize>() <= BUDGET_BYTES);
         assert_eq!(server.read_from(start).await.len() as u64, next - start);
         let start = LogStart { ledger: LEDGER, lsn: Lsn(next) };
-        server.peer.call(&Survey { start, ..Survey::of(LOG) }).await.unwrap();
+        server.peer.call(&GetReplicaStatus { start, ..GetReplicaStatus::of(LOG) }).await.unwrap();
     }
 }
 

@@ -44,8 +44,7 @@ impl Client {
     }
 
     pub async fn connect_with(env: &Env, addresses: &[Address], settings: Settings) -> Result<Self> {
-        let hosts =
-            Hosts::connect(&env.with_shield(settings.credentials.clone()), addresses, settings).await?;
+        let hosts = Hosts::connect(&env.with_tls(settings.credentials.clone()), addresses, settings).await?;
         Ok(Self { buffer: Buffer::new(hosts.settings.write_buffer_bytes), hosts, streams: Arc::default() })
     }
 
@@ -223,7 +222,7 @@ impl Client {
         let mut streams = self.streams.lock();
         streams.retain(|_, stream| stream.strong_count() > 0);
         if let Some(state) = streams.get(&map.stream).and_then(Weak::upgrade) {
-            state.atlas.learn(map);
+            state.map_cache.learn(map);
             return Stream(state);
         }
         let stream = Stream::new(&self.hosts, &self.buffer, name, map);

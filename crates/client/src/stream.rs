@@ -12,7 +12,7 @@ use anabranch_wire::calls::control::{
 };
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 
-use crate::append::{Atlas, Name};
+use crate::append::{Name, SegmentMapCache};
 use crate::hosts::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{Allowance, NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
@@ -23,14 +23,14 @@ pub struct Stream(pub(crate) Arc<StreamState>);
 
 pub(crate) struct StreamState {
     name: StreamName,
-    pub atlas: Arc<Atlas>,
+    pub map_cache: Arc<SegmentMapCache>,
     outlet: Outlet,
 }
 
 impl Stream {
     pub(crate) fn new(hosts: &Arc<Hosts>, buffer: &Buffer, name: StreamName, map: StreamMap) -> Self {
-        let atlas = Arc::new(Atlas::new(hosts, map));
-        Self(Arc::new(StreamState { name, outlet: Outlet::anonymous(&atlas, buffer), atlas }))
+        let map_cache = Arc::new(SegmentMapCache::new(hosts, map));
+        Self(Arc::new(StreamState { name, outlet: Outlet::anonymous(&map_cache, buffer), map_cache }))
     }
 
     pub fn name(&self) -> &StreamName {
@@ -38,7 +38,7 @@ impl Stream {
     }
 
     pub fn id(&self) -> StreamId {
-        self.0.atlas.stream
+        self.0.map_cache.stream
     }
 
     /// A writer with an identity of its own. Making one is cheap, and tells the store nothing.
@@ -49,24 +49,24 @@ impl Stream {
     /// A writer that numbers its own events, and so can replay them after a restart.
     pub async fn named_writer(&self, name: &str) -> Result<NamedWriter> {
         let map = self.map().await?;
-        NamedWriter::open(&self.0.outlet, map, Name::find(&self.0.atlas, name).await?.open().await?).await
+        NamedWriter::open(&self.0.outlet, map, Name::find(&self.0.map_cache, name).await?.open().await?).await
     }
 
     /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten.
     pub async fn resume_writer(&self, name: &str, generation: WriterGeneration) -> Result<NamedWriter> {
-        let (map, name) = (self.map().await?, Name::find(&self.0.atlas, name).await?);
+        let (map, name) = (self.map().await?, Name::find(&self.0.map_cache, name).await?);
         NamedWriter::open(&self.0.outlet, map, name.resume(generation)).await
     }
 
     /// Frees what the store remembers of a named writer, and stops any process that still has it open. The name starts
     /// afresh when it is next opened, so anything that it then replays is stored again.
     pub async fn forget_writer(&self, name: &str) -> Result<()> {
-        Name::find(&self.0.atlas, name).await?.forget(None).await
+        Name::find(&self.0.map_cache, name).await?.forget(None).await
     }
 
     /// As [`Stream::forget_writer`], but it spares any later generation.
     pub async fn forget_writer_generation(&self, name: &str, generation: WriterGeneration) -> Result<()> {
-        Name::find(&self.0.atlas, name).await?.forget(Some(generation)).await
+        Name::find(&self.0.map_cache, name).await?.forget(Some(generation)).await
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader> {
@@ -102,12 +102,12 @@ impl Stream {
     pub async fn map(&self) -> Result<Arc<StreamMap>> {
         let map = self.hosts().query(&OpenStream { name: self.name().clone() }).await?;
         self.require_same(map.stream)?;
-        Ok(self.0.atlas.learn(map))
+        Ok(self.0.map_cache.learn(map))
     }
 
     /// Its segments in the latest epoch that this client has heard of.
     pub fn known_map(&self) -> Arc<StreamMap> {
-        self.0.atlas.map()
+        self.0.map_cache.map()
     }
 
     pub async fn describe(&self) -> Result<StreamDescription> {
@@ -125,7 +125,7 @@ impl Stream {
                 let (route, name) = (hosts.route(Need::Relay(container))?, self.name().clone());
                 let request =
                     ListSegments { relayed: route.direct, container, stream: self.id(), name, after };
-                hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+                hosts.await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
             };
             let page = retry_query(&hosts.env, hosts.settings.call_deadline, list).await?;
             segments.extend(&page);
@@ -162,7 +162,7 @@ impl Stream {
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.
     pub async fn scale(&self, plan: ScalePlan) -> Result<Arc<StreamMap>> {
         let request = |request_id| Scale { request_id, stream: self.id(), plan: plan.clone() };
-        Ok(self.0.atlas.learn(self.hosts().change(request).await?))
+        Ok(self.0.map_cache.learn(self.hosts().change(request).await?))
     }
 
     /// Deletes the stream, its events and its groups. No write that begins after this returns is acknowledged.
@@ -173,11 +173,11 @@ impl Stream {
     /// One try at [`Stream::map`], which waits for no slow host.
     pub(crate) async fn refresh_map(&self, probe: Probe) {
         let map = self.hosts().call_hedged(&OpenStream { name: self.name().clone() }, probe).await;
-        map.ok().filter(|map| map.stream == self.id()).map(|map| self.0.atlas.learn(map));
+        map.ok().filter(|map| map.stream == self.id()).map(|map| self.0.map_cache.learn(map));
     }
 
     pub(crate) fn hosts(&self) -> &Arc<Hosts> {
-        &self.0.atlas.hosts
+        &self.0.map_cache.hosts
     }
 
     fn require_same(&self, named: StreamId) -> Result<()> {

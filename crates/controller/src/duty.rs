@@ -3,57 +3,60 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anabranch_model::LogId;
-use anabranch_platform::{Checkup, Env, Metric};
-use anabranch_wire::calls::standby::Standing;
+use anabranch_platform::{Env, HealthReport, Metric};
+use anabranch_wire::calls::standby::LeaderStatus;
 
 #[derive(Clone, PartialEq, Eq)]
-pub enum Duty {
+pub enum ControllerRole {
     Seeking,
     Following,
     /// With what it is waiting for, if it has had to wait.
     TakingOver(Option<String>),
-    Leading(Standing),
+    Leading(LeaderStatus),
 }
 
-pub struct Post(Arc<Mutex<Duty>>);
+pub struct RoleCell(Arc<Mutex<ControllerRole>>);
 
-impl Post {
+impl RoleCell {
     pub fn new(env: &Env) -> Self {
-        let duty = Arc::new(Mutex::new(Duty::Seeking));
-        let seen = Arc::downgrade(&duty);
-        env.vitals().examine_with(move || Some(Self(seen.upgrade()?).duty().checkup()));
-        Self(duty)
+        let role = Arc::new(Mutex::new(ControllerRole::Seeking));
+        let seen = Arc::downgrade(&role);
+        env.metrics().examine_with(move || Some(Self(seen.upgrade()?).role().health_report()));
+        Self(role)
     }
 
     /// Gives whether that is a change.
-    pub fn take_up(&self, duty: Duty) -> bool {
-        std::mem::replace(&mut *self.duty(), duty.clone()) != duty
+    pub fn take_up(&self, role: ControllerRole) -> bool {
+        std::mem::replace(&mut *self.role(), role.clone()) != role
     }
 
     /// What its takeover last had to wait for.
     pub fn awaited(&self) -> Option<String> {
-        if let Duty::TakingOver(what) = &*self.duty() { what.clone() } else { None }
+        if let ControllerRole::TakingOver(what) = &*self.role() { what.clone() } else { None }
     }
 
-    fn duty(&self) -> MutexGuard<'_, Duty> {
+    fn role(&self) -> MutexGuard<'_, ControllerRole> {
         self.0.lock().expect("nothing panics with the lock")
     }
 }
 
-impl Duty {
-    fn checkup(&self) -> Checkup {
+impl ControllerRole {
+    fn health_report(&self) -> HealthReport {
         let obstacle = match self {
             Self::Following
-            | Self::Leading(Standing::Sound | Standing::WithoutOwner | Standing::WithoutRegistry) => None,
+            | Self::Leading(
+                LeaderStatus::Sound | LeaderStatus::WithoutOwner | LeaderStatus::WithoutRegistry,
+            ) => None,
             Self::Seeking => Some("it hears from no leader".into()),
-            Self::TakingOver(None) | Self::Leading(Standing::TakingOver | Standing::Waiting { .. }) => {
+            Self::TakingOver(None)
+            | Self::Leading(LeaderStatus::TakingOver | LeaderStatus::Waiting { .. }) => {
                 Some("it is taking over".into())
             }
             Self::TakingOver(Some(what)) => Some(format!("it is taking over, and waiting for {what}")),
-            Self::Leading(Standing::WithoutQuorum | Standing::CannotRoll) => {
+            Self::Leading(LeaderStatus::WithoutQuorum | LeaderStatus::CannotRoll) => {
                 Some("it leads, but has too few log servers".into())
             }
-            Self::Leading(Standing::WithoutHosts) => Some("it leads, but reaches no host".into()),
+            Self::Leading(LeaderStatus::WithoutHosts) => Some("it leads, but reaches no host".into()),
         };
         let readings = vec![
             Metric::LEADING.is(matches!(self, Self::Leading(_))),
@@ -61,6 +64,6 @@ impl Duty {
                 .is(matches!(self, Self::TakingOver(Some(_))))
                 .of("log", LogId::Controller),
         ];
-        Checkup { obstacles: obstacle.into_iter().collect(), readings }
+        HealthReport { obstacles: obstacle.into_iter().collect(), readings }
     }
 }

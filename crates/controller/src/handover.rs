@@ -16,7 +16,7 @@ use anabranch_wire::rpc::Peer;
 use futures::StreamExt;
 use futures::future::join_all;
 
-use crate::leader::{Surroundings, host_records};
+use crate::leader::{ControllerContext, host_records};
 
 /// In settle times. There may be no other host for a container, and the leader's own trouble must end all the same.
 const LONGEST_WAIT: u32 = 6;
@@ -54,14 +54,14 @@ impl Handover {
 }
 
 /// Waits until no host that this controller cannot reach has a container, or until the `leader` cannot see to that.
-pub async fn prepare(around: &Surroundings, leader: &Peer) {
-    let Surroundings { env, peers, settings, .. } = around;
+pub async fn prepare(context: &ControllerContext, leader: &Peer) {
+    let ControllerContext { env, peers, settings, .. } = context;
     let if_unheard = async |HostRecord { name, address, .. }: HostRecord| {
-        let answer = env.timeout(settings.patience, peers.node(&name, &address).call(&Probe)).await;
+        let answer = env.timeout(settings.rpc_timeout, peers.node(&name, &address).call(&Probe)).await;
         answer.is_none_or(|it| it.is_err()).then_some(name)
     };
     let vacate = async {
-        let records = pin!(host_records(around.clone())).next().await.unwrap_or_default();
+        let records = pin!(host_records(context.clone())).next().await.unwrap_or_default();
         loop {
             let unheard = join_all(records.iter().cloned().map(if_unheard)).await;
             let hosts = Vec::from_iter(unheard.into_iter().flatten());

@@ -11,14 +11,17 @@ use anabranch_registry::Swap;
 use anabranch_registry::records::Heartbeat;
 use tokio::sync::watch;
 
-use crate::leader::Surroundings;
+use crate::leader::ControllerContext;
 
 /// In patiences, of which there is one between two beats.
 const TIMEOUT_FACTOR: u32 = 2;
 
 /// Beats during each `contested` term: while its containers are first being placed, and then while all are served.
-pub async fn beat(around: Surroundings, mut contested: watch::Receiver<Option<OwnerEpoch>>) -> Infallible {
-    let Surroundings { env, registry, settings, serves_all, .. } = &around;
+pub async fn beat(
+    context: ControllerContext,
+    mut contested: watch::Receiver<Option<OwnerEpoch>>,
+) -> Infallible {
+    let ControllerContext { env, registry, settings, serves_all, .. } = &context;
     let mut revision = None;
     loop {
         let Ok(Some(epoch)) = contested.wait_for(Option::is_some).await.map(|it| *it) else {
@@ -26,7 +29,7 @@ pub async fn beat(around: Surroundings, mut contested: watch::Receiver<Option<Ow
         };
         let began = env.now();
         while *contested.borrow() == Some(epoch) {
-            if serves_all.load(Relaxed) || env.now() - began < settings.takeover_patience {
+            if serves_all.load(Relaxed) || env.now() - began < settings.takeover_timeout {
                 match registry.swap(Heartbeat::KEY, revision, &Heartbeat { epoch, nonce: env.random() }).await
                 {
                     Ok(Swap::Written(written)) => revision = Some(written),
@@ -34,14 +37,14 @@ pub async fn beat(around: Surroundings, mut contested: watch::Receiver<Option<Ow
                     Err(error) => tracing::warn!(%error, "the registry refused a heartbeat"),
                 }
             }
-            env.sleep(settings.patience).await;
+            env.sleep(settings.rpc_timeout).await;
         }
     }
 }
 
 /// Whether the owner of `epoch` is beating. One that never has is not waited for.
-pub async fn is_beating(around: &Surroundings, epoch: OwnerEpoch) -> bool {
-    let Surroundings { env, registry, settings, .. } = around;
+pub async fn is_beating(context: &ControllerContext, epoch: OwnerEpoch) -> bool {
+    let ControllerContext { env, registry, settings, .. } = context;
     let last_beat = async || {
         let found = registry.get::<Heartbeat>(Heartbeat::KEY).await.ok()??;
         (found.value.epoch == epoch).then_some(found.revision)
@@ -53,5 +56,5 @@ pub async fn is_beating(around: &Surroundings, epoch: OwnerEpoch) -> bool {
         }
         Some(())
     };
-    env.timeout(settings.patience * TIMEOUT_FACTOR, next_beat).await.flatten().is_some()
+    env.timeout(settings.rpc_timeout * TIMEOUT_FACTOR, next_beat).await.flatten().is_some()
 }

@@ -12,14 +12,14 @@ use crate::SegmentMemory;
 const LOG_SHARE: u64 = 12;
 /// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
 const MIN_STATE_BYTES: u64 = 512 << 10;
-/// Several observers that agree need only this share of the patience that one does.
+/// Several observers that agree need only this share of the timeout that one does.
 const SILENCE_SHARE: f64 = 3.0 / 8.0;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// How long a host or the leader may be silent before it gets a last chance of a quarter as long again.
-    pub patience: Duration,
-    /// The leader may be silent for one more `patience` for each this many bytes that servers keep for its snapshot.
+    pub rpc_timeout: Duration,
+    /// The leader may be silent for one more `rpc_timeout` for each this many bytes that servers keep for its snapshot.
     pub snapshot_bytes_per_timeout: u64,
     /// The grain of timeouts, of reports on links, and of sharing out a group's keys.
     pub tick: Duration,
@@ -28,7 +28,7 @@ pub struct Settings {
     /// How often hosts report their load.
     pub report_interval: Duration,
     /// How long a container may be unable to serve before another host is given a try.
-    pub takeover_patience: Duration,
+    pub takeover_timeout: Duration,
     /// How long a host must have been up to be given its containers back, or other hosts' segments. A verdict
     /// stands for at least as long.
     pub settle_time: Duration,
@@ -137,19 +137,19 @@ impl Settings {
     /// a snapshot, and must not be replaced for that, or so would its successor be.
     pub(crate) fn silence_timeout(&self, snapshot_bytes: u64) -> Duration {
         let timeouts = snapshot_bytes as f64 / self.snapshot_bytes_per_timeout as f64;
-        self.patience.mul_f64(SILENCE_SHARE + timeouts)
+        self.rpc_timeout.mul_f64(SILENCE_SHARE + timeouts)
     }
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            patience: Duration::from_millis(800),
+            rpc_timeout: Duration::from_millis(800),
             snapshot_bytes_per_timeout: 64 << 20,
             tick: Duration::from_millis(100),
             time_slice: Duration::from_millis(10),
             report_interval: Duration::from_millis(500),
-            takeover_patience: Duration::from_secs(5),
+            takeover_timeout: Duration::from_secs(5),
             settle_time: Duration::from_secs(5),
             max_sick_hosts: usize::MAX,
             retire_time: Duration::from_secs(120),

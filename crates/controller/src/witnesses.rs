@@ -14,13 +14,13 @@ use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{GetOutcome, GetStatus};
 use anabranch_wire::calls::health::{Component, Probe, Verdict};
 use anabranch_wire::calls::orders::Phase;
-use anabranch_wire::calls::standby::Standing;
+use anabranch_wire::calls::standby::LeaderStatus;
 use anabranch_wire::rpc::Peer;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
-use crate::leader::{Surroundings, follow_links, host_records};
+use crate::leader::{ControllerContext, follow_links, host_records};
 use crate::policy::Health;
 
 /// A majority is left when three of them fail.
@@ -45,42 +45,42 @@ fn others(hosts: &[HostRecord]) -> Vec<(NodeName, Address)> {
 /// If this controller, or a leader that it heard, `lacked_an_owner` for some container in the last term, the majority
 /// that it reaches is likely to be of little use. Then a leader that may reach the other hosts is spared too.
 pub async fn find_fault(
-    around: &Surroundings,
+    context: &ControllerContext,
     leader: &Address,
-    standing: watch::Receiver<Standing>,
+    standing: watch::Receiver<LeaderStatus>,
     slow_from: Instant,
     lacked_an_owner: bool,
 ) -> Verdict {
     tokio::select! {
         biased;
-        verdict = hear_witnesses(around, leader, standing.clone(), slow_from, lacked_an_owner) => verdict,
-        () = find_needed_host(around, leader, standing, slow_from) => Verdict::CutOffFromHosts,
+        verdict = hear_witnesses(context, leader, standing.clone(), slow_from, lacked_an_owner) => verdict,
+        () = find_needed_host(context, leader, standing, slow_from) => Verdict::CutOffFromHosts,
     }
 }
 
 /// Waits until the leader lacks hosts that can serve, and a host that is no witness reaches this controller and not it.
 async fn find_needed_host(
-    around: &Surroundings,
+    context: &ControllerContext,
     leader: &Address,
-    mut standing: watch::Receiver<Standing>,
+    mut standing: watch::Receiver<LeaderStatus>,
     slow_from: Instant,
 ) {
-    let Surroundings { env, settings, snapshot_bytes, .. } = around;
+    let ControllerContext { env, settings, snapshot_bytes, .. } = context;
     let subject = Component::Controller(leader.clone());
     loop {
         let present = *standing.borrow_and_update();
         let search = async {
             let from = match present {
-                Standing::WithoutHosts => env.now() + settings.patience,
-                Standing::WithoutOwner => slow_from,
+                LeaderStatus::WithoutHosts => env.now() + settings.rpc_timeout,
+                LeaderStatus::WithoutOwner => slow_from,
                 _ => return std::future::pending().await,
             };
             let (mut records, (sender, mut reports)) =
-                (pin!(host_records(around.clone())), mpsc::unbounded_channel());
+                (pin!(host_records(context.clone())), mpsc::unbounded_channel());
             let have_probed = |(host, address): (NodeName, Address)| {
-                let (sender, peer) = (sender.clone(), around.peers.node(&host, &address));
+                let (sender, peer) = (sender.clone(), context.peers.node(&host, &address));
                 let deliver = move |links| drop(sender.send(links));
-                env.spawn(follow_links(around.clone(), peer, Some(leader.clone()), deliver))
+                env.spawn(follow_links(context.clone(), peer, Some(leader.clone()), deliver))
             };
             let mut _probes = Vec::new();
             loop {
@@ -93,7 +93,7 @@ async fn find_needed_host(
                     Some(links) = reports.recv() => links,
                 };
                 let long = Some(2 * settings.silence_timeout(snapshot_bytes.load(Relaxed)));
-                let is_needed = present == Standing::WithoutHosts
+                let is_needed = present == LeaderStatus::WithoutHosts
                     || links.iter().any(|it| it.subject == subject && it.unanswered_age >= long);
                 if is_needed && env.now() >= from {
                     return;
@@ -109,21 +109,21 @@ async fn find_needed_host(
 }
 
 async fn hear_witnesses(
-    around: &Surroundings,
+    context: &ControllerContext,
     leader: &Address,
-    standing: watch::Receiver<Standing>,
+    standing: watch::Receiver<LeaderStatus>,
     slow_from: Instant,
     lacked_an_owner: bool,
 ) -> Verdict {
-    let Surroundings { env, settings, snapshot_bytes, logs, .. } = around;
+    let ControllerContext { env, settings, snapshot_bytes, logs, .. } = context;
     let (mut records, (sender, mut reports)) =
-        (pin!(host_records(around.clone())), mpsc::unbounded_channel());
+        (pin!(host_records(context.clone())), mpsc::unbounded_channel());
     let have_probed = |controller: &Address, witnesses: &[(NodeName, Address)]| {
         Vec::from_iter(witnesses.iter().cloned().map(|(host, address)| {
             let sender = sender.clone();
-            let peer = around.peers.node(&host, &address);
+            let peer = context.peers.node(&host, &address);
             let deliver = move |links| drop(sender.send((host.clone(), links)));
-            env.spawn(follow_links(around.clone(), peer, Some(controller.clone()), deliver))
+            env.spawn(follow_links(context.clone(), peer, Some(controller.clone()), deliver))
         }))
     };
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
@@ -146,9 +146,9 @@ async fn hear_witnesses(
         let now = env.now();
         heard_at.entry(host.clone()).and_modify(|at| *at = now);
         health.record(Component::Host(host), &links, now);
-        let patience = settings.patience + health.shortage_grace();
-        let silent = heard_at.iter().filter(|(_, at)| now > **at + patience);
-        around.silent_witnesses.send_replace(silent.map(|(host, _)| host.clone()).collect());
+        let rpc_timeout = settings.rpc_timeout + health.shortage_grace();
+        let silent = heard_at.iter().filter(|(_, at)| now > **at + rpc_timeout);
+        context.silent_witnesses.send_replace(silent.map(|(host, _)| host.clone()).collect());
         let evidence =
             health.evidence(BTreeSet::new(), settings.silence_timeout(snapshot_bytes.load(Relaxed)), now);
         let [leader, itself] = [leader, logs.address()].map(|it| Component::Controller(it.clone()));
@@ -178,75 +178,82 @@ async fn hear_witnesses(
         cut_since = cut_since.or(Some(now)).filter(|_| is_cut);
         // This controller must reach more of them than the leader does, unless those of the leader are no use to it.
         let reaches_more = match *standing.borrow() {
-            Standing::WithoutOwner => evidence.unanswered_links(&leader) > 0,
-            _ => cut_since.is_some_and(|since| now > since + 2 * settings.patience),
+            LeaderStatus::WithoutOwner => evidence.unanswered_links(&leader) > 0,
+            _ => cut_since.is_some_and(|since| now > since + 2 * settings.rpc_timeout),
         };
         if reaches_more && now >= slow_from {
             return Verdict::CutOffFromHosts;
         }
         // When hosts return, a leader may hear them a moment later than a standby.
         isolated_since =
-            isolated_since.or(Some(now)).filter(|_| *standing.borrow() == Standing::WithoutHosts);
-        if isolated_since.is_some_and(|since| now > since + settings.patience) {
+            isolated_since.or(Some(now)).filter(|_| *standing.borrow() == LeaderStatus::WithoutHosts);
+        if isolated_since.is_some_and(|since| now > since + settings.rpc_timeout) {
             return Verdict::CutOffFromHosts;
         }
     }
 }
 
 /// Judges a leader that serves by the status that it gives through a host, for which it needs the registry.
-pub async fn infer_standing(around: &Surroundings) -> Standing {
+pub async fn infer_standing(context: &ControllerContext) -> LeaderStatus {
     let ask = async |host: Peer| host.call(&GetStatus).await;
-    let answers = ask_all(around, around.settings.takeover_patience / 2, &ask).await;
+    let answers = ask_all(context, context.settings.takeover_timeout / 2, &ask).await;
     let mut statuses = answers.filter_map(|answer| std::future::ready(answer.ok()));
-    let status = around.env.timeout(around.settings.takeover_patience, statuses.next()).await.flatten();
+    let status = context.env.timeout(context.settings.takeover_timeout, statuses.next()).await.flatten();
     let Some(status) = status.filter(|it| !it.leader_lacks_registry) else {
-        return Standing::WithoutRegistry;
+        return LeaderStatus::WithoutRegistry;
     };
     let reports = status.hosts.iter().flat_map(|host| &host.containers);
     let owned = reports.filter(|it| matches!(it.phase, Phase::Serving | Phase::Halted(_)));
     let owned = BTreeSet::from_iter(owned.map(|it| LogId::Container(it.container)));
     let is_owned = |log: LogId| log == LogId::Controller || owned.contains(&log);
-    if status.logs.iter().all(|it| is_owned(it.log)) { Standing::Sound } else { Standing::WithoutOwner }
+    if status.logs.iter().all(|it| is_owned(it.log)) {
+        LeaderStatus::Sound
+    } else {
+        LeaderStatus::WithoutOwner
+    }
 }
 
 /// Waits until a question through some host is answered. Only a leader that can write its log answers one.
-pub async fn reach_leader(around: Surroundings) {
+pub async fn reach_leader(context: ControllerContext) {
     let ask = async |witness: Peer| {
         let answer = witness.call(&GetOutcome { txn: TxnId::default() }).await;
         matches!(answer, Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)))
     };
-    ask_until_one_agrees(&around, ask).await
+    ask_until_one_agrees(&context, ask).await
 }
 
 /// Waits until some host answers. That needs nothing of the leader, whose log may be full.
-pub async fn reach_a_witness(around: &Surroundings) {
-    ask_until_one_agrees(around, async |witness: Peer| witness.call(&Probe).await.is_ok()).await
+pub async fn reach_a_witness(context: &ControllerContext) {
+    ask_until_one_agrees(context, async |witness: Peer| witness.call(&Probe).await.is_ok()).await
 }
 
-async fn ask_until_one_agrees<F: Future<Output = bool>>(around: &Surroundings, ask: impl Fn(Peer) -> F) {
+async fn ask_until_one_agrees<F: Future<Output = bool>>(
+    context: &ControllerContext,
+    ask: impl Fn(Peer) -> F,
+) {
     let keep_asking = async |host: Peer| {
         while !ask(host.clone()).await {
-            around.env.sleep(around.settings.tick).await;
+            context.env.sleep(context.settings.tick).await;
         }
     };
-    if ask_all(around, around.settings.tick / 4, &keep_asking).await.next().await.is_none() {
+    if ask_all(context, context.settings.tick / 4, &keep_asking).await.next().await.is_none() {
         std::future::pending().await
     }
 }
 
 /// The witnesses have a `head_start`, so that the other hosts are seldom troubled.
 async fn ask_all<F: Future>(
-    around: &Surroundings,
+    context: &ControllerContext,
     head_start: Duration,
     ask: &impl Fn(Peer) -> F,
 ) -> FuturesUnordered<impl Future<Output = F::Output>> {
-    let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
+    let hosts = pin!(host_records(context.clone())).next().await.unwrap_or_default();
     let witnesses = choose(&hosts).into_iter().map(|host| (host, None));
     let all = witnesses.chain(others(&hosts).into_iter().map(|host| (host, Some(head_start))));
     FuturesUnordered::from_iter(all.map(|((host, address), wait)| async move {
         if let Some(wait) = wait {
-            around.env.sleep(wait).await;
+            context.env.sleep(wait).await;
         }
-        ask(around.peers.node(&host, &address)).await
+        ask(context.peers.node(&host, &address)).await
     }))
 }

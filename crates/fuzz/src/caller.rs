@@ -24,7 +24,7 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn new(world: &World, server: &str, dice: Dice<'a>) -> Self {
-        let (env, settings) = (world.env(), PeerSettings { cluster: None, patience: SECOND });
+        let (env, settings) = (world.env(), PeerSettings { cluster: None, rpc_timeout: SECOND });
         let peer = Peer::new(&env, world.node(server).address(PORT), settings);
         Self { dice, peer, env, owed: Vec::new(), subscriptions: Vec::new() }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use anabranch_model::*;
-use anabranch_platform::{Mailbox, MailboxFor};
+use anabranch_platform::{DatagramRole, DatagramSocket};
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_wire::calls::events::{Append, Sequenced, Source};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
@@ -20,7 +20,7 @@ use crate::{Dice, SECOND};
 const MOST_AMPLIFICATION: usize = 6;
 
 struct Sender {
-    mailbox: Box<dyn Mailbox>,
+    udp: Box<dyn DatagramSocket>,
     host: SocketAddr,
     /// The ids that may be answered, each with the size of its datagram.
     answerable: BTreeMap<u64, Vec<usize>>,
@@ -34,8 +34,8 @@ pub fn datagrams(mut dice: Dice) {
             deployment.finish("a stream", client.create_stream("events", 4, Default::default())).await;
         let segments = stream.map().await.expect("nothing has failed").segments.clone();
         let host = env.resolve(&deployment.host_addresses()[0]).await.expect("it exists");
-        let mailbox = env.open_mailbox(MailboxFor::Calling(host)).expect("some port is free");
-        let mut sender = Sender { mailbox, host, answerable: BTreeMap::new() };
+        let udp = env.open_datagram_socket(DatagramRole::Calling(host)).expect("some port is free");
+        let mut sender = Sender { udp, host, answerable: BTreeMap::new() };
         let mut answer = sender.probe(&world, 0).await;
         let cluster = answer.cluster;
         for number in 1.. {
@@ -124,13 +124,13 @@ impl Sender {
             _ => None,
         };
         answerable.inspect(|id| self.answerable.entry(id.0).or_default().push(bytes.len()));
-        self.mailbox.send(self.host, bytes);
+        self.udp.send(self.host, bytes);
     }
 
     /// Gives the last.
     fn take_answers(&mut self) -> Option<Answer> {
         let (mut room, mut last) = ([0; MAX_DATAGRAM_BYTES], None);
-        while let Some((bytes, _)) = self.mailbox.take(&mut room) {
+        while let Some((bytes, _)) = self.udp.take(&mut room) {
             let id = match Datagram::decode(&room[..bytes]) {
                 Ok((Datagram::Answer(answer), [])) => last.insert(answer).id,
                 Ok((Datagram::Held(id) | Datagram::NotHeld(id), [])) => id,

@@ -17,7 +17,7 @@ const DROPPED_AS: [&str; 3] = ["datagram_forged", "datagram_replayed", "datagram
 
 pub fn encrypted_datagrams(mut dice: Dice) {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let deployment = Deployment::start(&world, Tuning { hosts: 2, ..Tuning::default() }).await;
         let (client, hosts, mut segments) =
             (deployment.client().await, deployment.host_addresses(), Vec::new());

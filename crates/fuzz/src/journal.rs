@@ -1,6 +1,6 @@
 //! What a log leaves behind: a log server's files, and the batches in a state machine's entries.
 
-use anabranch_ledger::{BodyPlace, Log, Machine, Parts, Replicated, Urgency};
+use anabranch_ledger::{BodyPlace, Log, Parts, Replicated, SpaceClass, StateMachine};
 use anabranch_model::{Lsn, codec};
 use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_world::World;
@@ -13,7 +13,7 @@ use crate::{Dice, SECOND};
 const ENTRIES: u8 = 20;
 
 async fn append(log: &Log, head: Vec<u8>, body: Bytes) {
-    log.acknowledgement(log.append(head.into(), body, Urgency::Data)).await.expect("there is no rival");
+    log.acknowledgement(log.append(head.into(), body, SpaceClass::Data)).await.expect("there is no rival");
 }
 
 /// Spoils one server's journal and manifests. It must start, and the next owner must find every entry as it was.
@@ -60,7 +60,7 @@ async fn spoil_a_file(disk: &dyn Disk, dice: &mut Dice<'_>) -> std::io::Result<(
 #[derive(Default, Serialize, Deserialize)]
 struct Names(Vec<String>);
 
-impl Machine for Names {
+impl StateMachine for Names {
     const VERSION: u8 = 1;
     type Record = String;
 

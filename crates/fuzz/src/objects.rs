@@ -23,7 +23,7 @@ pub fn blocks_and_pages(mut dice: Dice) {
         }
         let (names, objects): (Vec<_>, Vec<_>) = deployment.objects().into_iter().unzip();
         for _ in 0..dice.below(3) {
-            deployment.shelf.damage(&dice.pick(&names), |bytes| match dice.below(5) {
+            deployment.backend.damage(&dice.pick(&names), |bytes| match dice.below(5) {
                 0 => bytes.truncate(dice.below(bytes.len())),
                 1 => bytes.extend(dice.bytes(64)),
                 2 => *bytes = dice.pick(&objects).to_vec(),

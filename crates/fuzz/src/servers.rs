@@ -1,9 +1,9 @@
 //! Every call of the servers behind the hosts. Afterwards each must still do its job.
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{BootId, Checksum, ContainerId, LedgerNumber, LogId, Lsn, OwnerEpoch};
 use anabranch_storage::LongTerm;
-use anabranch_storage::file_store::{self, FileStore, MemoryShelf};
+use anabranch_storage::file_store::{self, FileStore, MemoryBackend};
 use anabranch_wire::calls::log_server;
 use anabranch_wire::calls::{file_store as files, registry};
 use anabranch_world::World;
@@ -31,7 +31,7 @@ pub fn log_server_calls(dice: Dice) {
         restart(cluster.log_servers.iter());
         let log = take_over(&cluster, 2).await;
         cluster.log_servers[1].crash();
-        let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
+        let lsn = log.append(Bytes::new(), Bytes::new(), SpaceClass::Data);
         log.acknowledgement(lsn).await.expect("there is no rival");
     });
 }
@@ -40,7 +40,7 @@ async fn call_log_server(caller: &mut Caller<'_>, boot: BootId) -> Option<BootId
     use log_server::*;
     let dice = &mut caller.dice;
     let (log, owner) = (LogId::Container(ContainerId(dice.pick(&[0, 1, 2]))), OwnerEpoch(1));
-    let (ledger, urgency) = (LedgerNumber(dice.pick(&[1, 2])), Urgency::Data);
+    let (ledger, urgency) = (LedgerNumber(dice.pick(&[1, 2])), SpaceClass::Data);
     let lsn = Lsn(dice.pick(&[0, 1, 2, 3, u64::MAX - 2, u64::MAX - 1]));
     let (head, body) = (vec![1; dice.pick(&[0, 10])], vec![2; dice.pick(&[0, 100, 9000])]);
     let (bytes, entry) = ([&head[..], &body].concat(), Entry::new(lsn, head.into(), body.into()).info);
@@ -59,7 +59,14 @@ async fn call_log_server(caller: &mut Caller<'_>, boot: BootId) -> Option<BootId
             let (entries, parts) = (lsn..Lsn(u64::MAX), Parts::Whole);
             caller.call(Read { log, ledger, entries, parts, max_bytes: 10_000 }).await;
         }
-        8 => drop(caller.call(Survey { start: LogStart { ledger, lsn: Lsn(1) }, ..Survey::of(log) }).await),
+        8 => drop(
+            caller
+                .call(GetReplicaStatus {
+                    start: LogStart { ledger, lsn: Lsn(1) },
+                    ..GetReplicaStatus::of(log)
+                })
+                .await,
+        ),
         9 if dice.one_in(4) => caller.call(LimitWrites { bytes_per_second: Some(1 << 20) }).await?,
         _ => return Some(caller.call(Fence { log, owner, ledger }).await?.ok()?.identity.boot),
     }
@@ -97,7 +104,7 @@ pub fn file_store_calls(dice: Dice) {
             (FileStore::new(&world.env(), std::slice::from_ref(&address)), world.node("files").env());
         let listener = env.listen(&address).await.expect("the port is free");
         world.node("files").start(|env| async move {
-            match file_store::serve(&env, MemoryShelf::default(), Default::default(), listener).await {}
+            match file_store::serve(&env, MemoryBackend::default(), Default::default(), listener).await {}
         });
         let (mut caller, mut upload) = (Caller::new(&world, "files", dice), UploadId(0));
         let bytes = Bytes::from_static(&[7; 100]);

@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 
-pub(crate) struct Beat {
+pub(crate) struct FlushTimer {
     period: Duration,
     /// How long before each multiple it falls.
     lead: Duration,
     next: Option<Instant>,
 }
 
-impl Beat {
+impl FlushTimer {
     pub fn new(period: Duration, lead: Duration) -> Self {
         Self { period, lead, next: None }
     }

@@ -10,13 +10,13 @@ use anabranch_wire::calls::events::Ticks;
 
 use crate::tuning::{ENDS_BEFORE, LEAST_DIVIDED_BYTES, LONGEST_SPREAD, SPREAD_OVER};
 
-pub(crate) struct Burst {
+pub(crate) struct DeliveryPacer {
     some_tick: Instant,
     interval: Duration,
     ends_at: Option<Instant>,
 }
 
-impl Burst {
+impl DeliveryPacer {
     pub fn new(ticks: Ticks, now: Instant) -> Self {
         let (next_in, interval) = (ticks.next_in_ms.into(), ticks.every_ms.max(1).into());
         Self {
@@ -62,7 +62,7 @@ mod tests {
     #[expect(clippy::disallowed_methods, reason = "any instant will do")]
     fn times(came_at: Duration, bytes: u64, rng: &mut fastrand::Rng) -> Vec<Duration> {
         let zero = Instant::now();
-        let mut burst = Burst::new(Ticks { next_in_ms: 10_000, every_ms: 10_000 }, zero);
+        let mut burst = DeliveryPacer::new(Ticks { next_in_ms: 10_000, every_ms: 10_000 }, zero);
         let mut waited = Duration::ZERO;
         let deliver = |sent| {
             let unread_bytes = bytes - sent;

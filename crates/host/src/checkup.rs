@@ -1,7 +1,7 @@
 //! A host's readiness and metrics. They come from the same report that the controller gets.
 
 use anabranch_model::LogId;
-use anabranch_platform::{Checkup, Metric};
+use anabranch_platform::{HealthReport, Metric};
 use anabranch_wire::calls::orders::{ContainerReport, HostReport, Phase};
 
 const SERVING: Metric =
@@ -13,7 +13,7 @@ const BACKLOG: Metric = Metric::new("tiering_backlog_bytes", "In the log, and no
 const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
 
 /// A host is ready once it knows where every container is, and serves all of its own, unless it is drained.
-pub fn checkup(report: &HostReport, is_drained: bool) -> Checkup {
+pub fn health_report(report: &HostReport, is_drained: bool) -> HealthReport {
     let unassigned = (report.assigned == 0).then(|| "it has not heard from a controller yet".into());
     let drained = is_drained.then(|| "it is drained".into());
     let obstacles =
@@ -30,7 +30,7 @@ pub fn checkup(report: &HostReport, is_drained: bool) -> Checkup {
         ];
         readings.map(|reading| reading.of("log", LogId::Container(container.container)))
     });
-    Checkup { obstacles, readings: readings.collect() }
+    HealthReport { obstacles, readings: readings.collect() }
 }
 
 fn obstacle(report: &ContainerReport) -> Option<String> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ClientId, ClusterId, OwnerEpoch, Result};
-use anabranch_platform::{Env, Mailbox, MailboxFor};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
     Answer, Datagram, DatagramId, MAX_AMPLIFICATION, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named,
@@ -26,7 +26,7 @@ use crate::tuning::{DATAGRAMS_PER_TURN, PENDING_OVERHEAD_BYTES};
 use crate::write::{Relaying, record_latency, require_whole, with_their_events};
 
 pub(crate) struct Datagrams {
-    mailbox: Box<dyn Mailbox>,
+    udp: Box<dyn DatagramSocket>,
     cluster: ClusterId,
     seen: Mutex<Seen>,
     unanswered: Mutex<Unanswered>,
@@ -68,11 +68,11 @@ impl Sender {
 impl Datagrams {
     /// `None` if the port cannot be had. Clients then use connections alone.
     pub fn open(env: &Env, address: &Address, cluster: ClusterId) -> Option<Arc<Self>> {
-        let mailbox = env.open_mailbox(MailboxFor::Serving(address));
-        let mailbox = mailbox.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
+        let udp = env.open_datagram_socket(DatagramRole::Serving(address));
+        let udp = udp.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
         let seen = Seen::new(env.now()).into();
         Some(Arc::new(Self {
-            mailbox: mailbox.ok()?,
+            udp: udp.ok()?,
             cluster,
             seen,
             unanswered: Mutex::default(),
@@ -84,9 +84,9 @@ impl Datagrams {
     fn send(&self, to: &Sender, datagram: &Datagram) -> Option<()> {
         let bytes = datagram.encode(&[])?;
         match &to.bearer {
-            Some(bearer) => bearer.encrypt(&bytes, |packet| self.mailbox.send(to.address, packet)),
+            Some(bearer) => bearer.encrypt(&bytes, |packet| self.udp.send(to.address, packet)),
             None => (bytes.len() <= to.request_bytes * MAX_AMPLIFICATION)
-                .then(|| self.mailbox.send(to.address, &bytes)),
+                .then(|| self.udp.send(to.address, &bytes)),
         }
     }
 }
@@ -100,15 +100,15 @@ impl Host {
             while self.take_datagrams() {
                 tokio::task::yield_now().await;
             }
-            if let Some(look) = self.surroundings.rounds.lull.next_look() {
+            if let Some(look) = self.context.rounds.lull.next_look() {
                 arrivals = None;
                 look.await;
                 continue;
             }
-            arrivals = arrivals.or_else(|| datagrams.mailbox.arrivals().ok());
+            arrivals = arrivals.or_else(|| datagrams.udp.arrivals().ok());
             match &mut arrivals {
                 Some(arrivals) => _ = arrivals.next().await,
-                None => self.env.sleep(self.settings.patience).await,
+                None => self.env.sleep(self.settings.rpc_timeout).await,
             }
         }
     }
@@ -118,7 +118,7 @@ impl Host {
         let Some(datagrams) = &self.datagrams else { return false };
         let mut room = [0; MAX_DATAGRAM_BYTES];
         for _ in 0..DATAGRAMS_PER_TURN {
-            let Some((bytes, address)) = datagrams.mailbox.take(&mut room) else { return false };
+            let Some((bytes, address)) = datagrams.udp.take(&mut room) else { return false };
             let packet = &mut room[..bytes];
             let (bearer, bytes) = match &self.tickets {
                 Some(tickets) => match tickets.decrypt(packet) {

@@ -9,22 +9,22 @@ use std::time::{Duration, Instant};
 use anabranch_platform::Env;
 
 use crate::Settings;
-use crate::beat::Beat;
+use crate::beat::FlushTimer;
 use crate::tuning::{HASTY_CALLS_PER_BEAT, HASTY_FOR, LATE_DEBT, MOST_DEBT, RELAY_LEADS_PER_BEAT};
 
-pub(crate) struct Departures {
-    beat: Beat,
-    hasty_beat: Beat,
+pub(crate) struct RelayTimer {
+    beat: FlushTimer,
+    hasty_beat: FlushTimer,
     late_after: Duration,
     debt: u32,
     hasty_until: Option<Instant>,
 }
 
-impl Departures {
+impl RelayTimer {
     pub fn new(&Settings { gather, relay_gather, .. }: &Settings) -> Self {
         Self {
-            beat: Beat::new(relay_gather, gather / RELAY_LEADS_PER_BEAT),
-            hasty_beat: Beat::new(relay_gather / HASTY_CALLS_PER_BEAT, Duration::ZERO),
+            beat: FlushTimer::new(relay_gather, gather / RELAY_LEADS_PER_BEAT),
+            hasty_beat: FlushTimer::new(relay_gather / HASTY_CALLS_PER_BEAT, Duration::ZERO),
             late_after: gather,
             debt: 0,
             hasty_until: None,

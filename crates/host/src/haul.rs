@@ -10,14 +10,14 @@ use anabranch_model::{KeyRange, Offset, Result};
 use crate::container::{Container, Origin, Selection};
 use crate::tuning::READS_PER_REPLY;
 
-pub(crate) struct Haul {
+pub(crate) struct DeliveryBuilder {
     pub selection: Selection,
     /// What has been looked through.
     pub range: Range<Offset>,
     pub has_commit: bool,
 }
 
-impl Haul {
+impl DeliveryBuilder {
     /// Takes at least one event's length of `unread`. Gives up to `limit_bytes` of events, and one more.
     pub async fn gather(
         container: &Arc<Container>,
@@ -28,33 +28,34 @@ impl Haul {
         is_in_turn: bool,
     ) -> Result<Self> {
         let by_key = keys.is_some();
-        let mut haul =
+        let mut builder =
             Self { selection: Selection::default(), range: unread.start..unread.start, has_commit: false };
         let mut left_bytes = limit_bytes;
         for _ in 0..READS_PER_REPLY {
-            let rest = haul.range.end..unread.end;
+            let rest = builder.range.end..unread.end;
             let read = match is_in_turn {
                 true => container.read_events(origin, rest, left_bytes, by_key).await,
                 false => container.read_events_out_of_turn(origin, rest, left_bytes, by_key).await,
             };
             let events = match read {
                 Ok(events) => events,
-                Err(error) if haul.range.is_empty() => return Err(error),
+                Err(error) if builder.range.is_empty() => return Err(error),
                 // What lies before the failure is delivered first.
                 Err(_) => break,
             };
             let Selection { stretches, parts } =
                 keys.map_or_else(|| events.all(), |keys| events.select(keys, events.range.start));
             left_bytes = left_bytes.saturating_sub(stretches.iter().map(|it| u64::from(it.bytes)).sum());
-            haul.selection.stretches.extend(stretches);
-            (haul.range.end, haul.has_commit) = (events.range.end, haul.has_commit || events.has_commit());
-            if !by_key || left_bytes < limit_bytes * 3 / 4 || haul.range.end == unread.end {
-                haul.selection.parts.extend(parts);
+            builder.selection.stretches.extend(stretches);
+            (builder.range.end, builder.has_commit) =
+                (events.range.end, builder.has_commit || events.has_commit());
+            if !by_key || left_bytes < limit_bytes * 3 / 4 || builder.range.end == unread.end {
+                builder.selection.parts.extend(parts);
                 break;
             }
             // These few events would otherwise keep all that was read with them.
-            haul.selection.parts.push(parts.concat().into());
+            builder.selection.parts.push(parts.concat().into());
         }
-        Ok(haul)
+        Ok(builder)
     }
 }

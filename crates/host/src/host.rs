@@ -15,7 +15,7 @@ use anabranch_wire::calls::events::{
     ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, ListSegments,
 };
 use anabranch_wire::calls::health::HealthCall;
-use anabranch_wire::calls::orders::{Obey, OrdersCall};
+use anabranch_wire::calls::orders::{ApplyOrders, OrdersCall};
 use anabranch_wire::encryption::Recipient;
 use anabranch_wire::links::answer_probe;
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
@@ -25,30 +25,30 @@ use parking_lot::Mutex;
 use crate::Settings;
 use crate::access::Access;
 use crate::badge::Badged;
-use crate::checkup::checkup;
+use crate::checkup::health_report;
 use crate::claim::Claim;
-use crate::container::{Surroundings, Turns};
+use crate::container::{BulkScheduler, ContainerContext};
 use crate::datagrams::Datagrams;
 use crate::forward::Forwarder;
 use crate::probes::Probes;
 use crate::relay::Relay;
-use crate::rounds::Rounds;
+use crate::rounds::ReceiveBatcher;
 use crate::routes::RouteTable;
 use crate::state::State;
-use crate::tenancy::Tenancies;
+use crate::tenancy::ContainerSlots;
 use crate::tickets::Tickets;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
 use crate::unsent::Unsent;
-use crate::verdicts::Verdicts;
+use crate::verdicts::StorageChecks;
 
 pub(crate) struct Host {
     pub env: Env,
     pub name: NodeName,
     pub boot: BootId,
     pub settings: Arc<Settings>,
-    pub surroundings: Surroundings,
+    pub context: ContainerContext,
     pub logs: LogClient,
-    pub tenancies: Mutex<Tenancies>,
+    pub slots: Mutex<ContainerSlots>,
     pub routes: RouteTable,
     pub relay: Relay,
     pub unsent: Unsent,
@@ -74,15 +74,15 @@ pub async fn run(
     let storage = Arc::new(Badged::new(env, storage, cluster));
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
-    env.timeout(settings.patience / 4, &mut badge_found).await.transpose()?;
+    env.timeout(settings.rpc_timeout / 4, &mut badge_found).await.transpose()?;
     let Node { name, machine, address } = node.clone();
     let (boot, containers) = (BootId(env.secret()), settings.containers);
     let record = HostRecord { name, machine, address, boot, containers, draining: false };
     registry.register(&node.name, record.clone()).await?;
 
-    let peers = PeerSettings { cluster: Some(cluster), patience: settings.patience };
+    let peers = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
     let settings = Arc::new(settings);
-    let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
+    let quotas = env.is_secure().then(|| QuotaStore::follow(env, registry.clone()));
     let quota_table = quotas.as_ref().map(QuotaStore::watch);
     let forwarder = Arc::new(Forwarder::new(logs.registration()));
     let access = quotas.map(|quotas| Access::new(env, &registry, quotas));
@@ -96,16 +96,16 @@ pub async fn run(
         env: env.clone(),
         name: record.name,
         boot: record.boot,
-        surroundings: Surroundings {
+        context: ContainerContext {
             env: env.clone(),
             settings: settings.clone(),
             registry: registry.clone(),
             storage: storage.clone(),
-            verdicts: Arc::new(Verdicts::new(&registry, &storage)),
+            verdicts: Arc::new(StorageChecks::new(&registry, &storage)),
             claim: Arc::new(Claim::new(env, &registry, &storage)),
             cache_bytes: Arc::default(),
-            turns: Arc::new(Turns::new(env)),
-            rounds: Arc::new(Rounds::new(env, settings.gather)),
+            turns: Arc::new(BulkScheduler::new(env)),
+            rounds: Arc::new(ReceiveBatcher::new(env, settings.gather)),
             voucher_key: Default::default(),
             report_due: Arc::default(),
             quotas: quota_table,
@@ -117,15 +117,16 @@ pub async fn run(
         datagrams: Datagrams::open(env, &listener.address(), cluster),
         unsent: Unsent::new(settings.unsent_bytes()),
         settings,
-        tenancies: Mutex::default(),
+        slots: Mutex::default(),
         routes,
         tickets,
         forwarder,
     });
     access.iter().for_each(|access| access.attach(&host));
     let examined = Arc::downgrade(&host);
-    env.vitals()
-        .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
+    env.metrics().examine_with(move || {
+        examined.upgrade().map(|host| health_report(&host.host_report(), host.is_drained()))
+    });
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
     let for_health = host.clone();
     let server = Server::new(env, Some(cluster))
@@ -147,26 +148,26 @@ pub async fn run(
             for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
         });
     let server = Access::guard(server, access);
-    let rounds = host.surroundings.rounds.clone();
+    let rounds = host.context.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
     let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
     let is_current = || async {
-        host.surroundings.verdicts.require_checked()?;
+        host.context.verdicts.require_checked()?;
         host.logs.require_current_registry().await
     };
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
-        failed = host.surroundings.claim.keep(&host.logs, boot, is_current) => failed,
+        failed = host.context.claim.keep(&host.logs, boot, is_current) => failed,
         never = server.run(listener) => Ok(never),
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
-        never = host.surroundings.verdicts.follow(env) => Ok(never),
-        never = host.surroundings.verdicts.check_at_start(env, &storage) => Ok(never),
-        never = host.surroundings.verdicts.stand_in(env, &storage) => Ok(never),
-        never = host.surroundings.verdicts.check_after_swaps(env, &storage) => Ok(never),
+        never = host.context.verdicts.follow(env) => Ok(never),
+        never = host.context.verdicts.check_at_start(env, &storage) => Ok(never),
+        never = host.context.verdicts.stand_in(env, &storage) => Ok(never),
+        never = host.context.verdicts.check_after_swaps(env, &storage) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }
@@ -174,7 +175,7 @@ pub async fn run(
 impl Host {
     /// Whom a call says that it is from. Without security nothing has checked that, so all callers count as one.
     pub fn believe<Id: Default>(&self, caller: Id) -> Id {
-        if self.env.is_shielded() { caller } else { Id::default() }
+        if self.env.is_secure() { caller } else { Id::default() }
     }
 
     fn take_events_call(self: &Arc<Self>, call: EventsCall) {
@@ -263,7 +264,7 @@ impl Host {
                 self.forwarder.learn_of_leader(&self.env, epoch, (address, boot), self.peers);
                 self.env.spawn(self.clone().report(report)).detach();
             }
-            OrdersCall::Obey(obey) => self.obey(obey),
+            OrdersCall::ApplyOrders(obey) => self.obey(obey),
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
                 responder.finish(self.container(request.container).map(|container| {
                     let mut usage = container.inspect(State::usage);
@@ -276,7 +277,7 @@ impl Host {
         }
     }
 
-    fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<Obey>) {
+    fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<ApplyOrders>) {
         let owned = self.container(request.container).ok().filter(|it| it.epoch >= request.epoch);
         let obeying =
             owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));

@@ -12,13 +12,13 @@ use crate::host::Host;
 use crate::write::Pending;
 
 #[derive(Default)]
-pub(crate) struct Lobby {
+pub(crate) struct TakeoverBuffer {
     waiting: Vec<Pending>,
     held_bytes: u64,
     is_closed: bool,
 }
 
-impl Lobby {
+impl TakeoverBuffer {
     /// Gives the append back if it cannot wait here.
     fn admit(&mut self, mut pending: Pending, limit_bytes: u64) -> Option<Pending> {
         if self.is_closed || self.held_bytes > limit_bytes {
@@ -40,23 +40,25 @@ impl Lobby {
 impl Host {
     /// Keeps an append until its container has been taken over here, or gives it back.
     pub fn await_takeover(&self, pending: Pending) -> Option<Pending> {
-        match self.tenancies.lock().lobby_if_absent(pending.append.container) {
-            Some(lobby) => lobby.admit(pending, self.settings.queue_bytes() / 2),
+        match self.slots.lock().buffer_if_absent(pending.append.container) {
+            Some(takeover_buffer) => takeover_buffer.admit(pending, self.settings.queue_bytes() / 2),
             None => Some(pending),
         }
     }
 
-    /// Waits while appends to a container would wait in its lobby.
-    pub async fn await_open_lobby(&self, id: ContainerId) {
-        let is_open = || self.tenancies.lock().lobby_if_absent(id).is_some_and(|lobby| !lobby.is_closed);
+    /// Waits while appends to a container would wait in its takeover buffer.
+    pub async fn await_open_buffer(&self, id: ContainerId) {
+        let is_open = || {
+            self.slots.lock().buffer_if_absent(id).is_some_and(|takeover_buffer| !takeover_buffer.is_closed)
+        };
         while is_open() {
-            self.env.timeout(self.settings.patience, self.surroundings.report_due.notified()).await;
+            self.env.timeout(self.settings.rpc_timeout, self.context.report_due.notified()).await;
         }
     }
 
-    /// Closes a lobby for good. Those in it go to their container if it serves, and otherwise fail.
-    pub fn empty_lobby(&self, id: ContainerId, epoch: OwnerEpoch) {
-        let waiting = self.tenancies.lock().lobby(id, epoch).map(Lobby::close);
+    /// Closes a takeover buffer for good. Those in it go to their container if it serves, and otherwise fail.
+    pub fn empty_takeover_buffer(&self, id: ContainerId, epoch: OwnerEpoch) {
+        let waiting = self.slots.lock().takeover_buffer(id, epoch).map(TakeoverBuffer::close);
         for pending in waiting.into_iter().flatten() {
             self.env.count("append_awaited_takeover");
             match self.container(id) {

@@ -247,7 +247,8 @@ mod tests {
 
             let registration = Registration { boot: BootId(1), revision: anabranch_registry::Revision(1) };
             let forwarder = Arc::new(Forwarder::new(&OwnRegistration::new(registration.into())));
-            let (links, settings) = (Links::new(&env), PeerSettings { cluster: None, patience: 50 * BURST });
+            let (links, settings) =
+                (Links::new(&env), PeerSettings { cluster: None, rpc_timeout: 50 * BURST });
             let probes = Probes::new(&env, links.clone(), RouteTable::default(), forwarder, settings);
             let subject = Component::Controller(address.clone());
             env.timeout(100 * BURST, probes.probe(subject.clone(), address)).await;

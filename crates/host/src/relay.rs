@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use self::backlog::{Backlog, Flow};
-use crate::departures::Departures;
+use crate::departures::RelayTimer;
 use crate::host::Host;
 use crate::tuning::{DOWN_HOST_CALLED_FOR, LEAST_LINK_CHECK_PAUSE, PENDING_OVERHEAD_BYTES, STEP_BYTES};
 use crate::write::{Pending, Relaying, Slot};
@@ -54,7 +54,7 @@ struct Way {
 struct Lane {
     gathered: Mutex<(Vec<Pending>, usize)>,
     begun: Notify,
-    departures: Mutex<Departures>,
+    relay_timer: Mutex<RelayTimer>,
 }
 
 impl Relay {
@@ -98,7 +98,7 @@ impl Host {
             let lane = Arc::new(Lane {
                 gathered: Mutex::default(),
                 begun: Notify::new(),
-                departures: Departures::new(&self.settings).into(),
+                relay_timer: RelayTimer::new(&self.settings).into(),
             });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });
@@ -126,12 +126,12 @@ impl Host {
     }
 
     async fn send_in_time(self: Arc<Self>, lane: Arc<Lane>, way: Way) {
-        let wait_until = || lane.departures.lock().wait_until(&self.env);
+        let wait_until = || lane.relay_timer.lock().wait_until(&self.env);
         loop {
             lane.begun.notified().await;
             let mut is_on_beat = false;
             while let Some(due) = wait_until() {
-                is_on_beat = !lane.departures.lock().is_hasty(self.env.now());
+                is_on_beat = !lane.relay_timer.lock().is_hasty(self.env.now());
                 self.env.sleep_until(due).await;
             }
             let mut gathered = lane.gathered.lock();
@@ -152,7 +152,7 @@ impl Host {
         let answers = async move {
             calls.collect::<()>().await;
             if is_on_beat {
-                lane.departures.lock().note_answer(&env, env.now() - sent);
+                lane.relay_timer.lock().note_answer(&env, env.now() - sent);
             }
         };
         self.env.spawn(answers).detach();
@@ -240,7 +240,7 @@ impl Host {
                 };
                 self.env.spawn(check).detach();
             }
-            let pause = self.settings.patience / hosts.len().max(1) as u32;
+            let pause = self.settings.rpc_timeout / hosts.len().max(1) as u32;
             self.env.sleep(pause.max(LEAST_LINK_CHECK_PAUSE)).await;
         }
     }

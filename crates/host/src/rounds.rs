@@ -8,10 +8,10 @@ use anabranch_platform::{Env, Lull};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::beat::Beat;
+use crate::beat::FlushTimer;
 use crate::tuning::{BUSY_APPENDS, BUSY_FOR, SOCKET_LEADS_PER_BEAT, TIMER_GRAIN};
 
-pub(crate) struct Rounds {
+pub(crate) struct ReceiveBatcher {
     pub lull: Arc<Lull>,
     env: Env,
     period: Duration,
@@ -19,7 +19,7 @@ pub(crate) struct Rounds {
     got_busy: Notify,
 }
 
-impl Rounds {
+impl ReceiveBatcher {
     pub fn new(env: &Env, period: Duration) -> Self {
         let busy_until = env.now().into();
         Self { lull: Arc::default(), env: env.clone(), period, busy_until, got_busy: Notify::new() }
@@ -39,7 +39,7 @@ impl Rounds {
     }
 
     pub async fn keep_time(&self) -> Infallible {
-        let mut beat = Beat::new(self.period, self.period / SOCKET_LEADS_PER_BEAT);
+        let mut beat = FlushTimer::new(self.period, self.period / SOCKET_LEADS_PER_BEAT);
         loop {
             self.got_busy.notified().await;
             self.lull.begin();

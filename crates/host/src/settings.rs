@@ -14,7 +14,7 @@ pub struct Settings {
     pub memory_bytes: u64,
     pub log: LogSettings,
     /// How long another node that owes an answer may be silent.
-    pub patience: Duration,
+    pub rpc_timeout: Duration,
     /// How long a container works at one batch of the controller's orders. It is sent the rest again.
     pub time_slice: Duration,
     /// A busy container writes to its log this often. A quiet one writes at once.
@@ -49,7 +49,7 @@ impl Default for Settings {
             containers: 1,
             memory_bytes: 4_000_000_000,
             log: LogSettings::default(),
-            patience: Duration::from_secs(1),
+            rpc_timeout: Duration::from_secs(1),
             time_slice: Duration::from_millis(25),
             gather: Duration::from_millis(10),
             relay_gather: Duration::from_millis(10),

@@ -10,9 +10,9 @@ use anabranch_wire::rpc::{Inbound, Peer, Responder};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 
-use crate::burst::Burst;
+use crate::burst::DeliveryPacer;
 use crate::container::{Container, Origin, Selection};
-use crate::haul::Haul;
+use crate::haul::DeliveryBuilder;
 use crate::host::Host;
 use crate::tuning::{SMALL_BYTES, STEP_BYTES, TAIL_BYTES, TIMER_GRAIN};
 
@@ -40,7 +40,7 @@ impl Host {
         let client = self.believe(codec::decode::<ClientId>(&body).ok());
         drop(body);
         let serve = async {
-            self.await_open_lobby(request.container).await;
+            self.await_open_buffer(request.container).await;
             match self.container(request.container) {
                 Ok(container) => tokio::select! {
                     biased;
@@ -85,7 +85,7 @@ impl Host {
         }
         let by_key =
             !container.inspect(|state| state.segment(segment).map(|segment| keys.covers(segment.range)))?;
-        let mut burst = request.ticks.map(|ticks| Burst::new(ticks, self.env.now()));
+        let mut burst = request.ticks.map(|ticks| DeliveryPacer::new(ticks, self.env.now()));
         let mut follower = Follower::default();
         while responder.ready().await {
             if until.is_some_and(|until| until <= next) {
@@ -112,7 +112,7 @@ impl Host {
                 let charge = self.unsent.charge(limit_bytes.min(unread_bytes));
                 let limit_bytes = if charge.is_some() { limit_bytes } else { SMALL_BYTES };
                 let keys = by_key.then_some(keys);
-                let haul = Haul::gather(
+                let builder = DeliveryBuilder::gather(
                     container,
                     Origin::Segment(segment, client),
                     unread,
@@ -122,11 +122,11 @@ impl Host {
                 )
                 .await?;
                 drop(charge);
-                let bytes = haul.selection.parts.iter().map(|part| part.len() as u64).sum();
+                let bytes = builder.selection.parts.iter().map(|part| part.len() as u64).sum();
                 if let Some((burst, _charge)) = burst.as_mut().zip(self.unsent.charge(bytes)) {
-                    self.spread(burst, &haul, length).await;
+                    self.spread(burst, &builder, length).await;
                 }
-                (selection, next) = (haul.selection, haul.range.end);
+                (selection, next) = (builder.selection, builder.range.end);
             }
             let delivery = Delivery {
                 stretches: selection.stretches,
@@ -151,9 +151,10 @@ impl Host {
     }
 
     /// Only commits come in bursts.
-    async fn spread(&self, burst: &mut Burst, haul: &Haul, length: Offset) {
-        let (Range { start, end }, chance) = (haul.range.clone(), self.env.random_fraction());
-        let pause = haul.has_commit.then(|| burst.pause(self.env.now(), end - start, length - start, chance));
+    async fn spread(&self, burst: &mut DeliveryPacer, builder: &DeliveryBuilder, length: Offset) {
+        let (Range { start, end }, chance) = (builder.range.clone(), self.env.random_fraction());
+        let pause =
+            builder.has_commit.then(|| burst.pause(self.env.now(), end - start, length - start, chance));
         if let Some(pause) = pause.filter(|pause| *pause >= TIMER_GRAIN) {
             self.env.count("burst_spread");
             self.env.sleep(pause).await;

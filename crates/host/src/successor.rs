@@ -74,13 +74,13 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
         (shared.preload.lock().await, Backoff::default(), LogId::Container(id));
     let report = |readiness| {
         if std::mem::replace(&mut *shared.readiness.lock(), readiness) != readiness {
-            host.surroundings.report_due.notify_waiters();
+            host.context.report_due.notify_waiters();
         }
     };
     // The owner must not be given up for a host that can replay the log and not claim it.
     let prove_writes = || async {
         let mut probe = pin!(host.logs.probe_registry_writes());
-        if host.env.timeout(host.settings.patience / 2, &mut probe).await.is_none() {
+        if host.env.timeout(host.settings.rpc_timeout / 2, &mut probe).await.is_none() {
             report(Readiness::OutOfReach);
             probe.await;
         }
@@ -99,7 +99,7 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
             if round.is_ok() {
                 report(Readiness::Ready);
                 let pause = (host.env.now() - caught_up) / POLL_SHARE;
-                host.env.sleep(pause.min(host.settings.patience).max(POLL_INTERVAL)).await;
+                host.env.sleep(pause.min(host.settings.rpc_timeout).max(POLL_INTERVAL)).await;
             }
         }
         tracing::info!(container = %id, ?round, "cannot prepare to take a container over");

@@ -20,12 +20,12 @@ use rustc_hash::FxHashMap;
 
 use crate::container::Container;
 use crate::host::Host;
-use crate::lobby::Lobby;
+use crate::lobby::TakeoverBuffer;
 use crate::successor::{Readiness, Successor};
 use crate::tuning::TIMER_GRAIN;
 
 #[derive(Default)]
-pub(crate) struct Tenancies {
+pub(crate) struct ContainerSlots {
     assigned: Assign,
     /// The leader that last asked for reports, and the latest of the others.
     leaders: BTreeSet<(OwnerEpoch, BootId)>,
@@ -33,13 +33,13 @@ pub(crate) struct Tenancies {
     routes: FxHashMap<ContainerId, Address>,
     /// A drained or sick host relays nothing for clients, so that they ask for routes, and find another gateway.
     is_listed: bool,
-    own: BTreeMap<ContainerId, Tenancy>,
+    own: BTreeMap<ContainerId, ContainerSlot>,
     successors: BTreeMap<ContainerId, Successor>,
     /// With whether they were started for a sick host.
     log_probes: Option<(bool, Task<Infallible>)>,
 }
 
-impl Tenancies {
+impl ContainerSlots {
     /// Gives [`HostReport::former_leader`].
     fn note_leader(&mut self, leader: (OwnerEpoch, BootId)) -> OwnerEpoch {
         let former = self.leaders.iter().rfind(|known| **known != leader).copied();
@@ -48,10 +48,10 @@ impl Tenancies {
     }
 }
 
-struct Tenancy {
+struct ContainerSlot {
     epoch: OwnerEpoch,
     tenant: Tenant,
-    lobby: Lobby,
+    takeover_buffer: TakeoverBuffer,
     is_out_of_reach: bool,
     /// As it was last measured, which is only while the takeover waits for proof.
     reach: Option<Reach>,
@@ -63,7 +63,7 @@ enum Tenant {
     Serving(Arc<Container>),
 }
 
-impl Tenancy {
+impl ContainerSlot {
     fn cannot_roll(&self) -> bool {
         matches!(&self.tenant, Tenant::Serving(container) if container.cannot_roll())
     }
@@ -86,45 +86,45 @@ impl Drop for Tenant {
     }
 }
 
-impl Tenancies {
-    /// The lobby of a container that is assigned here, but does not serve.
-    pub fn lobby_if_absent(&mut self, id: ContainerId) -> Option<&mut Lobby> {
-        let tenancy = self.own.get_mut(&id)?;
-        matches!(tenancy.tenant, Tenant::Absent(_)).then_some(&mut tenancy.lobby)
+impl ContainerSlots {
+    /// The takeover buffer of a container that is assigned here, but does not serve.
+    pub fn buffer_if_absent(&mut self, id: ContainerId) -> Option<&mut TakeoverBuffer> {
+        let slot = self.own.get_mut(&id)?;
+        matches!(slot.tenant, Tenant::Absent(_)).then_some(&mut slot.takeover_buffer)
     }
 
-    pub fn lobby(&mut self, id: ContainerId, epoch: OwnerEpoch) -> Option<&mut Lobby> {
-        self.at_epoch(id, epoch).map(|tenancy| &mut tenancy.lobby)
+    pub fn takeover_buffer(&mut self, id: ContainerId, epoch: OwnerEpoch) -> Option<&mut TakeoverBuffer> {
+        self.at_epoch(id, epoch).map(|slot| &mut slot.takeover_buffer)
     }
 
     /// `None` if a later assignment has replaced it.
-    fn at_epoch(&mut self, id: ContainerId, epoch: OwnerEpoch) -> Option<&mut Tenancy> {
-        self.own.get_mut(&id).filter(|tenancy| tenancy.epoch == epoch)
+    fn at_epoch(&mut self, id: ContainerId, epoch: OwnerEpoch) -> Option<&mut ContainerSlot> {
+        self.own.get_mut(&id).filter(|slot| slot.epoch == epoch)
     }
 }
 
 impl Host {
     pub fn container(&self, id: ContainerId) -> Result<Arc<Container>> {
-        match self.tenancies.lock().own.get(&id) {
-            Some(Tenancy { tenant: Tenant::Serving(container), .. }) => Ok(container.clone()),
+        match self.slots.lock().own.get(&id) {
+            Some(ContainerSlot { tenant: Tenant::Serving(container), .. }) => Ok(container.clone()),
             _ => Err(Error::NotOwner(id)),
         }
     }
 
     pub fn route(&self, id: ContainerId) -> Option<Address> {
-        let tenancies = self.tenancies.lock();
-        tenancies.routes.get(&id).filter(|_| tenancies.is_listed).cloned()
+        let slots = self.slots.lock();
+        slots.routes.get(&id).filter(|_| slots.is_listed).cloned()
     }
 
     /// A host with a verdict may be the only one that reaches both ends of a pull.
     pub fn route_for_pulls(&self, id: ContainerId) -> Option<Address> {
-        self.tenancies.lock().routes.get(&id).cloned()
+        self.slots.lock().routes.get(&id).cloned()
     }
 
     /// A host that this one reaches, other than the container's owner. Those that are sick or drained are tried only if
     /// `any_will_do`. It need not have a container of its own.
     pub fn third_host(&self, id: ContainerId, any_will_do: bool) -> Option<Address> {
-        let Tenancies { routes, assigned, .. } = &*self.tenancies.lock();
+        let ContainerSlots { routes, assigned, .. } = &*self.slots.lock();
         let owner = routes.get(&id)?;
         let others =
             assigned.hosts.iter().filter(|it| (any_will_do || it.is_listed()) && it.host != self.name);
@@ -134,29 +134,29 @@ impl Host {
     }
 
     pub fn hosts_up(&self) -> usize {
-        self.tenancies.lock().assigned.hosts.len()
+        self.slots.lock().assigned.hosts.len()
     }
 
     /// Those that are up, be they sick or drained.
     pub fn other_hosts(&self) -> BTreeSet<Address> {
-        let hosts = &self.tenancies.lock().assigned.hosts;
+        let hosts = &self.slots.lock().assigned.hosts;
         hosts.iter().filter(|it| it.host != self.name).map(|it| it.address.clone()).collect()
     }
 
     /// A host that the controller can reach, and yet leaves out, has been drained.
     pub fn is_drained(&self) -> bool {
-        self.tenancies.lock().assigned.hosts.iter().all(|host| host.host != self.name)
+        self.slots.lock().assigned.hosts.iter().all(|host| host.host != self.name)
     }
 
     pub fn assign(self: &Arc<Self>, assign: Assign) {
-        let mut tenancies = self.tenancies.lock();
-        if assign.version <= tenancies.assigned.version {
+        let mut slots = self.slots.lock();
+        if assign.version <= slots.assigned.version {
             return;
         }
         // First, so that the writes that fail here are answered with their new owner.
         self.routes.publish(&assign, self.tickets.is_some());
-        self.surroundings.verdicts.note_owners(&assign);
-        self.surroundings.voucher_key.send_replace(assign.voucher_key);
+        self.context.verdicts.note_owners(&assign);
+        self.context.voucher_key.send_replace(assign.voucher_key);
         self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
         let is_sick = own.iter().any(|host| host.is_sick);
@@ -165,52 +165,49 @@ impl Host {
         let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
         // A host that was declared down is left out until it is heard again. It keeps what no other host could be given.
         let is_assigned = |id| assign.hosts.iter().flat_map(|host| &host.containers).any(|it| it.0 == id);
-        tenancies.own.retain(|&id, tenancy| own.get(&id) == Some(&tenancy.epoch) || !is_assigned(id));
-        self.surroundings.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
+        slots.own.retain(|&id, slot| own.get(&id) == Some(&slot.epoch) || !is_assigned(id));
+        self.context.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
         self.logs.avoid(assign.sick_log_servers.clone());
         self.probes.follow_ring(&self.name, &assign.hosts);
         let is_wanted = is_sick || !assign.sick_log_servers.is_empty();
-        tenancies.log_probes.take_if(|(was_sick, _)| !is_wanted || *was_sick != is_sick);
-        if is_wanted && tenancies.log_probes.is_none() {
-            tenancies.log_probes =
-                Some((is_sick, self.env.spawn(self.logs.clone().probe_idle_links(is_sick))));
+        slots.log_probes.take_if(|(was_sick, _)| !is_wanted || *was_sick != is_sick);
+        if is_wanted && slots.log_probes.is_none() {
+            slots.log_probes = Some((is_sick, self.env.spawn(self.logs.clone().probe_idle_links(is_sick))));
         }
         for (id, epoch) in own {
-            let successor = tenancies.successors.remove(&id);
-            tenancies.own.entry(id).or_insert_with(|| Tenancy {
+            let successor = slots.successors.remove(&id);
+            slots.own.entry(id).or_insert_with(|| ContainerSlot {
                 epoch,
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
-                lobby: Lobby::default(),
+                takeover_buffer: TakeoverBuffer::default(),
                 is_out_of_reach: false,
                 reach: None,
                 _task: self.env.spawn(self.clone().hold(id, epoch, successor)),
             });
         }
-        tenancies.successors.retain(|id, _| successor_for.contains(id));
+        slots.successors.retain(|id, _| successor_for.contains(id));
         for id in successor_for {
-            tenancies.successors.entry(id).or_insert_with(|| Successor::start(self, id));
+            slots.successors.entry(id).or_insert_with(|| Successor::start(self, id));
         }
         let routes =
             others.iter().flat_map(|host| host.containers.iter().map(|(id, _)| (*id, host.address.clone())));
         let routes = FxHashMap::from_iter(routes);
-        if tenancies.routes != routes {
+        if slots.routes != routes {
             self.probes.probe_storage_now();
         }
-        (tenancies.routes, tenancies.is_listed) = (routes, is_listed);
+        (slots.routes, slots.is_listed) = (routes, is_listed);
         let is_down = |former: &Address| assign.hosts.iter().all(|host| host.address != *former);
-        for former in
-            tenancies.assigned.hosts.iter().filter(|it| it.host != self.name && is_down(&it.address))
-        {
+        for former in slots.assigned.hosts.iter().filter(|it| it.host != self.name && is_down(&it.address)) {
             self.take_for_silent(&former.address);
         }
         assign.hosts.iter().for_each(|host| self.note_host_up(&host.address));
-        for former in tenancies.assigned.hosts.iter().filter(|host| host.is_listed()) {
+        for former in slots.assigned.hosts.iter().filter(|host| host.is_listed()) {
             if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
                 self.relay.abandon(&former.address);
             }
         }
-        tenancies.assigned = assign;
-        self.surroundings.report_due.notify_waiters();
+        slots.assigned = assign;
+        self.context.report_due.notify_waiters();
     }
 
     async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch, successor: Option<Successor>) {
@@ -227,10 +224,10 @@ impl Host {
         };
         let mut take_over = pin!(take_over);
         let watchdog = self.env.spawn(self.clone().check_reach(id, epoch));
-        let taken = match self.env.timeout(self.settings.patience, &mut take_over).await {
+        let taken = match self.env.timeout(self.settings.rpc_timeout, &mut take_over).await {
             Some(taken) => taken,
             None => {
-                self.empty_lobby(id, epoch);
+                self.empty_takeover_buffer(id, epoch);
                 take_over.await
             }
         };
@@ -239,10 +236,10 @@ impl Host {
         let stopped = match taken {
             Ok((machine, fenced_in)) => {
                 tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, ?fenced_in, "took over");
-                self.surroundings.claim.note_log();
-                let container = Arc::new(Container::new(id, machine, self.surroundings.clone()));
+                self.context.claim.note_log();
+                let container = Arc::new(Container::new(id, machine, self.context.clone()));
                 self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
-                self.empty_lobby(id, epoch);
+                self.empty_takeover_buffer(id, epoch);
                 tokio::select! {
                     biased;
                     stopped = container.run() => stopped,
@@ -264,7 +261,7 @@ impl Host {
             }
         };
         self.set_tenant(id, epoch, Tenant::Absent(phase));
-        self.empty_lobby(id, epoch);
+        self.empty_takeover_buffer(id, epoch);
     }
 
     /// A takeover that is slow for want of a link can be made elsewhere. One that is slow for any other reason cannot.
@@ -278,37 +275,37 @@ impl Host {
 
     async fn measure_reach(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
         loop {
-            self.env.sleep(self.settings.patience).await;
-            if self.tenancies.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof()) {
+            self.env.sleep(self.settings.rpc_timeout).await;
+            if self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof()) {
                 let reach = self.logs.reach(LogId::Container(id)).await;
-                self.tenancies.lock().at_epoch(id, epoch).into_iter().for_each(|it| it.reach = Some(reach));
+                self.slots.lock().at_epoch(id, epoch).into_iter().for_each(|it| it.reach = Some(reach));
             }
         }
     }
 
     fn set_reach(&self, id: ContainerId, epoch: OwnerEpoch, reaches: bool) {
-        if let Some(tenancy) = self.tenancies.lock().at_epoch(id, epoch)
-            && std::mem::replace(&mut tenancy.is_out_of_reach, !reaches) == reaches
+        if let Some(slot) = self.slots.lock().at_epoch(id, epoch)
+            && std::mem::replace(&mut slot.is_out_of_reach, !reaches) == reaches
         {
-            self.surroundings.report_due.notify_waiters();
+            self.context.report_due.notify_waiters();
         }
     }
 
     fn set_tenant(&self, id: ContainerId, epoch: OwnerEpoch, tenant: Tenant) {
-        if let Some(tenancy) = self.tenancies.lock().at_epoch(id, epoch) {
+        if let Some(slot) = self.slots.lock().at_epoch(id, epoch) {
             // What a takeover waits for can go out with the next regular report.
             if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
-                self.surroundings.report_due.notify_waiters();
+                self.context.report_due.notify_waiters();
             }
-            tenancy.tenant = tenant;
+            slot.tenant = tenant;
         }
     }
 
     pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
         let interval = Duration::from_millis(request.interval_ms.into()).max(TIMER_GRAIN);
-        let former_leader = self.tenancies.lock().note_leader((request.leader.0, request.leader.2));
+        let former_leader = self.slots.lock().note_leader((request.leader.0, request.leader.2));
         while responder.ready().await {
-            let changed = self.surroundings.report_due.notified();
+            let changed = self.context.report_due.notified();
             if let Err(error) = responder.push(&HostReport { former_leader, ..self.host_report() }, &[]) {
                 return responder.fail(&error);
             }
@@ -317,9 +314,9 @@ impl Host {
     }
 
     pub fn host_report(&self) -> HostReport {
-        let tenancies = self.tenancies.lock();
+        let slots = self.slots.lock();
         let containers =
-            tenancies.own.iter().map(|(&container, Tenancy { epoch, tenant, .. })| match tenant {
+            slots.own.iter().map(|(&container, ContainerSlot { epoch, tenant, .. })| match tenant {
                 Tenant::Serving(container) => container.report(),
                 Tenant::Absent(phase) => ContainerReport {
                     container,
@@ -339,25 +336,25 @@ impl Host {
                 },
             });
         let successors = |readiness| {
-            tenancies.successors.iter().filter(move |(_, it)| it.readiness() == readiness).map(|(id, _)| *id)
+            slots.successors.iter().filter(move |(_, it)| it.readiness() == readiness).map(|(id, _)| *id)
         };
         let out_of_reach =
-            tenancies.own.iter().filter(|(_, it)| it.is_out_of_reach || it.cannot_roll()).map(|(id, _)| *id);
-        let successors_reach = tenancies.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
-        let awaiting_proof = tenancies.own.iter().filter(|(_, it)| it.awaits_proof());
+            slots.own.iter().filter(|(_, it)| it.is_out_of_reach || it.cannot_roll()).map(|(id, _)| *id);
+        let successors_reach = slots.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
+        let awaiting_proof = slots.own.iter().filter(|(_, it)| it.awaits_proof());
         let own_reach = awaiting_proof.filter_map(|(&id, it)| Some((id, it.reach?)));
         HostReport {
             host: self.name.clone(),
             boot: self.boot,
-            assigned: tenancies.assigned.version,
+            assigned: slots.assigned.version,
             former_leader: OwnerEpoch::default(),
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),
             out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),
             reach: successors_reach.chain(own_reach).collect(),
-            failing_pulls: tenancies.own.values().flat_map(Tenancy::failing_pulls).collect(),
+            failing_pulls: slots.own.values().flat_map(ContainerSlot::failing_pulls).collect(),
             lacks_registry: self.logs.lacks_registry(),
-            acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),
+            acknowledgements: self.env.metrics().latencies(Timing::Acknowledgement),
         }
     }
 }

@@ -260,7 +260,7 @@ impl Host {
         let screen = async move {
             host.env.count("datagram_awaited_its_stream");
             let screened =
-                host.env.timeout(host.settings.patience, host.secure().screen(&rights, appends)).await;
+                host.env.timeout(host.settings.rpc_timeout, host.secure().screen(&rights, appends)).await;
             match host.secure().access.principal(rights.caller.token) {
                 Some(_) => then(&host, screened.unwrap_or_else(unknown)),
                 None => {

@@ -25,7 +25,7 @@ use crate::tuning::{
     CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, POLL_INTERVAL, STAND_IN_INTERVAL, SWAP_GRACE,
 };
 
-pub(crate) struct Verdicts {
+pub(crate) struct StorageChecks {
     registry: Registry,
     view: watch::Sender<View>,
     /// How often the storage has been replaced.
@@ -86,7 +86,7 @@ impl View {
     }
 }
 
-impl Verdicts {
+impl StorageChecks {
     pub fn new(registry: &Registry, storage: &Badged) -> Self {
         Self { registry: registry.clone(), view: watch::Sender::default(), swaps: storage.swaps() }
     }
@@ -209,7 +209,7 @@ impl Verdicts {
         }
     }
 
-    /// Returns once every other container's present owner has given a verdict, and [`Verdicts::check_at_start`] is over.
+    /// Returns once every other container's present owner has given a verdict, and [`StorageChecks::check_at_start`] is over.
     pub async fn await_others(&self, own: ContainerId) {
         self.view.subscribe().wait_for(|view| view.has_all_but(own)).await.expect("this has the sender");
     }

@@ -105,12 +105,12 @@ impl Drop for Answer {
 
 impl Host {
     pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, mut responder }: Inbound<Write>) {
-        // The lobby and the container limit what waits, and turn away only those that have their share.
+        // The takeover buffer and the container limit what waits, and turn away only those that have their share.
         if request.from_relay && request.relayed {
             responder.hold_up_no_others();
         }
         if is_a_trickle(&request, &body) {
-            responder.lull(&self.surroundings.rounds.lull);
+            responder.lull(&self.context.rounds.lull);
         }
         if request.appends.iter().any(may_follow_a_datagram) {
             self.take_datagrams();
@@ -176,7 +176,7 @@ pub(crate) fn record_latency(env: &Env, written: &Written, arrived: Instant) {
         _ => None,
     });
     if let Some(timing) = timing {
-        env.vitals().time(timing, env.now() - arrived);
+        env.metrics().time(timing, env.now() - arrived);
     }
 }
 

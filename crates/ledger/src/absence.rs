@@ -7,7 +7,7 @@
 //! | a quorum lacks it, all unrestarted or unbound | never |
 //! | a quorum lacks it, all unbound or of unbroken lineage; nobody has it; and every member has answered or is declared lost | a quorum has lost its copies |
 //! | nobody has it, and every member has answered with an unbroken lineage or is declared lost | the same |
-//! | with `believe_after` only: the second, but for members that have been away for the whole wait (`vigil`) | a quorum has lost its copies or stayed away |
+//! | with `believe_after` only: the second, but for members that have been away for the whole wait (`recovery_timer`) | a quorum has lost its copies or stayed away |
 //!
 //! In each case so many servers are fenced, restarted or gone that the old owner has no quorum left. A server that has
 //! not answered says nothing. Nor does what an empty, old or damaged disk lacks, since a better disk may yet be found.
@@ -22,7 +22,7 @@ use anabranch_wire::calls::log_server::Tail;
 
 use crate::settings::quorum;
 
-pub(crate) struct Evidence<'a> {
+pub(crate) struct FenceReplies<'a> {
     ledger: &'a Ledger,
     /// Every entry before this is known to have been acknowledged.
     acknowledged: Lsn,
@@ -33,7 +33,7 @@ pub(crate) struct Evidence<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
+enum ReplicaTrust {
     Damaged,
     /// Its disk was empty, or behind its mark.
     Doubtful,
@@ -41,16 +41,16 @@ enum Standing {
     Unrestarted,
 }
 
-fn standing(member: &Member, tail: &Tail) -> Standing {
+fn standing(member: &Member, tail: &Tail) -> ReplicaTrust {
     match tail.identity {
-        now if now.boot == member.identity.boot => Standing::Unrestarted,
-        now if now.lineage == member.identity.lineage => Standing::Believable,
-        _ if tail.damaged => Standing::Damaged,
-        _ => Standing::Doubtful,
+        now if now.boot == member.identity.boot => ReplicaTrust::Unrestarted,
+        now if now.lineage == member.identity.lineage => ReplicaTrust::Believable,
+        _ if tail.damaged => ReplicaTrust::Damaged,
+        _ => ReplicaTrust::Doubtful,
     }
 }
 
-impl<'a> Evidence<'a> {
+impl<'a> FenceReplies<'a> {
     pub fn new(ledger: &'a Ledger, checkpoint: Lsn) -> Self {
         let acknowledged = ledger.first.max(checkpoint);
         let (tails, given_up, declared_lost) = Default::default();
@@ -86,9 +86,9 @@ impl<'a> Evidence<'a> {
 
     /// The entries that belong to the ledger but may lack a quorum. The ledger ends where they do.
     pub fn unsettled(&self, has_waited: bool) -> Option<Range<Lsn>> {
-        let certain = self.lacked_by(quorum(self.ledger.copies), Standing::Unrestarted);
+        let certain = self.lacked_by(quorum(self.ledger.copies), ReplicaTrust::Unrestarted);
         // A member that has gone since it answered has been heard all the same, so what it had is waited for.
-        let unanimous = self.lacked_by(self.ledger.copies, Standing::Believable);
+        let unanimous = self.lacked_by(self.ledger.copies, ReplicaTrust::Believable);
         let is_heard = |Member { server, .. }: &Member| match self.given_up.contains(server) {
             true => self.is_declared_lost(server),
             false => self.tails.contains_key(server),
@@ -103,7 +103,7 @@ impl<'a> Evidence<'a> {
 
     /// Where the ledger ends if restarted servers are believed.
     pub fn believed_end(&self) -> Option<Lsn> {
-        self.lacked_by(quorum(self.ledger.copies), Standing::Believable)
+        self.lacked_by(quorum(self.ledger.copies), ReplicaTrust::Believable)
             .map(|end| self.first_unheld_from(end))
     }
 
@@ -120,12 +120,12 @@ impl<'a> Evidence<'a> {
     fn doubted(&self) -> impl Iterator<Item = &Member> {
         self.ledger.members.iter().filter(|member| {
             let now = self.tails.get(&member.server).map(|tail| standing(member, tail));
-            now < Some(Standing::Believable) && !self.is_declared_lost(&member.server)
+            now < Some(ReplicaTrust::Believable) && !self.is_declared_lost(&member.server)
         })
     }
 
     /// The first entry that `witnesses` members of at least this standing all lack.
-    fn lacked_by(&self, witnesses: usize, at_least: Standing) -> Option<Lsn> {
+    fn lacked_by(&self, witnesses: usize, at_least: ReplicaTrust) -> Option<Lsn> {
         let unbound = std::iter::repeat_n(self.ledger.first, self.ledger.copies - self.ledger.members.len());
         let answered = self.ledger.members.iter().filter_map(|member| {
             self.tails
@@ -144,10 +144,10 @@ impl<'a> Evidence<'a> {
             let state = match self.tails.get(&member.server).map(|tail| standing(member, tail)) {
                 _ if self.is_declared_lost(&member.server) => "is declared lost",
                 None => "has not answered",
-                Some(Standing::Damaged) => "restarted with a damaged disk",
-                Some(Standing::Doubtful) => "restarted with an old or empty disk",
-                Some(Standing::Believable) => "restarted",
-                Some(Standing::Unrestarted) => "has answered",
+                Some(ReplicaTrust::Damaged) => "restarted with a damaged disk",
+                Some(ReplicaTrust::Doubtful) => "restarted with an old or empty disk",
+                Some(ReplicaTrust::Believable) => "restarted",
+                Some(ReplicaTrust::Unrestarted) => "has answered",
             };
             format!("{} {state}", member.server)
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anabranch_model::{LogId, Lsn, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::future::join_all;
 
 use crate::LogClient;
@@ -35,7 +35,7 @@ impl LogClient {
         leaving: Option<&NodeName>,
     ) -> Option<String> {
         let holders = BTreeSet::from_iter(record.servers().cloned());
-        let answers = self.survey(Survey::of(log), Vec::from_iter(holders), usize::MAX).await;
+        let answers = self.survey(GetReplicaStatus::of(log), Vec::from_iter(holders), usize::MAX).await;
         let roster = self.roster();
         let stays = |server: &NodeName| Some(server) != leaving && self.is_staying(server);
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);
@@ -69,7 +69,7 @@ impl LogClient {
     /// member is always a moment behind, so they get a while to catch up.
     async fn lagging_member(&self, log: LogId, record: &LogRecord, mut answers: Answers) -> Option<NodeName> {
         let open = record.ledgers.last()?;
-        let end_of = |held: &Holdings| {
+        let end_of = |held: &ReplicaStatus| {
             let runs = held.held.iter().filter(|(of, _)| *of == open.number);
             runs.map(|(_, run)| run.end).max()
         };
@@ -81,10 +81,10 @@ impl LogClient {
         if start >= end {
             return None;
         }
-        let deadline = self.env.now() + self.settings.patience;
+        let deadline = self.env.now() + self.settings.rpc_timeout;
         loop {
             // A truncation excuses what it removes, but does not show that a member is storing anything.
-            let has_caught_up = |held: &Holdings| {
+            let has_caught_up = |held: &ReplicaStatus| {
                 end_of(held) >= Some(end) && missing_from(held, open.number, start..end).is_empty()
             };
             lagging.retain(|server| !answers.get(server).is_some_and(has_caught_up));
@@ -92,7 +92,7 @@ impl LogClient {
                 return lagging.pop();
             }
             self.env.sleep(ASK_AGAIN_AFTER).await;
-            answers = self.survey(Survey::of(log), lagging.clone(), usize::MAX).await;
+            answers = self.survey(GetReplicaStatus::of(log), lagging.clone(), usize::MAX).await;
             // Servers hear of a truncation after the registry, so this covers all that they had let go of by then.
             if let Ok(Some(latest)) = self.registry.get::<LogRecord>(&log).await {
                 start = start.max(latest.value.start);

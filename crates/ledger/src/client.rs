@@ -82,12 +82,17 @@ impl LogClient {
         registration: OwnRegistration,
     ) -> Self {
         assert!([3, 5].contains(&settings.copies), "a ledger has 3 or 5 copies");
-        let peer_settings = PeerSettings { cluster: Some(cluster), patience: settings.patience };
+        let peer_settings = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
         let peers = || Arc::new(Peers::of_node(env, peer_settings, &registration));
         let (sender, roster) = watch::channel(Roster::default());
         let lacks_registry = Arc::<AtomicBool>::default();
-        let follow =
-            follow_roster(env.clone(), registry.clone(), sender, settings.patience, lacks_registry.clone());
+        let follow = follow_roster(
+            env.clone(),
+            registry.clone(),
+            sender,
+            settings.rpc_timeout,
+            lacks_registry.clone(),
+        );
         let register = register(registry.clone(), node.clone(), boot, registration.clone());
         // While the roster is empty, no server can be called.
         let task = env.spawn(async move {
@@ -101,7 +106,7 @@ impl LogClient {
             env.clone(),
             registry.clone(),
             node.name.clone(),
-            settings.patience,
+            settings.rpc_timeout,
             cannot_write.clone(),
         ));
         let witnesses = Witnesses::default();
@@ -183,7 +188,7 @@ impl LogClient {
     pub(crate) async fn roster_known(&self) {
         let mut roster = self.roster.clone();
         self.env
-            .timeout(self.settings.patience, roster.wait_for(|roster| !roster.is_empty()).map(drop))
+            .timeout(self.settings.rpc_timeout, roster.wait_for(|roster| !roster.is_empty()).map(drop))
             .await;
     }
 
@@ -236,17 +241,17 @@ async fn watch_writes(
     env: Env,
     registry: Registry,
     node: NodeName,
-    patience: Duration,
+    rpc_timeout: Duration,
     cannot_write: Arc<AtomicBool>,
 ) {
     let mut was_waiting = false;
     loop {
-        env.sleep(patience / 2).await;
+        env.sleep(rpc_timeout / 2).await;
         let is_waiting = registry.has_unanswered_write();
         if std::mem::replace(&mut was_waiting, is_waiting) && is_waiting {
             let mut probe = pin!(registry.probe_writes(&node));
             // It takes a read and a write.
-            if env.timeout(2 * patience, &mut probe).await.is_none() {
+            if env.timeout(2 * rpc_timeout, &mut probe).await.is_none() {
                 cannot_write.store(true, Relaxed);
                 probe.await;
                 cannot_write.store(false, Relaxed);
@@ -259,11 +264,11 @@ async fn follow_roster(
     env: Env,
     registry: Registry,
     roster: watch::Sender<Roster>,
-    patience: Duration,
+    rpc_timeout: Duration,
     lacks_registry: Arc<AtomicBool>,
 ) {
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
-    let mut allowed = patience;
+    let mut allowed = rpc_timeout;
     loop {
         let follow = async {
             let mut listing = pin!(registry.list::<LogServerRecord>());
@@ -284,7 +289,7 @@ async fn follow_roster(
         };
         let outcome = follow.await;
         // A watch that has failed may have waited a whole timeout, and the next try need not add another.
-        allowed = if outcome.is_ok() { patience } else { patience / 4 };
+        allowed = if outcome.is_ok() { rpc_timeout } else { rpc_timeout / 4 };
         match outcome {
             Ok(()) => backoff.reset(),
             Err(_) => backoff.wait(&env).await,

@@ -2,7 +2,7 @@
 
 use anabranch_model::{Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_registry::records::Member;
-use anabranch_wire::calls::log_server::{Entry, Stored, Urgency, WriteBack};
+use anabranch_wire::calls::log_server::{Entry, SpaceClass, Stored, WriteBack};
 
 use crate::LogClient;
 
@@ -14,7 +14,7 @@ pub(crate) struct Copier<'a> {
     pub owner: OwnerEpoch,
     pub ledger: LedgerNumber,
     pub acknowledged: Lsn,
-    pub urgency: Urgency,
+    pub urgency: SpaceClass,
 }
 
 impl Copier<'_> {

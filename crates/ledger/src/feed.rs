@@ -17,7 +17,7 @@ use crate::window::{Follower, Health};
 
 /// Feeds every member of `ledger` for as long as the tasks are kept.
 pub(crate) fn start(log: &Arc<Shared>, ledger: &Ledger) -> Vec<Task> {
-    let feed = |member: &Member| Feed {
+    let feed = |member: &Member| Replicator {
         log: log.clone(),
         ledger: ledger.number,
         first: ledger.first,
@@ -26,14 +26,14 @@ pub(crate) fn start(log: &Arc<Shared>, ledger: &Ledger) -> Vec<Task> {
     ledger.members.iter().map(|member| log.client.env.spawn(feed(member).run())).collect()
 }
 
-struct Feed {
+struct Replicator {
     log: Arc<Shared>,
     ledger: LedgerNumber,
     first: Lsn,
     member: Member,
 }
 
-impl Feed {
+impl Replicator {
     async fn run(self) {
         let env = &self.log.client.env;
         let mut backoff = Backoff::default();

@@ -36,13 +36,13 @@ mod vigil;
 mod window;
 mod witnesses;
 
-pub use anabranch_wire::calls::log_server::{Entry, Parts, Room, Urgency};
+pub use anabranch_wire::calls::log_server::{Entry, LogSpace, Parts, SpaceClass};
 pub use client::{LogClient, Node};
 pub use log::{Log, Progress};
 pub use lost_disk::declare_lost;
 pub use ownership::Stopped;
 pub use preload::Preload;
 pub use read::LogReader;
-pub use replicated::{BodyPlace, Machine, Replicated};
+pub use replicated::{BodyPlace, Replicated, StateMachine};
 pub use settings::LogSettings;
 pub use takeover::is_wait_for_proof;

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord, Salvage};
-use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, LogStart, Room, Survey, Urgency};
+use anabranch_wire::calls::log_server::{
+    ENTRY_CHARGE_BYTES, GetReplicaStatus, LogSpace, LogStart, SpaceClass,
+};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -35,7 +37,7 @@ pub struct Log {
 pub struct Progress {
     /// Every entry before this is durable, and will be there for every later owner.
     pub acknowledged: Lsn,
-    pub room: Room,
+    pub room: LogSpace,
     /// Whether enough servers are answering. If not, the log may well have another owner by now.
     pub has_quorum: bool,
     /// Whether the last look for other servers found enough for a ledger, or none was needed.
@@ -68,7 +70,7 @@ pub(crate) struct Shared {
     pub snapshot_bytes: AtomicU64,
     /// The same, as servers were last told. If it is far short, they are told again at once.
     pub announced_bytes: AtomicU64,
-    /// See [`Survey::deletions`].
+    /// See [`GetReplicaStatus::deletions`].
     pub deletions: AtomicU64,
     pub outgrown: Notify,
     pub appended: Notify,
@@ -136,7 +138,7 @@ impl Log {
     }
 
     /// Sends an entry at once. The caller bounds how much it has in flight, by [`Log::ready`] or by a rule of its own.
-    pub fn append(&self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {
+    pub fn append(&self, head: Bytes, body: Bytes, urgency: SpaceClass) -> Lsn {
         let lsn = self.shared.window.lock().append(head, body, urgency);
         self.shared.appended.notify_waiters();
         lsn
@@ -156,7 +158,7 @@ impl Log {
         self.unacknowledged_bytes() <= self.shared.client.settings.max_unacknowledged_bytes
     }
 
-    /// The one rule for [`Urgency::Data`]: the most that may be added in one piece, after `unsent_bytes` that the
+    /// The one rule for [`SpaceClass::Data`]: the most that may be added in one piece, after `unsent_bytes` that the
     /// caller has gathered. `None` means nothing, until the log has acknowledged something or been truncated.
     ///
     /// Data that a server has no room for holds up the entries that would free some, and is then carried into the
@@ -165,7 +167,7 @@ impl Log {
         self.shared.window.lock().allowance(unsent_bytes)
     }
 
-    /// Whether only an entry that is more urgent than [`Urgency::Control`] would find room. Any other must wait outside
+    /// Whether only an entry that is more urgent than [`SpaceClass::Control`] would find room. Any other must wait outside
     /// the log, as data does, or the next urgent one would carry it into the reserve. [`Log::watch`] tells of the end.
     pub fn is_full(&self) -> bool {
         self.shared.window.lock().is_full()
@@ -318,9 +320,9 @@ impl Shared {
         result
     }
 
-    pub fn survey_request(&self) -> Survey {
+    pub fn survey_request(&self) -> GetReplicaStatus {
         let record = self.record();
-        Survey {
+        GetReplicaStatus {
             log: self.id,
             start: record.log_start(),
             snapshot_bytes: record.snapshot_bytes.max(self.snapshot_bytes.load(Relaxed)),

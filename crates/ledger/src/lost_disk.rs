@@ -11,10 +11,10 @@ use anabranch_model::{Error, LogId, NodeName, Result};
 use anabranch_platform::Env;
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LogServerRecord, LostDisk, Member};
 use anabranch_registry::{Marks, Registry, Swap};
-use anabranch_wire::calls::log_server::{Identity, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, Identity};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Gives the logs whose takeovers will no longer wait for `server`. Refuses if it is running, and has lost nothing.
 pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> Result<Vec<LogId>> {
@@ -92,7 +92,7 @@ pub(crate) async fn not_declared_lost(
 async fn ask_identity(env: &Env, registry: &Registry, server: &NodeName) -> Result<Option<Identity>> {
     let Some(record) = registry.get_patiently::<LogServerRecord>(server).await? else { return Ok(None) };
     let peers =
-        Peers::new(env, PeerSettings { cluster: Some(registry.cluster().await?), patience: PATIENCE });
-    let answer = peers.get(&record.value.address).call(&Survey::of(LogId::Controller)).await;
+        Peers::new(env, PeerSettings { cluster: Some(registry.cluster().await?), rpc_timeout: RPC_TIMEOUT });
+    let answer = peers.get(&record.value.address).call(&GetReplicaStatus::of(LogId::Controller)).await;
     Ok(answer.ok().map(|holdings| holdings.identity).filter(|identity| *identity == record.value.identity))
 }

@@ -12,7 +12,7 @@ use anabranch_wire::calls::log_server::Parts;
 use crate::reach::find_acknowledged;
 use crate::read::LedgerRead;
 use crate::replay::Replay;
-use crate::{LogClient, Machine, Stopped, heads};
+use crate::{LogClient, StateMachine, Stopped, heads};
 
 /// Give it to [`crate::Replicated::recover_from`]. An empty one saves nothing, and does no harm.
 pub struct Preload<M> {
@@ -26,7 +26,7 @@ impl<M> Default for Preload<M> {
     }
 }
 
-impl<M: Machine> Preload<M> {
+impl<M: StateMachine> Preload<M> {
     /// Replays what has been acknowledged by now. It may be dropped at any point, and called again.
     pub async fn catch_up(&mut self, client: &LogClient, log: LogId) -> Result<(), Stopped> {
         let Some((record, end, prompt)) = &find_acknowledged(client, log).await? else { return Ok(()) };

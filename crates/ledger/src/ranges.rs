@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anabranch_model::{LedgerNumber, Lsn};
-use anabranch_wire::calls::log_server::Holdings;
+use anabranch_wire::calls::log_server::ReplicaStatus;
 
 /// The parts of `wanted` that are not in `held`, which is in order.
 pub(crate) fn missing(wanted: Range<Lsn>, held: impl IntoIterator<Item = Range<Lsn>>) -> Vec<Range<Lsn>> {
@@ -19,6 +19,10 @@ pub(crate) fn missing(wanted: Range<Lsn>, held: impl IntoIterator<Item = Range<L
     gaps
 }
 
-pub(crate) fn missing_from(holdings: &Holdings, ledger: LedgerNumber, wanted: Range<Lsn>) -> Vec<Range<Lsn>> {
+pub(crate) fn missing_from(
+    holdings: &ReplicaStatus,
+    ledger: LedgerNumber,
+    wanted: Range<Lsn>,
+) -> Vec<Range<Lsn>> {
     missing(wanted, holdings.held.iter().filter(|(of, _)| *of == ledger).map(|(_, range)| range.clone()))
 }

@@ -26,14 +26,14 @@ impl LogClient {
     }
 
     pub async fn reaches_promptly(&self, log: LogId) -> bool {
-        self.env.timeout(self.settings.patience / 4, self.reaches(log)).await == Some(true)
+        self.env.timeout(self.settings.rpc_timeout / 4, self.reaches(log)).await == Some(true)
     }
 
     /// Keeps telling `report` whether `log` is within reach. Answers that come late are allowed for from then on.
     pub async fn watch_reach(&self, log: LogId, report: impl Fn(bool)) -> std::convert::Infallible {
-        let mut allowed = self.settings.patience / 4;
+        let mut allowed = self.settings.rpc_timeout / 4;
         loop {
-            self.env.sleep(self.settings.patience / 10).await;
+            self.env.sleep(self.settings.rpc_timeout / 10).await;
             let (began, mut probe) = (self.env.now(), pin!(find_acknowledged(self, log)));
             let found = match self.env.timeout(allowed, &mut probe).await {
                 Some(found) => found,
@@ -62,7 +62,7 @@ impl LogClient {
     pub async fn steady_reach(&self, log: LogId) -> Reach {
         let mut steady = Reach::ALL;
         for _ in 0..STEADY_ROUNDS {
-            self.env.sleep(self.settings.patience / 2).await;
+            self.env.sleep(self.settings.rpc_timeout / 2).await;
             steady = steady.intersection(self.reach(log).await);
         }
         steady

@@ -15,10 +15,10 @@ use crate::{LogClient, Stopped};
 
 /// A read gives about this much at most.
 const READ_BYTES: u64 = 2 << 20;
-/// The next server is asked too, after this share of the patience.
-const HEDGES_PER_PATIENCE: u32 = 4;
+/// The next server is asked too, after this share of the timeout.
+const HEDGES_PER_TIMEOUT: u32 = 4;
 /// A takeover is waiting for heads, and most are small.
-const HEDGES_OF_HEADS_PER_PATIENCE: u32 = 16;
+const HEDGES_OF_HEADS_PER_TIMEOUT: u32 = 16;
 
 /// Reads a log's acknowledged entries.
 #[derive(Clone)]
@@ -91,12 +91,12 @@ impl LedgerRead<'_> {
         let LogClient { env, settings, .. } = self.client;
         let max_bytes = max_bytes.min(READ_BYTES) as u32;
         let request = Read { log: self.log, ledger: self.ledger, entries, parts, max_bytes };
-        let hedges = if parts == Parts::Heads { HEDGES_OF_HEADS_PER_PATIENCE } else { HEDGES_PER_PATIENCE };
+        let hedges = if parts == Parts::Heads { HEDGES_OF_HEADS_PER_TIMEOUT } else { HEDGES_PER_TIMEOUT };
         let mut untried = self.servers.iter();
         let mut reads = FuturesUnordered::new();
         loop {
             reads.extend(untried.next().map(|server| self.read_from(server, &request)));
-            match env.timeout(settings.patience / hedges, reads.next()).await {
+            match env.timeout(settings.rpc_timeout / hedges, reads.next()).await {
                 Some(Some(Ok(entries))) if !entries.is_empty() => return Ok(entries),
                 Some(Some(_)) | None => env.count("ledger_read_passed_over"),
                 Some(None) => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anabranch_model::{LedgerNumber, LogId, Lsn, Result};
 use anabranch_registry::records::{Ledger, LogRecord, LostDisk};
-use anabranch_wire::calls::log_server::{Parts, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, Parts};
 use rangemap::RangeSet;
 
 use crate::LogClient;
@@ -44,7 +44,7 @@ pub(crate) async fn rediscover(
 ) -> Result<Option<Rediscovered>> {
     loop {
         client.roster_known().await;
-        let answers = client.survey_all(Survey::of(log), usize::MAX).await;
+        let answers = client.survey_all(GetReplicaStatus::of(log), usize::MAX).await;
         let line = line_up(answers.values().flat_map(|holdings| holdings.held.iter().cloned()));
         // The log may have moved to any server, and what is settled here is settled for good.
         let silent = client.roster().keys().filter(|it| !answers.contains_key(*it)).cloned().collect();

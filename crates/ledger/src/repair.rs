@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use anabranch_model::{Error, Lsn, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_wire::calls::log_server::{Parts, Urgency};
+use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
 use crate::log::Shared;
@@ -23,7 +23,7 @@ use crate::survey::Answers;
 use crate::{LogClient, LogReader, Stopped};
 
 /// A server that takes this long over one batch of copies is left until the next round.
-const COPY_PATIENCES: u32 = 10;
+const COPY_TIMEOUTS: u32 = 10;
 
 pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped> {
     let LogClient { env, settings, .. } = &log.client;
@@ -163,7 +163,7 @@ async fn fill(
         owner: log.epoch,
         ledger: ledger.number,
         acknowledged: ledger.first,
-        urgency: Urgency::Data,
+        urgency: SpaceClass::Data,
     };
     loop {
         gap.start = gap.start.max(log.record().start);
@@ -174,7 +174,7 @@ async fn fill(
             LogReader::new(log).read(gap.clone(), Parts::Whole).await.map_err(Unfilled::Unreadable)?;
         let sent = client
             .env
-            .timeout(client.settings.patience * COPY_PATIENCES, copier.send(target, &entries))
+            .timeout(client.settings.rpc_timeout * COPY_TIMEOUTS, copier.send(target, &entries))
             .await;
         sent.unwrap_or_else(|| Err(Error::Unavailable("the server is too slow".into())))
             .map_err(Unfilled::Refused)?;

@@ -8,7 +8,7 @@ use anabranch_wire::calls::log_server::Entry;
 
 use crate::batch::{Assembler, Contents, Framed, begins_snapshot};
 use crate::replicated::Snapshots;
-use crate::{BodyPlace, Machine, Stopped};
+use crate::{BodyPlace, StateMachine, Stopped};
 
 pub(crate) struct Replay<M> {
     pub state: M,
@@ -21,7 +21,7 @@ pub(crate) struct Replay<M> {
     counts: VecDeque<(Lsn, Snapshots)>,
 }
 
-impl<M: Machine> Replay<M> {
+impl<M: StateMachine> Replay<M> {
     pub fn from_checkpoint(checkpoint: Lsn) -> Self {
         Self {
             state: M::default(),
@@ -74,7 +74,7 @@ impl<M: Machine> Replay<M> {
     }
 }
 
-fn apply_records<M: Machine>(state: &mut M, lsn: Lsn, mut batch: &[u8]) -> Result<(), Error> {
+fn apply_records<M: StateMachine>(state: &mut M, lsn: Lsn, mut batch: &[u8]) -> Result<(), Error> {
     let mut offset = 0_u32;
     while !batch.is_empty() {
         let (bytes, record): Framed<M::Record> = codec::decode_next(&mut batch)?;

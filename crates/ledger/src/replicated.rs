@@ -7,7 +7,7 @@
 //! Applying first also keeps a record that breaks an invariant out of the log: see [`Replicated::propose_or_halt`].
 
 use anabranch_model::{Lsn, codec};
-use anabranch_wire::calls::log_server::Urgency;
+use anabranch_wire::calls::log_server::SpaceClass;
 use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -31,7 +31,7 @@ const GROWTH_SHARE: u64 = 8;
 /// Bodies are laid in buffers of this many entries, so that small entries share an allocation.
 const ENTRIES_PER_BUFFER: usize = 4;
 
-pub trait Machine: Default + Serialize + DeserializeOwned {
+pub trait StateMachine: Default + Serialize + DeserializeOwned {
     /// Of the records' encoding, and the state's.
     const VERSION: u8;
     type Record: Serialize + DeserializeOwned;
@@ -64,7 +64,7 @@ pub struct Replicated<M> {
     state: M,
     entry_bytes: usize,
     /// The open batch: its urgency, if it has begun, its records and their bodies.
-    urgency: Option<Urgency>,
+    urgency: Option<SpaceClass>,
     records: Vec<u8>,
     bodies: BytesMut,
     scratch: Vec<u8>,
@@ -82,7 +82,7 @@ pub(crate) struct Snapshots {
     /// That one may use all of the servers' reserve.
     is_relief: bool,
     last_bytes: u64,
-    /// [`Machine::charged_bytes`] at the last one.
+    /// [`StateMachine::charged_bytes`] at the last one.
     last_charged_bytes: u64,
     /// Since the last one.
     record_bytes: u64,
@@ -107,7 +107,7 @@ impl Snapshots {
     }
 }
 
-impl<M: Machine> Replicated<M> {
+impl<M: StateMachine> Replicated<M> {
     /// Rebuilds the state from the last snapshot and the records since. It reads no bodies and writes nothing.
     pub async fn recover(log: Log, waiting: &(dyn Fn(String) + Sync)) -> Result<Self, Stopped> {
         Self::recover_from(Preload::default(), log, waiting).await
@@ -163,11 +163,11 @@ impl<M: Machine> Replicated<M> {
     }
 
     /// Applies a record of any size, and gives the entry that will make it durable, once flushed.
-    pub fn propose(&mut self, record: M::Record, urgency: Urgency) -> Lsn {
+    pub fn propose(&mut self, record: M::Record, urgency: SpaceClass) -> Lsn {
         self.propose_with(record, &[], urgency)
     }
 
-    pub fn propose_with(&mut self, record: M::Record, body: &[u8], urgency: Urgency) -> Lsn {
+    pub fn propose_with(&mut self, record: M::Record, body: &[u8], urgency: SpaceClass) -> Lsn {
         let bytes = body.len() as u32;
         self.scratch.clear();
         codec::encode_into::<Framed<_>>(&(bytes, &record), &mut self.scratch);
@@ -193,7 +193,7 @@ impl<M: Machine> Replicated<M> {
     ///
     /// The half-changed state is then replaced by an empty one, and the open batch, with the record, is never sent. Nothing
     /// more is applied, logged, truncated or acknowledged, so the entry that is returned never becomes durable.
-    pub fn propose_or_halt(&mut self, record: M::Record, body: &[u8], urgency: Urgency) -> Lsn {
+    pub fn propose_or_halt(&mut self, record: M::Record, body: &[u8], urgency: SpaceClass) -> Lsn {
         if !self.is_halted {
             let env = self.log.client().env.clone();
             match env.confine(|| self.propose_with(record, body, urgency)) {
@@ -218,10 +218,10 @@ impl<M: Machine> Replicated<M> {
     /// An entry that has not been sent yet. Once it is durable, so is the present state, and this process was
     /// still the owner at some time after this call.
     pub fn barrier(&mut self) -> Lsn {
-        self.barrier_at(Urgency::Control)
+        self.barrier_at(SpaceClass::Control)
     }
 
-    pub fn barrier_at(&mut self, urgency: Urgency) -> Lsn {
+    pub fn barrier_at(&mut self, urgency: SpaceClass) -> Lsn {
         self.urgency = self.urgency.max(Some(urgency));
         self.log.next() + (batch::part_count(self.records.len(), self.entry_bytes) as u64 - 1)
     }
@@ -233,14 +233,14 @@ impl<M: Machine> Replicated<M> {
 
     /// Whether the open batch must wait for room. All that comes meanwhile shares it. See [`Log::is_full`].
     pub fn is_held_back(&self) -> bool {
-        self.urgency.is_some_and(|urgency| urgency <= Urgency::Control) && self.log.is_full()
+        self.urgency.is_some_and(|urgency| urgency <= SpaceClass::Control) && self.log.is_full()
     }
 
     pub fn open_bytes(&self) -> usize {
         self.records.len() + self.bodies.len()
     }
 
-    /// The largest body that may be proposed now as [`Urgency::Data`]. See [`Log::allowance`].
+    /// The largest body that may be proposed now as [`SpaceClass::Data`]. See [`Log::allowance`].
     pub fn allowance(&self) -> Option<u64> {
         self.log.allowance(self.open_bytes() as u64)
     }
@@ -293,10 +293,10 @@ impl<M: Machine> Replicated<M> {
         match (self.snapshot_due(oldest_body), self.snapshots.pending) {
             (Some(urgency), None) => self.snapshot(urgency),
             // The one under way may be waiting for room that only it can free.
-            (Some(Urgency::Relief), Some(_)) if !self.snapshots.is_relief => {
+            (Some(SpaceClass::Relief), Some(_)) if !self.snapshots.is_relief => {
                 self.log.client().env.count("snapshot_hurried");
                 self.snapshots.is_relief = true;
-                self.barrier_at(Urgency::Relief);
+                self.barrier_at(SpaceClass::Relief);
                 self.flush();
             }
             _ => {}
@@ -305,7 +305,7 @@ impl<M: Machine> Replicated<M> {
 
     /// Only a snapshot that a server has asked for is sure to free room there. No other may draw on the
     /// reserve: it would wait there, and be let in ahead of the next entry that does free room.
-    fn snapshot_due(&self, oldest_body: Option<Lsn>) -> Option<Urgency> {
+    fn snapshot_due(&self, oldest_body: Option<Lsn>) -> Option<SpaceClass> {
         let Snapshots { checkpoint, last_bytes, replay_bytes, logged_bytes, .. } = self.snapshots;
         let (settings, progress) = (&self.log.client().settings, self.log.progress());
         let holds_log_back = oldest_body.is_none_or(|lsn| lsn > checkpoint) && self.log.next() > checkpoint;
@@ -316,7 +316,7 @@ impl<M: Machine> Replicated<M> {
         let stays = is_large && logged_bytes <= last_bytes && self.snapshots.pending.is_none();
         let unmovable = if stays { checkpoint + last_entries } else { checkpoint };
         if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > unmovable) {
-            return Some(Urgency::Relief);
+            return Some(SpaceClass::Relief);
         }
         if progress.room.free_bytes <= last_bytes {
             return None;
@@ -329,14 +329,15 @@ impl<M: Machine> Replicated<M> {
         // A snapshot that replaces a much smaller one gives nothing back, so it is taken before events have the room.
         let has_grown = self.growth_bytes() > (last_bytes / 4).max(progress.room.total_bytes / GROWTH_SHARE)
             && self.state_bytes() < progress.room.free_bytes;
-        (is_long || has_grown || (holds_log_back && logged_bytes > worth_bytes)).then_some(Urgency::Control)
+        (is_long || has_grown || (holds_log_back && logged_bytes > worth_bytes))
+            .then_some(SpaceClass::Control)
     }
 
     fn snapshot_part_bytes(&self) -> usize {
         self.entry_bytes.max(MIN_SNAPSHOT_PART_BYTES)
     }
 
-    fn snapshot(&mut self, urgency: Urgency) {
+    fn snapshot(&mut self, urgency: SpaceClass) {
         self.flush();
         let mut encoded = Vec::with_capacity(self.snapshots.last_bytes as usize * 5 / 4);
         codec::encode_into(&self.state, &mut encoded);
@@ -344,7 +345,7 @@ impl<M: Machine> Replicated<M> {
         let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.snapshot_part_bytes());
         let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), urgency));
         let checkpoint = self.snapshots.checkpoint;
-        let (pending, is_relief) = (Some((first, last)), urgency == Urgency::Relief);
+        let (pending, is_relief) = (Some((first, last)), urgency == SpaceClass::Relief);
         self.snapshots = Snapshots { checkpoint, pending, is_relief, ..Snapshots::default() };
         self.snapshots.note_restored(encoded.len(), self.state.charged_bytes());
         self.log.client().env.count("snapshot_taken");

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{Machine, NodeName};
 use anabranch_registry::records::{LogServerRecord, Member};
-use anabranch_wire::calls::log_server::Room;
+use anabranch_wire::calls::log_server::LogSpace;
 
 use crate::settings::quorum;
 
@@ -19,12 +19,12 @@ const CRAMPED_BELOW: u64 = 8;
 pub(crate) struct Candidate {
     pub member: Member,
     pub machine: Machine,
-    pub room: Room,
+    pub room: LogSpace,
     /// It is draining, or has lately failed to keep up, so it is used only to make up a quorum.
     pub shunned: bool,
 }
 
-pub(crate) fn is_cramped(room: Room) -> bool {
+pub(crate) fn is_cramped(room: LogSpace) -> bool {
     room.free_bytes <= room.total_bytes / CRAMPED_BELOW
 }
 

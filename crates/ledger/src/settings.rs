@@ -7,7 +7,7 @@ pub struct LogSettings {
     /// 3 or 5. A majority of them acknowledges.
     pub copies: usize,
     /// How long a log server that owes an answer may be silent.
-    pub patience: Duration,
+    pub rpc_timeout: Duration,
     /// How long a takeover waits for a missing server before it believes restarted ones, which can lose
     /// acknowledged entries. With `None` it waits until the server answers, or an operator declares it lost.
     pub believe_after: Option<Duration>,
@@ -31,7 +31,7 @@ impl Default for LogSettings {
     fn default() -> Self {
         Self {
             copies: 3,
-            patience: Duration::from_secs(1),
+            rpc_timeout: Duration::from_secs(1),
             believe_after: None,
             max_lag_bytes: 32 << 20,
             max_unacknowledged_bytes: 16 << 20,

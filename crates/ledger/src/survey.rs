@@ -7,7 +7,7 @@ use std::time::Duration;
 use anabranch_model::{LogId, NodeName};
 use anabranch_registry::records::{LogServerRecord, Member};
 use anabranch_wire::calls::health::{Component, PROBE_PADDING};
-use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -22,19 +22,24 @@ const STRAGGLERS_WAIT: Duration = Duration::from_millis(50);
 /// A caller that would make do with a bare quorum has writers waiting. Once it could fill a ledger, it waits only this long.
 const HURRIED_WAIT: Duration = Duration::from_millis(10);
 
-pub(crate) type Answers = BTreeMap<NodeName, Holdings>;
+pub(crate) type Answers = BTreeMap<NodeName, ReplicaStatus>;
 
 impl LogClient {
     /// Surveys `servers`, until all have answered or failed, or `enough` machines have answered and a moment has
     /// passed. That moment is not spent on servers that are avoided, if a ledger can do without them.
-    pub(crate) async fn survey(&self, survey: Survey, servers: Vec<NodeName>, enough: usize) -> Answers {
+    pub(crate) async fn survey(
+        &self,
+        survey: GetReplicaStatus,
+        servers: Vec<NodeName>,
+        enough: usize,
+    ) -> Answers {
         self.survey_until(survey, servers, enough, |_| false).await
     }
 
     /// As [`LogClient::survey`], but it also ends as soon as the answers `suffice`.
     pub(crate) async fn survey_until(
         &self,
-        survey: Survey,
+        survey: GetReplicaStatus,
         servers: Vec<NodeName>,
         enough: usize,
         suffice: impl Fn(&Answers) -> bool,
@@ -71,7 +76,7 @@ impl LogClient {
     }
 
     /// As [`LogClient::survey`], of every server in the registry.
-    pub(crate) async fn survey_all(&self, survey: Survey, enough: usize) -> Answers {
+    pub(crate) async fn survey_all(&self, survey: GetReplicaStatus, enough: usize) -> Answers {
         let servers = self.roster().keys().cloned().collect();
         self.survey(survey, servers, enough).await
     }
@@ -113,7 +118,9 @@ impl LogClient {
         let probe = async |server: LogServerRecord| {
             let Ok(peer) = self.prompt_peer(&server.name) else { return };
             let Some(sample) = self.links.sample(&Component::LogServer(server.name)) else { return };
-            match peer.call_with(&Survey::of(LogId::Controller), &[Bytes::from_static(&PROBE_PADDING)]).await
+            match peer
+                .call_with(&GetReplicaStatus::of(LogId::Controller), &[Bytes::from_static(&PROBE_PADDING)])
+                .await
             {
                 Ok(_) => sample.finish(false),
                 Err(_) => sample.fail(),

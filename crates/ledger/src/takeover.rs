@@ -11,11 +11,13 @@ use std::time::Duration;
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member, Salvage};
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::{Entry, Fence, Holdings, Parts, Superseded, Survey, Tail, Urgency};
+use anabranch_wire::calls::log_server::{
+    Entry, Fence, GetReplicaStatus, Parts, ReplicaStatus, SpaceClass, Superseded, Tail,
+};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
-use crate::absence::Evidence;
+use crate::absence::FenceReplies;
 use crate::copier::Copier;
 use crate::lost_disk::lost_members;
 use crate::ownership::Ownership;
@@ -25,7 +27,7 @@ use crate::rediscover::{Rediscovered, rediscover};
 use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
-use crate::vigil::Vigil;
+use crate::vigil::RecoveryTimer;
 use crate::witnesses::{
     Heard, Stray, Testimony, await_witness, confirm_ownership, find_lost_ledger, find_strays,
 };
@@ -38,7 +40,7 @@ const DECLARATIONS_EVERY: Duration = Duration::from_millis(500);
 /// would be safe too, but a member that has gone or restarted since costs a roll.
 const ANSWERS_KEPT: Duration = Duration::from_millis(250);
 /// A server that takes this long over its copies has failed, and is tried again only after the others.
-const WRITE_BACK_PATIENCES: u32 = 10;
+const WRITE_BACK_TIMEOUTS: u32 = 10;
 
 const PROOF: &str = "proof of where the log ends";
 /// The fault may then be in the way to this node.
@@ -178,12 +180,12 @@ impl Takeover<'_> {
         let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };
         let LogClient { env, settings, .. } = self.client;
         self.client.roster_known().await;
-        let mut evidence = Evidence::new(ledger, self.record.checkpoint);
+        let mut evidence = FenceReplies::new(ledger, self.record.checkpoint);
         let fence =
             |server: NodeName, delay| async move { (self.fence(ledger, &server, delay).await, server) };
         let mut fences: FuturesUnordered<_> =
             ledger.members.iter().map(|member| fence(member.server.clone(), None)).collect();
-        let mut vigil = Vigil::new(settings, env.now());
+        let mut recovery_timer = RecoveryTimer::new(settings, env.now());
         let mut declarations = Box::pin(self.declared_lost(ledger));
         let mut failed_copies = BTreeMap::new();
         loop {
@@ -201,20 +203,20 @@ impl Takeover<'_> {
             match answer {
                 Ok(Ok(tail)) => {
                     self.client.witnesses.note(&server, tail.confirmed);
-                    vigil.note_answer(&server, env.now());
+                    recovery_timer.note_answer(&server, env.now());
                     evidence.add(server.clone(), tail);
                 }
                 Ok(Err(Superseded)) => return Err(Stopped::Superseded(self.epoch.next())),
                 Err(error) => {
                     tracing::debug!(log = %self.log, %server, %error, "cannot fence");
-                    if vigil.note_failure(&server, env.now()) || evidence.is_declared_lost(&server) {
+                    if recovery_timer.note_failure(&server, env.now()) || evidence.is_declared_lost(&server) {
                         evidence.give_up_on(&server);
                     }
                 }
             }
             fences.push(fence(server, Some(RETRY_AFTER)));
 
-            let believe = vigil.note_believable(evidence.believed_end().is_some());
+            let believe = recovery_timer.note_believable(evidence.believed_end().is_some());
             let Some(unsettled) = evidence.unsettled(believe) else {
                 (self.waiting)(want_of_proof(&evidence.describe()));
                 continue;
@@ -268,7 +270,7 @@ impl Takeover<'_> {
     async fn declare_if_ledger_is_lost<'a>(
         &self,
         end: Lsn,
-        answers: impl Iterator<Item = (&'a NodeName, &'a Holdings)>,
+        answers: impl Iterator<Item = (&'a NodeName, &'a ReplicaStatus)>,
     ) -> Result<Option<Salvage>> {
         let LogClient { env, registry, .. } = self.client;
         let open = self.record.ledgers.last();
@@ -314,7 +316,7 @@ impl Takeover<'_> {
     async fn write_back(
         &self,
         ledger: &Ledger,
-        evidence: &Evidence<'_>,
+        evidence: &FenceReplies<'_>,
         entries: Range<Lsn>,
         strays: &[Stray],
         failures: &mut BTreeMap<NodeName, u32>,
@@ -349,7 +351,7 @@ impl Takeover<'_> {
             owner: self.epoch,
             ledger: ledger.number,
             acknowledged: entries.start,
-            urgency: Urgency::Relief,
+            urgency: SpaceClass::Relief,
         };
         let give = |member: Member| {
             let (copier, copies, has_all) = (&copier, &copies, &has_all);
@@ -359,7 +361,7 @@ impl Takeover<'_> {
             }
         };
         let sends: FuturesUnordered<_> = targets.iter().map(|target| give(target.member.clone())).collect();
-        let deadline = env.sleep(settings.patience * WRITE_BACK_PATIENCES);
+        let deadline = env.sleep(settings.rpc_timeout * WRITE_BACK_TIMEOUTS);
         let stored: Vec<_> =
             sends.filter_map(std::future::ready).take(needed).take_until(deadline).collect().await;
         if stored.len() < needed {
@@ -378,7 +380,7 @@ impl Takeover<'_> {
     async fn read(
         &self,
         ledger: &Ledger,
-        evidence: &Evidence<'_>,
+        evidence: &FenceReplies<'_>,
         entries: Range<Lsn>,
         strays: &[Stray],
     ) -> Result<Vec<Entry>> {
@@ -420,7 +422,10 @@ impl Takeover<'_> {
         let (start, LogRecord { snapshot_bytes, deletions, .. }) = (self.record.log_start(), &self.record);
         let (snapshot_bytes, deletions) = (*snapshot_bytes, *deletions);
         self.client
-            .survey_all(Survey { start, snapshot_bytes, deletions, ..Survey::of(self.log) }, enough)
+            .survey_all(
+                GetReplicaStatus { start, snapshot_bytes, deletions, ..GetReplicaStatus::of(self.log) },
+                enough,
+            )
             .await
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anabranch_model::Lsn;
 use anabranch_registry::records::{LogRecord, Member};
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 
 use crate::Stopped;
 use crate::log::Shared;
@@ -73,7 +73,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         // Without a quorum it may have been fenced unawares.
         let has_quorum = log.progress.borrow().has_quorum;
         let still_open = has_quorum.then(|| client.witnesses.still_open(open, &log.tenure.lock()));
-        let request = Survey { still_open, ..log.survey_request() };
+        let request = GetReplicaStatus { still_open, ..log.survey_request() };
         log.announced_bytes.store(request.snapshot_bytes, Relaxed);
         let answers = client.survey(request, servers, usize::MAX).await;
         for Follower { member, .. } in &followers {
@@ -130,8 +130,8 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
 /// What a survey's answer says of a member, as it was when the survey was sent.
 fn judge(
     follower: &Follower,
-    holdings: Option<&Holdings>,
-    holds_up_to: impl Fn(&Holdings, Lsn) -> bool,
+    holdings: Option<&ReplicaStatus>,
+    holds_up_to: impl Fn(&ReplicaStatus, Lsn) -> bool,
 ) -> Health {
     match holdings {
         None => Health::OutOfTouch,

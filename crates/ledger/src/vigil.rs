@@ -10,7 +10,7 @@ use anabranch_model::NodeName;
 
 use crate::LogSettings;
 
-pub(crate) struct Vigil {
+pub(crate) struct RecoveryTimer {
     wait: Option<Duration>,
     longest_step: Duration,
     last_step: Instant,
@@ -20,11 +20,11 @@ pub(crate) struct Vigil {
     away_since: BTreeMap<NodeName, Duration>,
 }
 
-impl Vigil {
+impl RecoveryTimer {
     pub fn new(settings: &LogSettings, now: Instant) -> Self {
         Self {
             wait: settings.believe_after,
-            longest_step: settings.patience,
+            longest_step: settings.rpc_timeout,
             last_step: now,
             watched: Duration::ZERO,
             believable_since: None,
@@ -65,32 +65,34 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn vigil() -> (Vigil, Instant, [NodeName; 2]) {
+    fn recovery_timer() -> (RecoveryTimer, Instant, [NodeName; 2]) {
         let start = anabranch_world::World::run(0, async |world| world.env().now());
         let settings =
-            LogSettings { believe_after: Some(30 * SECOND), patience: SECOND, ..Default::default() };
-        (Vigil::new(&settings, start), start, ["a", "b"].map(|name| name.parse().unwrap()))
+            LogSettings { believe_after: Some(30 * SECOND), rpc_timeout: SECOND, ..Default::default() };
+        (RecoveryTimer::new(&settings, start), start, ["a", "b"].map(|name| name.parse().unwrap()))
     }
 
     #[test]
     fn a_server_that_goes_late_in_the_wait_gets_a_whole_wait_of_its_own() {
-        let (mut vigil, start, [a, b]) = vigil();
+        let (mut recovery_timer, start, [a, b]) = recovery_timer();
         for second in 0..=60 {
             let now = start + second * SECOND;
-            vigil.note_answer(&a, now);
-            assert_eq!(vigil.note_believable(true), second >= 30);
+            recovery_timer.note_answer(&a, now);
+            assert_eq!(recovery_timer.note_believable(true), second >= 30);
             match second {
-                28 => vigil.note_answer(&b, now),
-                _ => assert_eq!(vigil.note_failure(&b, now), second >= 59, "at {second}"),
+                28 => recovery_timer.note_answer(&b, now),
+                _ => assert_eq!(recovery_timer.note_failure(&b, now), second >= 59, "at {second}"),
             }
         }
     }
 
     #[test]
     fn an_owner_that_was_paused_has_not_waited() {
-        let (mut vigil, start, [a, b]) = vigil();
-        assert!(!vigil.note_failure(&b, start) && !vigil.note_believable(true));
-        vigil.note_answer(&a, start + 3600 * SECOND);
-        assert!(!vigil.note_believable(true) && !vigil.note_failure(&b, start + 3600 * SECOND));
+        let (mut recovery_timer, start, [a, b]) = recovery_timer();
+        assert!(!recovery_timer.note_failure(&b, start) && !recovery_timer.note_believable(true));
+        recovery_timer.note_answer(&a, start + 3600 * SECOND);
+        assert!(
+            !recovery_timer.note_believable(true) && !recovery_timer.note_failure(&b, start + 3600 * SECOND)
+        );
     }
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use anabranch_model::{LedgerNumber, Lsn, NodeName};
 use anabranch_registry::records::{Ledger, Member};
-use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Entry, Room, Urgency};
+use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Entry, LogSpace, SpaceClass};
 use bytes::Bytes;
 
 use crate::settings::quorum;
@@ -36,7 +36,7 @@ pub(crate) struct Window {
 
 struct Kept {
     entry: Entry,
-    urgency: Urgency,
+    urgency: SpaceClass,
     /// `appended_bytes` before this entry.
     offset_bytes: u64,
 }
@@ -54,7 +54,7 @@ pub(crate) struct Follower {
     pub member: Member,
     /// It has every entry of the ledger before this.
     pub durable: Lsn,
-    pub room: Room,
+    pub room: LogSpace,
     pub health: Health,
     /// The entry that it was waiting to store at the last tick.
     awaited: Option<Lsn>,
@@ -86,8 +86,8 @@ impl Follower {
 }
 
 impl OpenLedger {
-    fn new(ledger: &Ledger, rooms: Vec<Room>) -> Self {
-        let follower = |(member, room): (&Member, Room)| Follower {
+    fn new(ledger: &Ledger, rooms: Vec<LogSpace>) -> Self {
+        let follower = |(member, room): (&Member, LogSpace)| Follower {
             member: member.clone(),
             durable: ledger.first,
             room,
@@ -111,7 +111,7 @@ impl OpenLedger {
 }
 
 impl Window {
-    pub fn new(ledger: &Ledger, rooms: Vec<Room>, max_lag_bytes: u64) -> Self {
+    pub fn new(ledger: &Ledger, rooms: Vec<LogSpace>, max_lag_bytes: u64) -> Self {
         Self {
             entries: VecDeque::new(),
             next: ledger.first,
@@ -165,7 +165,7 @@ impl Window {
     }
 
     /// The room on the fullest member, because keeping every copy is worth slowing down for.
-    pub fn room(&self) -> Room {
+    pub fn room(&self) -> LogSpace {
         self.newest_ledger()
             .well()
             .map(|follower| follower.room)
@@ -182,7 +182,7 @@ impl Window {
             .then(|| if is_roomy { room.free_bytes / 2 - waiting_bytes } else { share_bytes })
     }
 
-    /// Whether, for want of room, no quorum would take one more entry of [`Urgency::Control`] after those that wait.
+    /// Whether, for want of room, no quorum would take one more entry of [`SpaceClass::Control`] after those that wait.
     pub fn is_full(&self) -> bool {
         let entries = self.next - self.acknowledged + 1;
         let needed_bytes = self.unacknowledged_bytes() + entries * ENTRY_CHARGE_BYTES;
@@ -192,14 +192,14 @@ impl Window {
         })
     }
 
-    pub fn append(&mut self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {
+    pub fn append(&mut self, head: Bytes, body: Bytes, urgency: SpaceClass) -> Lsn {
         let entry = Entry::new(self.next, head, body);
         match urgency {
-            Urgency::Data => {}
-            Urgency::Control => self.last_control = Some(self.next),
-            Urgency::Listing => self.last_listing = Some(self.next),
-            Urgency::Administration => self.last_administration = Some(self.next),
-            Urgency::Relief => self.last_relief = Some(self.next),
+            SpaceClass::Data => {}
+            SpaceClass::Control => self.last_control = Some(self.next),
+            SpaceClass::Listing => self.last_listing = Some(self.next),
+            SpaceClass::Administration => self.last_administration = Some(self.next),
+            SpaceClass::Relief => self.last_relief = Some(self.next),
         }
         let offset_bytes = self.appended_bytes;
         self.appended_bytes += entry.bytes() as u64 + ENTRY_OVERHEAD_BYTES;
@@ -210,14 +210,14 @@ impl Window {
     }
 
     /// An entry to send. While unacknowledged ones behind it wait for it, it is as urgent as any of them.
-    pub fn entry(&self, lsn: Lsn) -> Option<(&Entry, Urgency)> {
+    pub fn entry(&self, lsn: Lsn) -> Option<(&Entry, SpaceClass)> {
         let kept = self.kept(lsn)?;
         let urgency = match Some(lsn.max(self.acknowledged)) {
             _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.urgency,
-            this if this <= self.last_relief => Urgency::Relief,
-            this if this <= self.last_administration => Urgency::Administration.max(kept.urgency),
-            this if this <= self.last_listing => Urgency::Listing.max(kept.urgency),
-            this if this <= self.last_control => Urgency::Control.max(kept.urgency),
+            this if this <= self.last_relief => SpaceClass::Relief,
+            this if this <= self.last_administration => SpaceClass::Administration.max(kept.urgency),
+            this if this <= self.last_listing => SpaceClass::Listing.max(kept.urgency),
+            this if this <= self.last_control => SpaceClass::Control.max(kept.urgency),
             _ => kept.urgency,
         };
         Some((&kept.entry, urgency))
@@ -235,7 +235,7 @@ impl Window {
         ledger.followers.iter_mut().find(|follower| follower.member.server == *server)
     }
 
-    pub fn note_durable(&mut self, ledger: LedgerNumber, server: &NodeName, lsn: Lsn, room: Room) {
+    pub fn note_durable(&mut self, ledger: LedgerNumber, server: &NodeName, lsn: Lsn, room: LogSpace) {
         if let Some(follower) = self.follower(ledger, server) {
             follower.durable = follower.durable.max(lsn.next());
             follower.room = room;
@@ -245,7 +245,7 @@ impl Window {
     }
 
     /// Opens `ledger` beside the old one.
-    pub fn begin_roll(&mut self, ledger: &Ledger, rooms: Vec<Room>) {
+    pub fn begin_roll(&mut self, ledger: &Ledger, rooms: Vec<LogSpace>) {
         assert!(
             self.ledgers.len() == 1 && ledger.first == self.acknowledged,
             "a roll starts at what is acknowledged"

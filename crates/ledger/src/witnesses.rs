@@ -23,7 +23,7 @@ use anabranch_platform::Env;
 use anabranch_registry::records::{Ledger, LogServerRecord, Member};
 use anabranch_registry::{Incarnation, Marks, Registry};
 use anabranch_wire::calls::log_server::{
-    CheckIncarnations, ConfirmedMarks, Holdings, Recency, StillOpen, Survey,
+    CheckIncarnations, ConfirmedMarks, GetReplicaStatus, Recency, ReplicaStatus, StillOpen,
 };
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -54,7 +54,7 @@ impl Witnesses {
         self.marks.lock().insert(server.clone(), confirmed);
     }
 
-    pub fn note_holdings(&self, server: &NodeName, holdings: &Holdings) {
+    pub fn note_holdings(&self, server: &NodeName, holdings: &ReplicaStatus) {
         self.note(server, holdings.confirmed);
         self.recencies.lock().insert(server.clone(), (holdings.identity.boot, holdings.recency.clone()));
     }
@@ -133,7 +133,7 @@ impl Testimony {
     /// Those that had begun before enough servers for any log had started, if a `quorum` have kept reading
     /// the registry ever since they first started.
     fn for_first_start(quorum: usize, answers: &Answers) -> Option<Self> {
-        let has_seen_all = |Holdings { identity, recency, .. }: &&Holdings| {
+        let has_seen_all = |ReplicaStatus { identity, recency, .. }: &&ReplicaStatus| {
             identity.is_first_boot()
                 && recency.uptime <= recency.registry_read_for.saturating_add(Recency::LONGEST_GAP)
         };
@@ -151,7 +151,7 @@ impl Testimony {
     }
 
     pub fn with_answers(mut self, answers: &Answers) -> Self {
-        for (server, Holdings { recency, .. }) in answers {
+        for (server, ReplicaStatus { recency, .. }) in answers {
             self.add(server, &recency.incarnations);
             self.incarnations.extend(recency.still_open.iter().flat_map(|(.., incarnations)| incarnations));
         }
@@ -195,7 +195,7 @@ pub(crate) async fn await_witness(
     };
     let survey = |enough| {
         let servers = client.roster().keys().cloned().collect();
-        client.survey_until(Survey::of(log), servers, enough, |it| testimony(it).is_some())
+        client.survey_until(GetReplicaStatus::of(log), servers, enough, |it| testimony(it).is_some())
     };
     let first = survey(needed).await;
     let with_witness = async {
@@ -238,7 +238,7 @@ pub(crate) async fn confirm_ownership(
     let Testimony { incarnations, roster, .. } = tenure();
     // While etcd's leader is frozen, no member answers this for seconds, though a later call would succeed.
     let lasts =
-        || client.env.timeout(client.settings.patience, client.registry.is_still_in_any(&incarnations));
+        || client.env.timeout(client.settings.rpc_timeout, client.registry.is_still_in_any(&incarnations));
     if client.settings.believe_after.is_some() || lasts().await == Some(true) {
         return Ok(());
     }
@@ -307,7 +307,7 @@ async fn await_enough_servers(
             waiting(awaited);
             client.env.sleep(RETRY_AFTER).await;
         }
-        heard.extend(client.survey_all(Survey::of(log), usize::MAX).await);
+        heard.extend(client.survey_all(GetReplicaStatus::of(log), usize::MAX).await);
     }
 }
 
@@ -354,7 +354,7 @@ pub(crate) fn find_lost_ledger<'a>(
     open: Option<&Ledger>,
     end: Lsn,
     epoch: OwnerEpoch,
-    answers: impl IntoIterator<Item = (&'a NodeName, &'a Holdings)>,
+    answers: impl IntoIterator<Item = (&'a NodeName, &'a ReplicaStatus)>,
 ) -> Option<String> {
     answers.into_iter().find_map(|(server, holdings)| {
         let (ledger, acknowledged) = holdings.latest?;

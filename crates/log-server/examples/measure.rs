@@ -15,7 +15,7 @@ use anabranch_model::{BootId, LedgerNumber, LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use anabranch_processes::Process;
 use anabranch_wire::calls::log_server::{
-    Append, Entry, EntryInfo, LogStart, Parts, Read, Stored, Survey, Urgency,
+    Append, Entry, EntryInfo, GetReplicaStatus, LogStart, Parts, Read, SpaceClass, Stored,
 };
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result, ensure};
@@ -40,7 +40,7 @@ impl Owner {
     async fn truncate(&self, lsn: Lsn) -> Result<BootId> {
         Ok(self
             .peer
-            .call(&Survey { start: LogStart { ledger: LEDGER, lsn }, ..Survey::of(LOG) })
+            .call(&GetReplicaStatus { start: LogStart { ledger: LEDGER, lsn }, ..GetReplicaStatus::of(LOG) })
             .await?
             .identity
             .boot)
@@ -63,7 +63,7 @@ impl Owner {
                 boot: self.boot,
                 first: Lsn(0),
                 acknowledged: Lsn(0),
-                urgency: Urgency::Data,
+                urgency: SpaceClass::Data,
                 entry: EntryInfo { lsn: self.next, ..info },
             };
             self.next += 1;
@@ -114,7 +114,7 @@ async fn main() -> Result<()> {
     let mut registry = start(binary, "registry", folder.path(), &[])?;
     let flags = ["--name=measured", "--budget=8GB", &format!("--registry={}", registry.listening()?)];
     let mut server = start(binary, "log-server", folder.path(), &flags)?;
-    let settings = PeerSettings { cluster: None, patience: Duration::from_secs(30) };
+    let settings = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(30) };
     let peer = Peer::new(&env, server.listening()?, settings);
     let mut owner = Owner { env: env.clone(), peer, boot: BootId(0), next: Lsn(0) };
     owner.boot = owner.truncate(Lsn(0)).await?;

@@ -51,7 +51,7 @@ pub async fn boot(
 ) -> Result<Booted> {
     let mut found = FoundManifests::read(&*disk).await?;
     let cluster = registry.cluster().await?;
-    if env.is_shielded() {
+    if env.is_secure() {
         // In a secure cluster it calls hosts, to hear of revoked tokens.
         registry.register_boot(&settings.name, &settings.address, BootId(env.secret())).await?;
     }

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{LogId, Lsn};
-use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Room, Urgency};
+use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, LogSpace, SpaceClass};
 
 use crate::journal::{File, Geometry, Journal, Usage, packed_bytes};
 
@@ -68,7 +68,7 @@ impl Budget {
         Self { max_files, snapshot_bytes: BTreeMap::new(), deletions: BTreeMap::new(), disk_is_full: false }
     }
 
-    pub fn fit(&self, journal: &Journal, after: Usage, urgency: Urgency) -> Fit {
+    pub fn fit(&self, journal: &Journal, after: Usage, urgency: SpaceClass) -> Fit {
         let fits = |files| self.room_bytes(journal, files, after, urgency).is_some();
         if !fits(self.file_limit(journal, urgency)) {
             Fit::No
@@ -79,14 +79,14 @@ impl Budget {
         }
     }
 
-    pub fn room(&self, journal: &Journal) -> Room {
-        let room = |files, usage| self.room_bytes(journal, files, usage, Urgency::Data).unwrap_or(0);
+    pub fn room(&self, journal: &Journal) -> LogSpace {
+        let room = |files, usage| self.room_bytes(journal, files, usage, SpaceClass::Data).unwrap_or(0);
         let unused = Usage { files: 0, free_bytes: 0 };
-        Room {
-            free_bytes: self.free_bytes(journal, Urgency::Data),
-            control_bytes: self.free_bytes(journal, Urgency::Control),
-            total_bytes: room(self.file_limit(journal, Urgency::Data), unused),
-            budget_bytes: self.file_limit(journal, Urgency::Data) as u64 * journal.geometry().file_bytes,
+        LogSpace {
+            free_bytes: self.free_bytes(journal, SpaceClass::Data),
+            control_bytes: self.free_bytes(journal, SpaceClass::Control),
+            total_bytes: room(self.file_limit(journal, SpaceClass::Data), unused),
+            budget_bytes: self.file_limit(journal, SpaceClass::Data) as u64 * journal.geometry().file_bytes,
             // Logs are truncated until half is free, and data must fit in that twice. A full disk may be cleared.
             largest_event_bytes: room(self.max_files, unused) / 4,
             snapshot_bytes: self.snapshot_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes)),
@@ -100,12 +100,12 @@ impl Budget {
     /// How many files to delete now. None goes until the reserve is whole without it.
     pub fn surplus_files(&self, journal: &Journal) -> usize {
         let surplus = journal.files.count().saturating_sub(self.max_files);
-        if surplus > 0 && self.free_bytes(journal, Urgency::Data) > 0 { surplus } else { 0 }
+        if surplus > 0 && self.free_bytes(journal, SpaceClass::Data) > 0 { surplus } else { 0 }
     }
 
     /// Whether a write may soon have to wait for a file.
     pub fn is_short_of_files(&self, journal: &Journal) -> bool {
-        self.room_bytes(journal, journal.files.count(), journal.usage_after([]), Urgency::Data)
+        self.room_bytes(journal, journal.files.count(), journal.usage_after([]), SpaceClass::Data)
             .is_none_or(|bytes| bytes < journal.geometry().file_bytes)
     }
 
@@ -121,7 +121,7 @@ impl Budget {
             // No older file may come free while long-term storage is out, and the controller must go on logging
             // takeovers. These fill files that other logs have little in, so it can give that part of the reserve back.
             let may_recycle =
-                self.is_reserve_low(journal) && self.free_bytes(journal, Urgency::Relief) > snapshot_bytes;
+                self.is_reserve_low(journal) && self.free_bytes(journal, SpaceClass::Relief) > snapshot_bytes;
             let is_sparse =
                 |file: &File| is_worth_copying(journal.geometry(), file.containers_bytes(journal.geometry()));
             let is_own = |file: &&File| {
@@ -141,19 +141,19 @@ impl Budget {
 
     /// Whether only the part that is kept for takeovers, and for freeing room, is left.
     pub fn is_reserve_low(&self, journal: &Journal) -> bool {
-        self.free_bytes(journal, Urgency::Administration) < ENTRY_CHARGE_BYTES
+        self.free_bytes(journal, SpaceClass::Administration) < ENTRY_CHARGE_BYTES
     }
 
-    fn free_bytes(&self, journal: &Journal, urgency: Urgency) -> u64 {
+    fn free_bytes(&self, journal: &Journal, urgency: SpaceClass) -> u64 {
         self.room_bytes(journal, self.file_limit(journal, urgency), journal.usage_after([]), urgency)
             .unwrap_or(0)
     }
 
-    fn file_limit(&self, journal: &Journal, urgency: Urgency) -> usize {
+    fn file_limit(&self, journal: &Journal, urgency: SpaceClass) -> usize {
         let present = journal.files.count();
         match urgency {
             _ if self.disk_is_full => present,
-            Urgency::Data => self.max_files,
+            SpaceClass::Data => self.max_files,
             _ => self.max_files.max(present),
         }
     }
@@ -179,7 +179,7 @@ impl Budget {
     }
 
     /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
-    fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
+    fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: SpaceClass) -> Option<u64> {
         let file_bytes = journal.geometry().file_bytes;
         let all_bytes = files as u64 * file_bytes;
         let reserve_bytes = self.reserve_bytes(all_bytes);
@@ -193,11 +193,11 @@ impl Budget {
         let for_all = (for_relief + shared_bytes).min(most_bytes);
         let for_deletions = self.deletions_bytes(journal.geometry()).min(all_bytes / LARGEST_DELETIONS_SHARE);
         let withheld_bytes = match urgency {
-            Urgency::Data => for_deletions + for_all,
-            Urgency::Control => for_deletions + for_relief.midpoint(for_all),
-            Urgency::Listing => for_deletions + for_relief.midpoint(for_relief.midpoint(for_all)),
-            Urgency::Administration => for_relief,
-            Urgency::Relief => 0,
+            SpaceClass::Data => for_deletions + for_all,
+            SpaceClass::Control => for_deletions + for_relief.midpoint(for_all),
+            SpaceClass::Listing => for_deletions + for_relief.midpoint(for_relief.midpoint(for_all)),
+            SpaceClass::Administration => for_relief,
+            SpaceClass::Relief => 0,
         };
         (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)
     }

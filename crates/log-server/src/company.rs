@@ -18,14 +18,14 @@ const LONGEST_BEAT: Duration = Duration::from_millis(50);
 const PATIENT_BODY_BYTES: std::ops::Range<u32> = 1..384 << 10;
 
 #[derive(Default)]
-pub struct Company {
+pub struct SyncGroup {
     arrived: BTreeMap<LogId, Instant>,
     /// When the first entry since the last sync arrived.
     began: Option<Instant>,
     awaited: BTreeSet<LogId>,
 }
 
-impl Company {
+impl SyncGroup {
     pub fn note_arrival(&mut self, log: LogId, body_bytes: u32, now: Instant) {
         let is_first = self.began.is_none();
         self.began.get_or_insert(now);
@@ -42,7 +42,7 @@ impl Company {
     }
 
     /// How much longer the next sync should wait, unless the missing logs come first.
-    pub fn patience(&self, now: Instant) -> Option<Duration> {
+    pub fn rpc_timeout(&self, now: Instant) -> Option<Duration> {
         let began = self.began.filter(|_| !self.awaited.is_empty())?;
         (began + LONGEST_WAIT).checked_duration_since(now)
     }
@@ -62,15 +62,15 @@ mod tests {
     /// Gives, for each arrival of (microsecond, log, bytes), whether the sync is held back after it.
     #[expect(clippy::disallowed_methods, reason = "any instant will do")]
     fn holds<const N: usize>(arrivals: [(u64, u32, u32); N]) -> [bool; N] {
-        let (mut company, start) = (Company::default(), Instant::now());
+        let (mut sync_group, start) = (SyncGroup::default(), Instant::now());
         let mut was_held = false;
         arrivals.map(|(at_us, log, body_bytes)| {
             let now = start + Duration::from_micros(at_us);
-            if !was_held || company.patience(now).is_none() {
-                company.note_sync();
+            if !was_held || sync_group.rpc_timeout(now).is_none() {
+                sync_group.note_sync();
             }
-            company.note_arrival(LogId::Container(ContainerId(log as _)), body_bytes, now);
-            was_held = company.patience(now).is_some();
+            sync_group.note_arrival(LogId::Container(ContainerId(log as _)), body_bytes, now);
+            was_held = sync_group.rpc_timeout(now).is_some();
             was_held
         })
     }

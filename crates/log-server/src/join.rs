@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, ClusterId, NodeName, Result};
-use anabranch_platform::{Checkup, Env};
+use anabranch_platform::{Env, HealthReport};
 use anabranch_registry::records::{LogServerRecord, LostDisk};
 use anabranch_registry::{Marks, Registry};
 use anabranch_wire::calls::log_server::MakeMark;
@@ -26,7 +26,7 @@ use crate::rejoin::is_declared_lost;
 
 /// That of three copies. A backup, or the time since, may have had so few, whatever the logs have now.
 const LEAST_QUORUM: usize = 2;
-const PATIENCE: Duration = Duration::from_secs(1);
+const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often, and how far apart, a server that answers is asked before the list of servers is read again.
 const ASKS: usize = 5;
@@ -50,7 +50,7 @@ pub async fn await_witnesses(
         return Ok(());
     }
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
-    let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE }, &own);
+    let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());
     let makes_mark = async |LogServerRecord { name, address, identity, .. }: &LogServerRecord| {
         for _ in 0..ASKS {
@@ -102,6 +102,6 @@ fn report_wait(env: &Env, awaited: &[NodeName]) {
         LostDisk::COMMAND
     );
     tracing::warn!("the log server waits: {obstacle}");
-    let checkup = move || Checkup { obstacles: vec![obstacle.clone()], readings: Vec::new() };
-    env.vitals().examine_with(move || Some(checkup()));
+    let health_report = move || HealthReport { obstacles: vec![obstacle.clone()], readings: Vec::new() };
+    env.metrics().examine_with(move || Some(health_report()));
 }

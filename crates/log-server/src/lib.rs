@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
 //! | starts | `boot`, `folder`, `recovery`, `mark` |
-//! | serves | `server`, `queue`, `writer`, `company`, `rate_limit`, `reader`, `marking`, `compaction` |
+//! | serves | `server`, `queue`, `writer`, `sync_group`, `rate_limit`, `reader`, `marking`, `compaction` |
 
 mod boot;
 mod budget;

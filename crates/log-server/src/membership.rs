@@ -15,7 +15,7 @@ use anabranch_wire::rpc::{Membership, PeerSettings, Peers, Registration};
 use async_trait::async_trait;
 use tokio::sync::watch;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct AskingOtherServers {
     boots: Arc<KnownBoots>,
@@ -34,7 +34,7 @@ impl AskingOtherServers {
         boots: Arc<KnownBoots>,
     ) -> Self {
         let (sender, others) = watch::channel(Vec::new());
-        let peers = Peers::new(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE });
+        let peers = Peers::new(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT });
         let following = env.spawn(follow_others(env.clone(), registry.clone(), own.clone(), sender));
         Self { boots, others, peers, _following: following }
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use anabranch_model::{Error, LogId, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::log_server::{Append, Fence, Room, Stored, WriteBack};
+use anabranch_wire::calls::log_server::{Append, Fence, LogSpace, Stored, WriteBack};
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use crate::journal::Position;
@@ -82,9 +82,9 @@ impl Queue {
         }
     }
 
-    pub fn less_waiting(&self, room: Room) -> Room {
+    pub fn less_waiting(&self, room: LogSpace) -> LogSpace {
         let less = |bytes: u64| bytes.saturating_sub(self.waiting_bytes);
-        Room { free_bytes: less(room.free_bytes), control_bytes: less(room.control_bytes), ..room }
+        LogSpace { free_bytes: less(room.free_bytes), control_bytes: less(room.control_bytes), ..room }
     }
 
     fn admit(&mut self, env: &Env, store: &mut Store) {

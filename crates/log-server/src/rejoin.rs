@@ -10,17 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, ClusterId, LogId, NodeName, Result};
-use anabranch_platform::{Checkup, Env};
+use anabranch_platform::{Env, HealthReport};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, LostDisk, Member};
-use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 use futures::future::join_all;
 use rangemap::RangeSet;
 
 use crate::Settings;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Returns once the server's last disk is not needed, or is declared lost. Calls `waiting` if that is not at once.
@@ -33,7 +33,7 @@ pub async fn await_clearance(
 ) -> Result<()> {
     // Or the servers of the cluster that this one was copied from could vouch for the logs.
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
-    let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE }, &own);
+    let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT }, &own);
     let mut last_needed_by = None;
     while !is_declared_lost(registry, name).await? {
         let Some(log) = first_log_in_need(registry, &peers, name).await? else { break };
@@ -46,8 +46,9 @@ pub async fn await_clearance(
             );
             tracing::warn!("the log server waits, and has written nothing: {obstacle}");
             env.count("log_server_waited_for_its_disk");
-            let checkup = move || Checkup { obstacles: vec![obstacle.clone()], readings: Vec::new() };
-            env.vitals().examine_with(move || Some(checkup()));
+            let health_report =
+                move || HealthReport { obstacles: vec![obstacle.clone()], readings: Vec::new() };
+            env.metrics().examine_with(move || Some(health_report()));
             waiting();
         }
         env.sleep(RETRY_AFTER).await;
@@ -81,9 +82,9 @@ async fn survey(
     servers: &[LogServerRecord],
     log: LogId,
     record: &LogRecord,
-) -> BTreeMap<NodeName, Holdings> {
+) -> BTreeMap<NodeName, ReplicaStatus> {
     // A server takes a survey for a sign of the log's owner, and so does not look up where the log starts.
-    let survey = &Survey { start: record.log_start(), ..Survey::of(log) };
+    let survey = &GetReplicaStatus { start: record.log_start(), ..GetReplicaStatus::of(log) };
     let holders = BTreeSet::from_iter(record.servers());
     let calls = servers.iter().filter(|server| holders.contains(&server.name)).map(|server| async move {
         let peer = peers.node(&server.name, &server.address);
@@ -94,7 +95,7 @@ async fn survey(
 }
 
 /// Whether those who answered have every entry of the closed ledgers, and could prove where the open one ends.
-fn is_intact(record: &LogRecord, answers: &BTreeMap<NodeName, Holdings>) -> bool {
+fn is_intact(record: &LogRecord, answers: &BTreeMap<NodeName, ReplicaStatus>) -> bool {
     let Some(open) = record.ledgers.last() else { return true };
     let is_unbroken = |Member { server, identity }: &&Member| {
         answers.get(server).is_some_and(|holdings| holdings.identity.lineage == identity.lineage)

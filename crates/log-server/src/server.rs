@@ -7,17 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
-use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
+use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{KnownBoots, Registry};
-use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, LogServerCall, MarkNumber, Read, Survey};
+use anabranch_wire::calls::log_server::{
+    ConfirmedMarks, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
+};
 use anabranch_wire::rpc::{Inbound, Membership, Server};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::boot::{Booted, boot};
 use crate::compaction::compact_files;
-use crate::company::Company;
+use crate::company::SyncGroup;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_incarnations, note_marks, remember_marks, require_current_registry};
@@ -77,7 +79,7 @@ impl LogServer {
             folder,
             state: Mutex::new(State {
                 store,
-                company: Company::default(),
+                sync_group: SyncGroup::default(),
                 contacts: Contacts::new(env, noted.mark.identity.boot, at_boot),
                 lasting_mark: earlier_mark,
                 stored_mark: earlier_mark,
@@ -94,10 +96,10 @@ impl LogServer {
             reads: Semaphore::new(READS_AT_ONCE),
         });
         let examined = Arc::downgrade(&shared);
-        env.vitals().examine_with(move || {
+        env.metrics().examine_with(move || {
             let room = examined.upgrade()?.state.lock().store.room();
             let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
-            Some(Checkup { obstacles: Vec::new(), readings })
+            Some(HealthReport { obstacles: Vec::new(), readings })
         });
         Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
     }
@@ -157,7 +159,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct State {
     pub store: Store,
-    pub company: Company,
+    pub sync_group: SyncGroup,
     pub contacts: Contacts,
     /// The last mark that the next boot will require of the registry. See [`remember_marks`].
     pub lasting_mark: MarkNumber,
@@ -191,7 +193,11 @@ impl Shared {
     fn handle(self: &Arc<Self>, call: LogServerCall, boots: &Arc<KnownBoots>, registry: &Registry) {
         match call {
             LogServerCall::Append(Inbound { request, body, responder }) => {
-                self.state.lock().company.note_arrival(request.log, request.entry.body_bytes, self.env.now());
+                self.state.lock().sync_group.note_arrival(
+                    request.log,
+                    request.entry.body_bytes,
+                    self.env.now(),
+                );
                 self.write(Write::append(&request, body), Writer::Append(responder));
             }
             LogServerCall::WriteBack(Inbound { request, body, responder }) => {
@@ -199,7 +205,7 @@ impl Shared {
             }
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
-            LogServerCall::Survey(call) => {
+            LogServerCall::GetReplicaStatus(call) => {
                 self.update(|state| call.responder.reply(&state.survey(&call.request)))
             }
             LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
@@ -243,7 +249,7 @@ impl Shared {
 }
 
 impl State {
-    fn survey(&mut self, survey: &Survey) -> Holdings {
+    fn survey(&mut self, survey: &GetReplicaStatus) -> ReplicaStatus {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
         let mut previous = LedgerNumber(0);
@@ -253,7 +259,7 @@ impl State {
         self.store.keep_room(survey.log, survey.snapshot_bytes, survey.deletions);
         survey.still_open.iter().for_each(|word| self.contacts.note_still_open(survey.log, word));
         let (holdings, recency) = (self.store.holdings(survey.log), self.contacts.recency(survey.log));
-        Holdings { room: self.queue.less_waiting(holdings.room), recency, ..holdings }
+        ReplicaStatus { room: self.queue.less_waiting(holdings.room), recency, ..holdings }
     }
 
     fn take_unsurveyed(&mut self) -> BTreeSet<LogId> {

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_wire::calls::log_server::{
-    Append, ConfirmedMarks, Entry, EntryInfo, Fence, Holdings, Identity, LogStart, Parts, Room, Stored,
-    Superseded, Tail, Urgency, WriteBack,
+    Append, ConfirmedMarks, Entry, EntryInfo, Fence, Identity, LogSpace, LogStart, Parts, ReplicaStatus,
+    SpaceClass, Stored, Superseded, Tail, WriteBack,
 };
 use bytes::Bytes;
 
@@ -18,7 +18,7 @@ use crate::journal::{Batch, File, Journal, Label, Position, Slot, Turn, packed_b
 pub struct Write {
     label: Label,
     owner: OwnerEpoch,
-    urgency: Urgency,
+    urgency: SpaceClass,
     boot: BootId,
     /// For an append: the entries that must be here already.
     follows: Option<Range<Lsn>>,
@@ -196,10 +196,10 @@ impl Store {
         }
     }
 
-    pub fn holdings(&mut self, id: LogId) -> Holdings {
+    pub fn holdings(&mut self, id: LogId) -> ReplicaStatus {
         let log = self.index.log(id);
         let ledgers = log.ledgers.iter();
-        Holdings {
+        ReplicaStatus {
             fence: log.fence(),
             latest: log.ledgers.last_key_value().map(|(&number, ledger)| (number, ledger.acknowledged)),
             recency: Default::default(),
@@ -211,7 +211,7 @@ impl Store {
         }
     }
 
-    pub fn room(&self) -> Room {
+    pub fn room(&self) -> LogSpace {
         self.budget.room(&self.journal)
     }
 
@@ -275,7 +275,7 @@ impl Store {
     pub fn copy_forward(&mut self, turn: Turn, runs: &[Run], survivors: &[Survivor]) -> Option<Position> {
         self.runs_in(turn).filter(|now| now == runs)?;
         let after = self.journal.usage_after(survivors.iter().map(|it| it.payload.len() as u64));
-        let fit = self.budget.fit(&self.journal, after, Urgency::Relief);
+        let fit = self.budget.fit(&self.journal, after, SpaceClass::Relief);
         self.needs_file |= matches!(fit, Fit::WithMoreFiles);
         matches!(fit, Fit::Now).then(|| {
             survivors.iter().fold(Position::default(), |_, &Survivor { log, ledger, info, ref payload }| {

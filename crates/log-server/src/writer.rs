@@ -20,7 +20,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
         while !shared.state.lock().store.journal.has_jobs() {
             shared.job_queued.notified().await;
         }
-        wait_for_company(shared).await;
+        wait_for_sync_group(shared).await;
         let job = shared.state.lock().store.journal.next_job().expect("only this task takes jobs");
         match job {
             Job::Batch { slot, offset, mut batch } => {
@@ -28,7 +28,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 limit.earn(&shared.env, bytes).await;
                 let began = shared.env.now();
                 batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
-                shared.env.vitals().time(Timing::Sync, shared.env.now() - began);
+                shared.env.metrics().time(Timing::Sync, shared.env.now() - began);
                 shared.update(|state| {
                     state.store.journal.note_pace(bytes, shared.env.now() - taken);
                     state.store.note_written(batch);
@@ -54,17 +54,17 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
     }
 }
 
-async fn wait_for_company(shared: &Shared) {
-    let patience = || shared.state.lock().company.patience(shared.env.now());
-    if let Some(limit) = patience() {
+async fn wait_for_sync_group(shared: &Shared) {
+    let rpc_timeout = || shared.state.lock().sync_group.rpc_timeout(shared.env.now());
+    if let Some(limit) = rpc_timeout() {
         let all_come = async {
-            while patience().is_some() {
+            while rpc_timeout().is_some() {
                 shared.job_queued.notified().await;
             }
         };
         shared.env.timeout(limit, all_come).await;
     }
-    shared.state.lock().company.note_sync();
+    shared.state.lock().sync_group.note_sync();
 }
 
 pub async fn allocate_files(shared: &Shared) -> io::Result<Infallible> {

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, Either, select};
 
 use crate::confine::confine;
 use crate::handshakes::Handshakes;
-use crate::{Caller, Listener, Mailbox, MailboxFor, Shield, Socket, Task, Vitals};
+use crate::{Caller, DatagramRole, DatagramSocket, Listener, Metrics, Socket, Task, TlsLayer};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
 const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -45,14 +45,14 @@ pub trait Platform: Send + Sync + 'static {
     async fn connect(&self, address: &Address) -> io::Result<Socket>;
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
     async fn resolve(&self, address: &Address) -> io::Result<SocketAddr>;
-    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>>;
+    fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>>;
 }
 
 #[derive(Clone)]
 pub struct Env {
     platform: Arc<dyn Platform>,
-    vitals: Arc<Vitals>,
-    shield: Option<Arc<dyn Shield>>,
+    metrics: Arc<Metrics>,
+    tls_layer: Option<Arc<dyn TlsLayer>>,
     pub(crate) handshakes: Arc<Handshakes>,
 }
 
@@ -60,20 +60,23 @@ impl Env {
     pub fn new(platform: impl Platform) -> Self {
         Self {
             platform: Arc::new(platform),
-            vitals: Arc::default(),
-            shield: None,
+            metrics: Arc::default(),
+            tls_layer: None,
             handshakes: Arc::default(),
         }
     }
 
-    /// The same machine, with every socket that it connects or admits behind `shield`, if there is one.
+    /// The same machine, with every socket that it connects or admits behind `tls_layer`, if there is one.
     #[must_use]
-    pub fn with_shield(&self, shield: Option<impl Shield>) -> Self {
-        shield.map_or_else(|| self.clone(), |shield| Self { shield: Some(Arc::new(shield)), ..self.clone() })
+    pub fn with_tls(&self, tls_layer: Option<impl TlsLayer>) -> Self {
+        tls_layer.map_or_else(
+            || self.clone(),
+            |tls_layer| Self { tls_layer: Some(Arc::new(tls_layer)), ..self.clone() },
+        )
     }
 
-    pub fn is_shielded(&self) -> bool {
-        self.shield.is_some()
+    pub fn is_secure(&self) -> bool {
+        self.tls_layer.is_some()
     }
 
     /// Never goes back.
@@ -148,7 +151,7 @@ impl Env {
     /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached,
     /// and each is a metric.
     pub fn count(&self, event: &'static str) {
-        self.vitals.count(event);
+        self.metrics.count(event);
         self.platform.count(event);
     }
 
@@ -158,24 +161,24 @@ impl Env {
         confine(work).inspect_err(|message| assert!(self.platform.confines_panics(), "{message}"))
     }
 
-    pub fn vitals(&self) -> &Arc<Vitals> {
-        &self.vitals
+    pub fn metrics(&self) -> &Arc<Metrics> {
+        &self.metrics
     }
 
     pub async fn connect(&self, address: &Address) -> io::Result<Socket> {
         let socket = self.platform.connect(address).await?;
-        match &self.shield {
-            Some(shield) => shield.connect(socket, address).await,
+        match &self.tls_layer {
+            Some(tls_layer) => tls_layer.connect(socket, address).await,
             None => Ok(socket),
         }
     }
 
     /// Finds out who is calling on an accepted socket. It takes as long as the caller likes.
     pub async fn admit(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
-        match &self.shield {
-            Some(shield) => {
+        match &self.tls_layer {
+            Some(tls_layer) => {
                 let (damper, peer) = (socket.damper.clone(), socket.peer);
-                let (socket, caller) = self.pace_handshake(peer, shield.accept(socket)).await?;
+                let (socket, caller) = self.pace_handshake(peer, tls_layer.accept(socket)).await?;
                 Ok((Socket { damper, peer, ..socket }, caller))
             }
             None => Ok((socket, Caller::Anyone)),
@@ -190,8 +193,8 @@ impl Env {
         self.platform.resolve(address).await
     }
 
-    /// No shield covers it, so in a secure cluster whoever opens one must encrypt what it sends.
-    pub fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        self.platform.open_mailbox(purpose)
+    /// No TLS layer covers it, so in a secure cluster whoever opens one must encrypt what it sends.
+    pub fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
+        self.platform.open_datagram_socket(purpose)
     }
 }

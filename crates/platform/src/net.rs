@@ -46,7 +46,7 @@ pub trait Listener: Send {
 }
 
 /// A port for datagrams, each of which arrives whole, any number of times, and in any order.
-pub trait Mailbox: Send + Sync {
+pub trait DatagramSocket: Send + Sync {
     /// It never waits, and a failure is a loss like any other.
     fn send(&self, to: SocketAddr, datagram: &[u8]);
 
@@ -58,7 +58,7 @@ pub trait Mailbox: Send + Sync {
 }
 
 #[derive(Clone, Copy)]
-pub enum MailboxFor<'a> {
+pub enum DatagramRole<'a> {
     /// At a [`Listener::address`].
     Serving(&'a Address),
     /// On any port from which this, and others like it, can be reached.

@@ -16,8 +16,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
-use crate::real_mailbox::RealMailbox;
-use crate::{Env, Listener, Mailbox, MailboxFor, Platform, Socket, accepted};
+use crate::real_mailbox::RealDatagramSocket;
+use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted};
 
 /// Room for every terminal of a failed host to arrive at once.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -125,8 +125,8 @@ impl Platform for Real {
         Ok(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
     }
 
-    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        Ok(Box::new(RealMailbox::open(purpose)?))
+    fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
+        Ok(Box::new(RealDatagramSocket::open(purpose)?))
     }
 }
 

@@ -15,26 +15,26 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::{Mailbox, MailboxFor};
+use crate::{DatagramRole, DatagramSocket};
 
 /// A few thousand datagrams, as the kernel counts them.
 const SERVER_BUFFER_BYTES: usize = 8 << 20;
 const MOST_SOCKETS: usize = 16;
 
-pub(crate) struct RealMailbox {
+pub(crate) struct RealDatagramSocket {
     sockets: Vec<Arc<UdpSocket>>,
     /// The socket that last had something, and is tried first.
     turn: AtomicUsize,
 }
 
-impl RealMailbox {
-    pub fn open(purpose: MailboxFor<'_>) -> io::Result<Self> {
+impl RealDatagramSocket {
+    pub fn open(purpose: DatagramRole<'_>) -> io::Result<Self> {
         let sockets = match purpose {
-            MailboxFor::Serving(address) => {
+            DatagramRole::Serving(address) => {
                 sharing_a_port(address.as_str().parse().map_err(io::Error::other)?, SERVER_BUFFER_BYTES)?
             }
-            MailboxFor::Calling(SocketAddr::V4(_)) => vec![UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?],
-            MailboxFor::Calling(SocketAddr::V6(_)) => vec![UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?],
+            DatagramRole::Calling(SocketAddr::V4(_)) => vec![UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?],
+            DatagramRole::Calling(SocketAddr::V6(_)) => vec![UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?],
         };
         Self::on(sockets)
     }
@@ -60,7 +60,7 @@ fn sharing_a_port(mut address: SocketAddr, buffer_bytes: usize) -> io::Result<Ve
     Ok(sockets)
 }
 
-impl Mailbox for RealMailbox {
+impl DatagramSocket for RealDatagramSocket {
     fn send(&self, to: SocketAddr, datagram: &[u8]) {
         if let Err(error) = self.sockets[0].send_to(datagram, to) {
             tracing::debug!(%to, %error, "cannot send a datagram");
@@ -104,8 +104,8 @@ mod tests {
     #[tokio::test]
     async fn a_port_that_needs_many_sockets_hears_every_caller_and_answers_it() {
         let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30).unwrap();
-        let (address, server) = (sockets[0].local_addr().unwrap(), RealMailbox::on(sockets).unwrap());
-        let callers = [(); 50].map(|()| RealMailbox::open(MailboxFor::Calling(address)).unwrap());
+        let (address, server) = (sockets[0].local_addr().unwrap(), RealDatagramSocket::on(sockets).unwrap());
+        let callers = [(); 50].map(|()| RealDatagramSocket::open(DatagramRole::Calling(address)).unwrap());
         (0..).zip(&callers).for_each(|(number, caller)| caller.send(address, &[number]));
         let (mut arrivals, mut heard, mut room) = (server.arrivals().unwrap(), BTreeSet::new(), [0; 8]);
         while heard.len() < callers.len() {

@@ -20,9 +20,9 @@ pub enum Caller {
     Stranger,
 }
 
-/// A shielded socket must be flushed for what was written to leave.
+/// A secured socket must be flushed for what was written to leave.
 #[async_trait]
-pub trait Shield: Send + Sync + 'static {
+pub trait TlsLayer: Send + Sync + 'static {
     async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket>;
     async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)>;
 }

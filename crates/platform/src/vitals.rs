@@ -24,16 +24,16 @@ pub enum Timing {
     Sync,
 }
 
-type Examiner = Box<dyn Fn() -> Option<Checkup> + Send>;
+type Examiner = Box<dyn Fn() -> Option<HealthReport> + Send>;
 
 #[derive(Default)]
-pub struct Vitals {
+pub struct Metrics {
     counts: Mutex<BTreeMap<&'static str, u64>>,
     timings: [Mutex<Latencies>; Timing::Sync as usize + 1],
     examiner: Mutex<Option<Examiner>>,
 }
 
-impl Vitals {
+impl Metrics {
     pub(crate) fn count(&self, event: &'static str) {
         *self.counts.lock().entry(event).or_default() += 1;
     }
@@ -51,13 +51,13 @@ impl Vitals {
     }
 
     /// `examine` must hold the node only weakly, since the node holds this.
-    pub fn examine_with(&self, examine: impl Fn() -> Option<Checkup> + Send + 'static) {
+    pub fn examine_with(&self, examine: impl Fn() -> Option<HealthReport> + Send + 'static) {
         *self.examiner.lock() = Some(Box::new(examine));
     }
 
-    pub fn examine(&self) -> Checkup {
-        let checkup = self.examiner.lock().as_ref().and_then(|examine| examine());
-        checkup.unwrap_or_else(|| Checkup {
+    pub fn examine(&self) -> HealthReport {
+        let health_report = self.examiner.lock().as_ref().and_then(|examine| examine());
+        health_report.unwrap_or_else(|| HealthReport {
             obstacles: vec!["it is starting, or waiting for the registry".into()],
             readings: Vec::new(),
         })
@@ -65,7 +65,7 @@ impl Vitals {
 }
 
 #[derive(Default)]
-pub struct Checkup {
+pub struct HealthReport {
     /// Why the node cannot do its job at present. With none, it is ready.
     pub obstacles: Vec<String>,
     pub readings: Vec<Reading>,

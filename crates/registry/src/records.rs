@@ -354,7 +354,7 @@ pub struct LogRecord {
     pub checkpoint: Lsn,
     /// The room that its servers keep for its next snapshot. It is here so that they know it when they start.
     pub snapshot_bytes: u64,
-    /// The same for deletions. See [`Survey::deletions`](anabranch_wire::calls::log_server::Survey::deletions).
+    /// The same for deletions. See [`GetReplicaStatus::deletions`](anabranch_wire::calls::log_server::Survey::deletions).
     pub deletions: u64,
     /// Oldest first. Each ends where the next begins, and the last is open. Empty only in a new log.
     pub ledgers: Vec<Ledger>,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::{ContainerId, LedgerNumber, LogId, Lsn, NodeName};
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
 use anabranch_registry::{Backend, Registry};
-use anabranch_wire::calls::log_server::{EntryInfo, Holdings, Parts, Read, Survey};
+use anabranch_wire::calls::log_server::{EntryInfo, GetReplicaStatus, Parts, Read, ReplicaStatus};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 
 use crate::Cluster;
@@ -29,8 +29,10 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
-        let peers =
-            Peers::new(&cluster.world.env(), PeerSettings { cluster: Some(cluster.id), patience: PATIENCE });
+        let peers = Peers::new(
+            &cluster.world.env(),
+            PeerSettings { cluster: Some(cluster.id), rpc_timeout: PATIENCE },
+        );
         Self { cluster: cluster.clone(), backend: cluster.registry.sound_path(), peers }
     }
 
@@ -169,8 +171,8 @@ impl Auditor {
     }
 
     /// Asks about a log that does not exist, since a server takes a survey for a sign of that log's owner.
-    async fn survey(&self, server: &NodeName) -> Verdict<Holdings> {
-        let survey = Survey::of(LogId::Container(ContainerId(u32::MAX)));
+    async fn survey(&self, server: &NodeName) -> Verdict<ReplicaStatus> {
+        let survey = GetReplicaStatus::of(LogId::Container(ContainerId(u32::MAX)));
         self.peer(server).call(&survey).await.map_err(|error| error.to_string())
     }
 

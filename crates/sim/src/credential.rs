@@ -5,7 +5,7 @@
 use std::io;
 
 use anabranch_model::{Address, Secret};
-use anabranch_platform::{Caller, Shield, Socket};
+use anabranch_platform::{Caller, Socket, TlsLayer};
 use async_trait::async_trait;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -28,7 +28,7 @@ impl Credential {
 }
 
 #[async_trait]
-impl Shield for Credential {
+impl TlsLayer for Credential {
     async fn connect(&self, mut socket: Socket, _: &Address) -> io::Result<Socket> {
         socket.writer.write_all(&self.0).await?;
         Ok(socket)

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{BodyPlace, Log, LogClient, LogSettings, Machine, Node, Replicated, Stopped, Urgency};
+use anabranch_ledger::{
+    BodyPlace, Log, LogClient, LogSettings, Node, Replicated, SpaceClass, StateMachine, Stopped,
+};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
 use anabranch_sim::{Auditor, Cluster, Shape};
 use anabranch_wire::calls::log_server::LimitWrites;
@@ -19,7 +21,7 @@ const SECOND: Duration = Duration::from_secs(1);
 #[derive(Default, Serialize, Deserialize)]
 struct Longest(Vec<u8>);
 
-impl Machine for Longest {
+impl StateMachine for Longest {
     const VERSION: u8 = 1;
     type Record = Vec<u8>;
 
@@ -34,7 +36,7 @@ impl Machine for Longest {
 #[derive(Default, Serialize, Deserialize)]
 struct Picky<const LIMIT: u8>(u32);
 
-impl<const LIMIT: u8> Machine for Picky<LIMIT> {
+impl<const LIMIT: u8> StateMachine for Picky<LIMIT> {
     const VERSION: u8 = 1;
     type Record = u8;
 
@@ -69,7 +71,7 @@ async fn recover(client: &LogClient, epoch: u64) -> Replicated<Longest> {
 }
 
 async fn append(log: &Log, bytes: usize) {
-    log.acknowledgement(log.append(Bytes::new(), vec![0; bytes].into(), Urgency::Data)).await.unwrap();
+    log.acknowledgement(log.append(Bytes::new(), vec![0; bytes].into(), SpaceClass::Data)).await.unwrap();
 }
 
 async fn compact_for(world: &World, machine: &mut Replicated<Longest>, seconds: u32) {
@@ -87,12 +89,12 @@ fn a_record_that_breaks_an_invariant_is_never_logged_and_one_that_is_in_the_log_
         let (_cluster, client) = start(&world, 3).await;
         let log = async |epoch| take_over(&client, LogId::Controller, epoch).await;
         let mut machine = Replicated::<Picky<5>>::recover(log(1).await, &drop).await.unwrap();
-        let good = machine.propose_or_halt(5, &[], Urgency::Control);
+        let good = machine.propose_or_halt(5, &[], SpaceClass::Control);
         machine.flush();
         machine.log().acknowledgement(good).await.unwrap();
         let halted = Err(Stopped::Halted("6 is too much".into()));
         for record in [6, 1] {
-            let lsn = machine.propose_or_halt(record, &[], Urgency::Control);
+            let lsn = machine.propose_or_halt(record, &[], SpaceClass::Control);
             machine.barrier();
             machine.flush();
             machine.compact();
@@ -138,7 +140,7 @@ fn a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_a
         let neighbour = take_over(&client, LogId::Container(ContainerId(0)), 1).await;
         append(&neighbour, BUDGET_BYTES / 10).await;
         let mut machine = recover(&client, 1).await;
-        machine.propose(vec![0; BUDGET_BYTES / 6], Urgency::Control);
+        machine.propose(vec![0; BUDGET_BYTES / 6], SpaceClass::Control);
         compact_for(&world, &mut machine, 10).await;
         let snapshots = world.count("snapshot_taken");
         compact_for(&world, &mut machine, 10).await;
@@ -146,7 +148,7 @@ fn a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_a
         assert!(machine.log().progress().pinned_before.is_some(), "the servers should be asking for one");
 
         for _ in 0..200 {
-            machine.propose(vec![0; BUDGET_BYTES / 100], Urgency::Control);
+            machine.propose(vec![0; BUDGET_BYTES / 100], SpaceClass::Control);
             compact_for(&world, &mut machine, 1).await;
         }
         compact_for(&world, &mut machine, 10).await;
@@ -160,7 +162,7 @@ fn a_new_owner_claims_no_more_room_for_its_snapshot_than_the_last_did() {
     World::run(0, async |world| {
         let (_cluster, client) = start(&world, 3).await;
         let mut machine = recover(&client, 1).await;
-        machine.propose(vec![0; BUDGET_BYTES / 12], Urgency::Control);
+        machine.propose(vec![0; BUDGET_BYTES / 12], SpaceClass::Control);
         compact_for(&world, &mut machine, 10).await;
         assert!(machine.log().checkpoint() > Lsn(0));
         let total_bytes = machine.log().progress().room.total_bytes;
@@ -182,7 +184,7 @@ fn a_server_that_was_slow_is_soon_used_again_if_there_is_no_other() {
                 world.sleep(SECOND / 10).await;
             }
         };
-        let settings = PeerSettings { cluster: None, patience: SECOND };
+        let settings = PeerSettings { cluster: None, rpc_timeout: SECOND };
         let slow = Peer::new(&world.env(), cluster.log_servers[0].node.address(7400), settings);
         slow.call(&LimitWrites { bytes_per_second: Some(0) }).await.unwrap();
         append_for(25).await;
@@ -200,7 +202,7 @@ fn servers_that_restart_keep_the_room_for_a_snapshot_though_no_owner_asks_again(
         let (cluster, client) = start(&world, 3).await;
         let mut machine = recover(&client, 1).await;
         let usual_bytes = machine.log().progress().room.total_bytes;
-        machine.propose(vec![0; BUDGET_BYTES / 24], Urgency::Control);
+        machine.propose(vec![0; BUDGET_BYTES / 24], SpaceClass::Control);
         compact_for(&world, &mut machine, 10).await;
         let total_bytes = machine.log().progress().room.total_bytes;
         assert!(total_bytes < usual_bytes - BUDGET_BYTES as u64 / 24);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_ledger::{
-    BodyPlace, Log, LogClient, LogSettings, Machine, Node, Preload, Replicated, Stopped, Urgency,
+    BodyPlace, Log, LogClient, LogSettings, Node, Preload, Replicated, SpaceClass, StateMachine, Stopped,
 };
 use anabranch_model::{LogId, Lsn, OwnerEpoch};
 use anabranch_sim::{Cluster, Shape};
@@ -20,7 +20,7 @@ const ENTRIES_PER_SNAPSHOT: u8 = 60;
 #[derive(Default, Serialize, Deserialize)]
 struct List<const LIMIT: u8 = { u8::MAX }>(Vec<u8>);
 
-impl<const LIMIT: u8> Machine for List<LIMIT> {
+impl<const LIMIT: u8> StateMachine for List<LIMIT> {
     const VERSION: u8 = 1;
     type Record = Vec<u8>;
 
@@ -62,7 +62,7 @@ async fn add_client(cluster: &Cluster, name: &str) -> LogClient {
     clients.recv().await.unwrap()
 }
 
-async fn take_over<M: Machine>(client: &LogClient, epoch: u64, preload: Preload<M>) -> Replicated<M> {
+async fn take_over<M: StateMachine>(client: &LogClient, epoch: u64, preload: Preload<M>) -> Replicated<M> {
     let log = Log::take_over(client, LOG, OwnerEpoch(epoch), &drop).await.unwrap();
     Replicated::recover_from(preload, log, &drop).await.unwrap()
 }
@@ -70,7 +70,7 @@ async fn take_over<M: Machine>(client: &LogClient, epoch: u64, preload: Preload<
 /// Each goes in an entry of its own, so the servers know all but the last to be acknowledged.
 async fn write(machine: &mut Replicated<List>, items: impl IntoIterator<Item = u8>) {
     for item in items {
-        let lsn = machine.propose(vec![item; 100], Urgency::Control);
+        let lsn = machine.propose(vec![item; 100], SpaceClass::Control);
         machine.flush();
         machine.log().acknowledgement(lsn).await.unwrap();
     }
@@ -81,7 +81,7 @@ impl Scene {
         take_over(&self.owner, epoch, Preload::default()).await
     }
 
-    async fn catch_up<M: Machine>(&self, preload: &mut Preload<M>) -> Result<(), Stopped> {
+    async fn catch_up<M: StateMachine>(&self, preload: &mut Preload<M>) -> Result<(), Stopped> {
         preload.catch_up(&self.successor, LOG).await
     }
 
@@ -113,7 +113,7 @@ fn a_successor_applies_no_entry_that_is_not_known_to_be_acknowledged() {
         write(&mut machine, [1, 2]).await;
         let [holder, second, third] = [0, 1, 2].map(|number| &scene.cluster.log_servers[number].node);
         [second, third].into_iter().for_each(|server| world.cut(&world.node("owner"), server));
-        machine.propose(vec![9; 100], Urgency::Control);
+        machine.propose(vec![9; 100], SpaceClass::Control);
         machine.flush();
         world.sleep(SECOND).await;
         assert!(holder.disk().find(&[9; 100]).is_some());

@@ -4,7 +4,7 @@ use std::sync::mpsc::TryRecvError;
 
 use anabranch_model::{Address, Error};
 use anabranch_platform::{Env, Task};
-use anabranch_storage::file_store::{self, Conditions, DiskShelf, MemoryShelf, Shelf};
+use anabranch_storage::file_store::{self, Conditions, DiskBackend, MemoryBackend, ObjectBackend};
 use anabranch_storage::{Location, LongTerm};
 use anabranch_world::World;
 use bytes::Bytes;
@@ -55,9 +55,9 @@ async fn a_half_written_file_adds_nothing_to_a_size_that_is_listed_beside_a_witn
 #[tokio::test]
 async fn a_file_store_on_disks_conforms() {
     let (env, folder) = (Env::real(), tempfile::tempdir().unwrap());
-    let shelf = |name| DiskShelf::open(&folder.path().join(name)).unwrap();
-    let (a, _a) = start(&env, shelf("a"), "127.0.0.1:0").await;
-    let (b, _b) = start(&env, shelf("b"), "127.0.0.1:0").await;
+    let backend = |name| DiskBackend::open(&folder.path().join(name)).unwrap();
+    let (a, _a) = start(&env, backend("a"), "127.0.0.1:0").await;
+    let (b, _b) = start(&env, backend("b"), "127.0.0.1:0").await;
     conforms(&env, &format!("file-store://{a},{b}")).await;
 }
 
@@ -66,7 +66,7 @@ async fn a_witness_in_a_copy_of_the_folder_does_not_count_once_a_volume_is_kept_
     for is_file_store in [false, true] {
         let (env, folder) = (Env::real(), tempfile::tempdir().unwrap());
         let [path, old] = ["store", "old"].map(|name| folder.path().join(name));
-        let (address, _server) = start(&env, DiskShelf::open(&path).unwrap(), "127.0.0.1:0").await;
+        let (address, _server) = start(&env, DiskBackend::open(&path).unwrap(), "127.0.0.1:0").await;
         let location =
             if is_file_store { format!("file-store://{address}") } else { path.display().to_string() };
         let store = location.parse::<Location>().unwrap().connect(&env).unwrap();
@@ -95,8 +95,8 @@ async fn a_witness_in_a_copy_of_the_folder_does_not_count_once_a_volume_is_kept_
 #[test]
 fn a_simulated_file_store_conforms() {
     World::run(1, |world| async move {
-        let (a, _a) = start(&world.node("a").env(), MemoryShelf::default(), "a:1").await;
-        let (b, _b) = start(&world.node("b").env(), MemoryShelf::default(), "b:1").await;
+        let (a, _a) = start(&world.node("a").env(), MemoryBackend::default(), "a:1").await;
+        let (b, _b) = start(&world.node("b").env(), MemoryBackend::default(), "b:1").await;
         conforms(&world.env(), &format!("file-store://{a},{b}")).await;
     });
 }
@@ -115,13 +115,13 @@ fn a_location_that_is_none_of_the_three_is_refused() {
     }
 }
 
-async fn start(env: &Env, shelf: impl Shelf, address: &str) -> (Address, Task) {
+async fn start(env: &Env, backend: impl ObjectBackend, address: &str) -> (Address, Task) {
     let listener = env.listen(&address.parse().unwrap()).await.unwrap();
     let (address, server) = (listener.address(), env.clone());
     (
         address,
         env.spawn(async move {
-            match file_store::serve(&server, shelf, Conditions::default(), listener).await {}
+            match file_store::serve(&server, backend, Conditions::default(), listener).await {}
         }),
     )
 }
@@ -160,7 +160,7 @@ async fn every_put_beside_a_witness_is_in_the_witnesss_folder_however_often_that
         let (env, root) = (Env::real(), tempfile::tempdir().unwrap());
         let [folder, other] = ["folder", "other"].map(|name| root.path().join(name));
         std::fs::create_dir(&other).unwrap();
-        let (address, _server) = start(&env, DiskShelf::open(&folder).unwrap(), "127.0.0.1:0").await;
+        let (address, _server) = start(&env, DiskBackend::open(&folder).unwrap(), "127.0.0.1:0").await;
         let location = if is_file_store {
             Location::FileStore(vec![address])
         } else {

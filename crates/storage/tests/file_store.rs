@@ -6,7 +6,9 @@ use std::time::Duration;
 use anabranch_model::{Checksum, Error, ErrorKind, Result};
 use anabranch_platform::Task;
 use anabranch_storage::LongTerm;
-use anabranch_storage::file_store::{self, Conditions, DiskShelf, Draft, FileStore, MemoryShelf, Shelf};
+use anabranch_storage::file_store::{
+    self, Conditions, DiskBackend, Draft, FileStore, MemoryBackend, ObjectBackend,
+};
 use anabranch_wire::calls::file_store::{PIECE_BYTES, Piece, Put};
 use anabranch_wire::rpc::{MAX_HEAD_BYTES, Peer, PeerSettings};
 use anabranch_world::{Node, World};
@@ -19,14 +21,14 @@ const SECOND: Duration = Duration::from_secs(1);
 
 struct Rig {
     world: World,
-    instances: Vec<(Node, MemoryShelf)>,
+    instances: Vec<(Node, MemoryBackend)>,
     store: Arc<FileStore>,
 }
 
 impl Rig {
     fn run(instances: usize, scenario: impl AsyncFnOnce(Rig)) {
         World::run(1, |world| async move {
-            let instance = |index| (world.node(&format!("store-{index}")), MemoryShelf::default());
+            let instance = |index| (world.node(&format!("store-{index}")), MemoryBackend::default());
             let instances: Vec<_> = (0..instances).map(instance).collect();
             let addresses: Vec<_> = instances.iter().map(|(node, _)| node.address(1)).collect();
             let store = Arc::new(FileStore::new(&world.node("host").env(), &addresses));
@@ -39,10 +41,10 @@ impl Rig {
     }
 
     async fn start(&self, index: usize) {
-        let (node, shelf) = self.instances[index].clone();
+        let (node, backend) = self.instances[index].clone();
         let listener = node.env().listen(&node.address(1)).await.unwrap();
         node.start(|env| async move {
-            match file_store::serve(&env, shelf, Conditions::default(), listener).await {}
+            match file_store::serve(&env, backend, Conditions::default(), listener).await {}
         });
     }
 
@@ -69,7 +71,7 @@ impl Rig {
     }
 
     fn intruder(&self) -> Peer {
-        let settings = PeerSettings { cluster: None, patience: SECOND };
+        let settings = PeerSettings { cluster: None, rpc_timeout: SECOND };
         Peer::new(&self.world.env(), self.instances[0].0.address(1), settings)
     }
 }
@@ -92,7 +94,7 @@ fn the_cap_is_for_the_store_as_a_whole_and_spares_reads() {
         rig.cap(MB).await;
         let took = rig.time(try_join_all((0..200).map(|name| rig.put(name, MB / 10)))).await;
         assert!((20 * SECOND..24 * SECOND).contains(&took), "{took:?}");
-        assert!(rig.instances.iter().all(|(_, shelf)| shelf.objects().len() > 80));
+        assert!(rig.instances.iter().all(|(_, backend)| backend.objects().len() > 80));
         let names = rig.store.list("").await.unwrap();
         assert!(
             rig.time(try_join_all(names.keys().map(|name| rig.store.get(name, 0..u64::MAX)))).await < SECOND
@@ -218,13 +220,13 @@ fn a_part_that_no_longer_matches_its_checksum_is_not_stored() {
 async fn drafts_are_never_listed_and_leave_no_files() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join(".draft-0"), "left by a crash").unwrap();
-    let shelf = DiskShelf::open(folder.path()).unwrap();
-    let mut draft = shelf.begin("a/b", 9).await.unwrap();
+    let backend = DiskBackend::open(folder.path()).unwrap();
+    let mut draft = backend.begin("a/b", 9).await.unwrap();
     draft.push(b"half");
-    assert!(shelf.list("", None).await.unwrap().unwrap().is_empty());
+    assert!(backend.list("", None).await.unwrap().unwrap().is_empty());
     drop(draft);
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
-    assert!(DiskShelf::open(folder.path()).is_err(), "the folder is in use");
+    assert!(DiskBackend::open(folder.path()).is_err(), "the folder is in use");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{env, fmt, fs, io};
 
 use anabranch_model::{Address, Error, Result, Secret};
-use anabranch_platform::{Caller, Shield, Socket};
+use anabranch_platform::{Caller, Socket, TlsLayer};
 use async_trait::async_trait;
 use rustls::client::{WantsClientCert, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
@@ -75,7 +75,7 @@ impl fmt::Debug for Credentials {
 }
 
 #[async_trait]
-impl Shield for Credentials {
+impl TlsLayer for Credentials {
     async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
         let name = ServerName::try_from(address.host().to_owned()).map_err(io::Error::other)?;
         let mut stream = TlsConnector::from(self.config.clone()).connect(name, join(socket)).await?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anabranch_model::{Address, Result, Secret};
-use anabranch_platform::{Caller, Shield, Socket};
+use anabranch_platform::{Caller, Socket, TlsLayer};
 use async_trait::async_trait;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -83,7 +83,7 @@ impl NodeCerts {
 }
 
 #[async_trait]
-impl Shield for NodeCerts {
+impl TlsLayer for NodeCerts {
     async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
         self.own.connect(socket, address).await
     }

@@ -25,11 +25,11 @@ mod disk;
 mod executor;
 mod file;
 mod impairment;
-mod mailbox;
 mod network;
 mod node;
 mod socket;
 mod state;
+mod udp;
 mod wiretap;
 mod world;
 

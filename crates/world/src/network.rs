@@ -20,8 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::{Clock, Micros, Timer, micros};
 use crate::impairment::{Impairment, NEVER};
-use crate::mailbox::{Mail, Tap};
 use crate::state::{NodeId, State};
+use crate::udp::{Mail, Tap};
 use crate::wiretap::{Direction, MakeWiretap, SharedWiretap, Verdict};
 
 /// When the kernel's keep-alive probes give up on a silent peer.

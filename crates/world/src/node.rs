@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use anabranch_model::{Address, Timestamp};
-use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket};
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use crate::clock::{Sleep, micros};
 use crate::executor::Work;
 use crate::state::{NodeId, Process, State};
-use crate::{SimulatedDisk, World, mailbox, socket};
+use crate::{SimulatedDisk, World, socket, udp};
 
 /// What every wall clock shows when the world begins: a day in 2027.
 const WALL_CLOCK_START: u64 = 1_800_000_000_000_000;
@@ -38,11 +38,11 @@ impl Node {
     /// The machine as its present process sees it. After a crash that `Env` is dead, and this gives the next
     /// process's. It switches the machine on if it was off.
     pub fn env(&self) -> Env {
-        let State { nodes, shield, .. } = &mut *self.world.state();
+        let State { nodes, tls_layer, .. } = &mut *self.world.state();
         nodes[self.id.0].powered = true;
         let process = Process { node: self.id, life: nodes[self.id.0].life };
         let env = Env::new(Simulated { world: self.world.clone(), process });
-        shield.as_ref().map(|add| add(&env)).unwrap_or(env)
+        tls_layer.as_ref().map(|add| add(&env)).unwrap_or(env)
     }
 
     pub fn disk(&self) -> SimulatedDisk {
@@ -213,10 +213,10 @@ impl Platform for Simulated {
     }
 
     async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
-        mailbox::resolve(&self.world, address)
+        udp::resolve(&self.world, address)
     }
 
-    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        mailbox::open(&self.world, self.process, purpose)
+    fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
+        udp::open(&self.world, self.process, purpose)
     }
 }

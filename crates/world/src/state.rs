@@ -17,7 +17,7 @@ use crate::network::Network;
 const MAX_POLLS_WITHOUT_REST: u64 = 5_000_000;
 const DEFAULT_TIME_LIMIT: Micros = 24 * 3600 * 1_000_000;
 
-pub(crate) type AddShield = Box<dyn Fn(&Env) -> Env + Send>;
+pub(crate) type AddTlsLayer = Box<dyn Fn(&Env) -> Env + Send>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct NodeId(pub usize);
@@ -64,7 +64,7 @@ pub(crate) struct State {
     pub clock: Clock,
     pub executor: Executor,
     pub network: Network,
-    pub shield: Option<AddShield>,
+    pub tls_layer: Option<AddTlsLayer>,
     pub nodes: Vec<NodeState>,
     pub counts: FxHashMap<&'static str, u64>,
     pub awaiting_count: Vec<oneshot::Sender<(NodeId, &'static str)>>,
@@ -84,7 +84,7 @@ impl State {
             clock: Clock::default(),
             executor: Executor::default(),
             network: Network::default(),
-            shield: None,
+            tls_layer: None,
             nodes: Vec::new(),
             counts: FxHashMap::default(),
             awaiting_count: Vec::new(),

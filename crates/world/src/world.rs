@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use anabranch_platform::{Env, Shield};
+use anabranch_platform::{Env, TlsLayer};
 use fastrand::Rng;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
@@ -125,9 +125,9 @@ impl World {
         self.state().confines_panics = true;
     }
 
-    /// Puts every `Env` that is given out from now on behind `shield`, as in a secure cluster.
-    pub fn set_shield(&self, shield: impl Shield + Clone) {
-        self.state().shield = Some(Box::new(move |env| env.with_shield(Some(shield.clone()))));
+    /// Puts every `Env` that is given out from now on behind `tls_layer`, as in a secure cluster.
+    pub fn set_tls(&self, tls_layer: impl TlsLayer + Clone) {
+        self.state().tls_layer = Some(Box::new(move |env| env.with_tls(Some(tls_layer.clone()))));
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use anabranch_platform::{MailboxFor, Socket};
+use anabranch_platform::{DatagramRole, Socket};
 use anabranch_world::{Conditions, Direction, Impairment, Node, Verdict, Wiretap, World};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -172,7 +172,8 @@ fn an_impaired_link_delays_writes_and_loses_none() {
 fn an_impaired_link_delays_small_datagrams_and_loses_large_ones() {
     World::run(0, |world| async move {
         let (a, b) = (world.node("a"), world.node("b"));
-        let open = |node: &Node| node.env().open_mailbox(MailboxFor::Serving(&node.address(80))).unwrap();
+        let open =
+            |node: &Node| node.env().open_datagram_socket(DatagramRole::Serving(&node.address(80))).unwrap();
         let (at_a, at_b, to) = (open(&a), open(&b), a.env().resolve(&b.address(80)).await.unwrap());
         world.impair(&a, &b, Impairment { delay: MINUTE, largest_packet_bytes: Some(1), loss_chance: 0.0 });
         at_a.send(to, &[1, 1]);

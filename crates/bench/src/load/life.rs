@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Instant;
 
 use anabranch_model::{Address, Timestamp};
-use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket};
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
@@ -96,8 +96,8 @@ impl Platform for Mortal {
         self.real.resolve(address).await
     }
 
-    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        self.real.open_mailbox(purpose)
+    fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
+        self.real.open_datagram_socket(purpose)
     }
 }
 

@@ -128,12 +128,12 @@ impl Keeper {
 
     /// Goes on until the server has heard, since it may be frozen or still starting.
     fn cap(&self, bytes_per_second: Option<u64>) -> Task {
-        let (env, address) = (Env::real().with_shield(self.certs.clone()), self.node.address.clone());
+        let (env, address) = (Env::real().with_tls(self.certs.clone()), self.node.address.clone());
         let (role, share) = (self.node.role, bytes_per_second.map(|cap| cap.div_ceil(self.file_stores)));
         env.clone().spawn(async move {
             let file_store = FileStore::new(&env, std::slice::from_ref(&address));
             let log_server =
-                Peer::new(&env, address, PeerSettings { cluster: None, patience: Duration::from_secs(5) });
+                Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(5) });
             loop {
                 let told = match role {
                     Role::LogServer => log_server.call(&LimitWrites { bytes_per_second }).await,

@@ -59,7 +59,7 @@ pub struct Settings {
 pub fn run(settings: &Settings) -> Result<()> {
     let defaults = anabranch_controller::Settings::default();
     let chosen = anabranch_controller::Settings {
-        patience: settings.patience.unwrap_or(defaults.patience),
+        rpc_timeout: settings.patience.unwrap_or(defaults.rpc_timeout),
         max_sick_hosts: settings.max_sick_hosts.unwrap_or(defaults.max_sick_hosts),
         outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
         retire_time: settings.retire_time.unwrap_or(defaults.retire_time),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anabranch_http::monitor;
 use anabranch_model::Address;
-use anabranch_storage::file_store::{self, Conditions, DiskShelf, FileStore};
+use anabranch_storage::file_store::{self, Conditions, DiskBackend, FileStore};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 
@@ -69,10 +69,11 @@ pub fn run(settings: &Settings) -> Result<()> {
             return Ok(FileStore::new(&env, instances).set_conditions(conditions.get()).await?);
         }
         let folder = settings.data_dir.as_ref().context("--data-dir is needed")?;
-        let shelf = DiskShelf::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
+        let backend =
+            DiskBackend::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
         let listener = settings.node.listen(&env).await?;
         settings.node.serve_http(&env, None, monitor::plain_routes(&env)).await?;
         announce(&listener.address());
-        match file_store::serve(&env, shelf, settings.conditions.get(), listener).await {}
+        match file_store::serve(&env, backend, settings.conditions.get(), listener).await {}
     })
 }

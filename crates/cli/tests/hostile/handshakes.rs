@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anabranch_client::{Right, Secret};
 use anabranch_model::Address;
-use anabranch_platform::{Shield, Socket};
+use anabranch_platform::{Socket, TlsLayer};
 use anabranch_processes::{Plan, Role};
 use anyhow::Result;
 use futures::FutureExt;

@@ -10,7 +10,7 @@ use anabranch_platform::Env;
 use anabranch_processes::{Etcd, Flags, Launcher, Node, Port, Role, wait_for};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{Location, Registry};
-use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
@@ -144,10 +144,10 @@ impl Rig {
         })
     }
 
-    fn survey(&self, server: &Node) -> Option<Holdings> {
-        let settings = PeerSettings { cluster: None, patience: PATIENCE };
+    fn survey(&self, server: &Node) -> Option<ReplicaStatus> {
+        let settings = PeerSettings { cluster: None, rpc_timeout: PATIENCE };
         let peer = Peer::new(&self.env, server.address.clone(), settings);
-        block_on(peer.call(&Survey::of(LOG))).ok()
+        block_on(peer.call(&GetReplicaStatus::of(LOG))).ok()
     }
 
     /// Takes the log over and reads it. Each writer's entries lie together, and include all it saw acknowledged.
@@ -193,7 +193,7 @@ fn block_on<T>(work: impl Future<Output = T>) -> T {
     tokio::task::block_in_place(|| Handle::current().block_on(work))
 }
 
-fn has_all(holdings: &Holdings, record: &LogRecord) -> bool {
+fn has_all(holdings: &ReplicaStatus, record: &LogRecord) -> bool {
     let mut members = record.ledgers.last().into_iter().flat_map(|open| &open.members);
     let is_member = members.any(|member| member.identity == holdings.identity);
     is_member

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Node, Urgency};
+use anabranch_ledger::{Log, LogClient, LogSettings, Node, SpaceClass};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch, codec};
 use anabranch_platform::Env;
 use anabranch_processes::{Process, wait_for};
@@ -57,7 +57,7 @@ impl Orders {
     pub async fn take_over(&self, env: &Env, registry: &Registry) -> Result<Log> {
         let settings = LogSettings {
             copies: self.copies,
-            patience: self.patience,
+            rpc_timeout: self.patience,
             max_unacknowledged_bytes: 1 << 20,
             upkeep_interval: self.upkeep_interval,
             repair_after: Duration::from_millis(200),
@@ -75,7 +75,7 @@ impl Orders {
         for tick in 0.. {
             for _ in (0..ENTRIES_PER_TICK).take_while(|_| log.is_ready()) {
                 let (head, body) = self.entry(log.next());
-                log.append(head, body, Urgency::Data);
+                log.append(head, body, SpaceClass::Data);
             }
             let progress = log.progress();
             let note = Note {

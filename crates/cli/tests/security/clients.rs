@@ -103,7 +103,7 @@ fn a_late_call_to_free_a_client_leaves_what_it_has_done_with_a_later_token() -> 
         stream.named_writer("till").await?.write(Sequence(1), "k", "v").await?.await?;
         rig.root.revoke_token(token.hash().id()).await?;
 
-        let answer = late.ask(&rig.env.with_shield(rig.certs.clone()), &rig.hosts()[0]).await?;
+        let answer = late.ask(&rig.env.with_tls(rig.certs.clone()), &rig.hosts()[0]).await?;
         assert!(matches!(answer, Some(Error::Invalid(_))), "{answer:?}");
         assert_eq!(shown(rig, "ann", Resource::NamedWriters, "held")?, 1);
         Ok(())
@@ -119,7 +119,7 @@ fn a_client_that_most_hosts_turn_away_as_full_works_through_the_other() -> Resul
         for host in &rig.hosts()[1..] {
             loop {
                 let peer =
-                    Peer::new(&env, host.clone(), PeerSettings { cluster: None, patience: HUNG_AFTER });
+                    Peer::new(&env, host.clone(), PeerSettings { cluster: None, rpc_timeout: HUNG_AFTER });
                 match peer.call(&GetRoutes).await {
                     Ok(_) => held.push(peer),
                     Err(error) if error.to_string().contains("the host is full") => break,

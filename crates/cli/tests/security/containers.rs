@@ -17,7 +17,7 @@ use futures::future::{join_all, try_join};
 use crate::rig::{AN_HOUR, Rig, connect};
 
 const MAX_WRITERS: u64 = 100;
-const PATIENT: PeerSettings = PeerSettings { cluster: None, patience: AN_HOUR };
+const PATIENT: PeerSettings = PeerSettings { cluster: None, rpc_timeout: AN_HOUR };
 
 /// A stream of one segment, in a container that has room for few writers.
 struct Scene<'a> {
@@ -99,7 +99,7 @@ impl Scene<'_> {
     }
 
     async fn usage(&self, client: &str) -> Result<Usage> {
-        let node = Peer::new(&self.rig.env.with_shield(self.rig.certs.clone()), self.owner.clone(), PATIENT);
+        let node = Peer::new(&self.rig.env.with_tls(self.rig.certs.clone()), self.owner.clone(), PATIENT);
         Ok(node
             .call(&GetClientUsage { container: self.segment.container })
             .await?

@@ -29,7 +29,7 @@ fn every_host_takes_one_hosts_ticket_and_answers_no_packet_in_the_clear_and_no_r
     Rig::secure(async |rig| {
         let env = rig.bearing(&rig.token("ann", &[(Right::Write, "s")]).await?);
         let peer = |host: &Address| {
-            Peer::new(&env, host.clone(), PeerSettings { cluster: None, patience: HUNG_AFTER })
+            Peer::new(&env, host.clone(), PeerSettings { cluster: None, rpc_timeout: HUNG_AFTER })
         };
         let (mut session, routes) = (ClientSession::default(), rig.root.routes().await?);
         session.adopt(peer(&rig.hosts()[0]).call(&GetTicket::default()).await?);

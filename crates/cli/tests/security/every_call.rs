@@ -96,7 +96,7 @@ fn every_node_denies_every_call_with_a_missing_wrong_or_revoked_token() -> Resul
 fn no_token_reaches_a_nodes_own_calls_or_any_node_but_a_host() -> Result<()> {
     Rig::secure(async |rig| {
         let root = rig.bearing(&Holder::Root.token(rig).await?);
-        let as_node = rig.env.with_shield(rig.certs.clone());
+        let as_node = rig.env.with_tls(rig.certs.clone());
         for node in &rig.cluster.nodes {
             let closed = if node.role == Role::Host { Vec::new() } else { bare(&FOR_CLIENTS) };
             for request in bare(&FOR_NODES).iter().chain(&closed) {
@@ -122,7 +122,7 @@ fn another_clusters_certificate_makes_no_one_a_node() -> Result<()> {
         let foreign = Authority::open(folder.path())?.issue(&["localhost"])?;
         // It trusts this cluster, so any objection is the cluster's.
         fs::copy(rig.cluster.certs.as_ref().unwrap().join(CA_FILE), foreign.join(CA_FILE))?;
-        let env = rig.env.with_shield(Some(NodeCerts::load(&foreign)?));
+        let env = rig.env.with_tls(Some(NodeCerts::load(&foreign)?));
         for node in &rig.cluster.nodes {
             let answer = Request::of(events::GetRoutes).ask(&env, &node.address).await;
             assert!(answer.is_err(), "{} answered {answer:?}", node.name);

@@ -41,7 +41,7 @@ fn a_read_only_cluster_refuses_every_change_even_to_root_and_a_reader_can_salvag
 
         let registry: Location = rig.cluster.launcher.registry.parse()?;
         let salvage = Salvage { evidence: "a test".into(), may_deliver_orders: false };
-        salvage.declare(&registry.connect(&rig.env.with_shield(rig.certs.clone()))).await?;
+        salvage.declare(&registry.connect(&rig.env.with_tls(rig.certs.clone()))).await?;
         let mut backoff = Backoff::default();
         while rig.root.status().await?.read_only.is_none() {
             backoff.wait(&rig.env).await;

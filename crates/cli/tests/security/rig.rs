@@ -39,7 +39,7 @@ impl Rig {
         let cluster = adjust(plan.flag(Role::Host, "--memory=200MB")).start()?;
         tokio::runtime::Runtime::new()?.block_on(async {
             let (env, certs) = (Env::real(), cluster.certs.as_deref().map(NodeCerts::load).transpose()?);
-            let root = connect(&env.with_shield(certs.clone()), &cluster.addresses(Role::Host)).await?;
+            let root = connect(&env.with_tls(certs.clone()), &cluster.addresses(Role::Host)).await?;
             let mut rig = Self { cluster, env: env.clone(), certs, root };
             let mut backoff = Backoff::default();
             while rig.root.routes().await?.hosts.iter().filter(|(_, has)| !has.is_empty()).count() < 3 {
@@ -68,7 +68,7 @@ impl Rig {
 
     /// Its connections show `token`.
     pub fn bearing(&self, token: &Secret) -> Env {
-        self.env.with_shield(self.certs.as_ref().map(|certs| certs.credentials_for(token.clone())))
+        self.env.with_tls(self.certs.as_ref().map(|certs| certs.credentials_for(token.clone())))
     }
 
     pub async fn client(&self, name: &str, grants: &[(Right, &str)]) -> Result<Client> {

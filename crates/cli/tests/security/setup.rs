@@ -162,7 +162,7 @@ fn nodes_speak_mutual_tls_to_etcd_and_a_token_gets_nothing_from_it() -> Result<(
 
             let etcd: Location = rig.cluster.launcher.registry.parse()?;
             let list = async |env| etcd.connect(&env).list::<HostRecord>().await;
-            let as_node = rig.env.with_shield(rig.certs.clone());
+            let as_node = rig.env.with_tls(rig.certs.clone());
             let (node, bearer, plain) =
                 tokio::join!(list(as_node), list(rig.bearing(&token)), list(rig.env.clone()));
             assert_eq!(node?.entries.len(), 3);
@@ -222,7 +222,7 @@ fn the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_toke
 
         let stolen = rig.certs.replace(NodeCerts::load(&folder.join("certs/localhost"))?);
         for host in rig.hosts() {
-            assert!(rig.env.with_shield(stolen.clone()).connect(&host).await.is_err());
+            assert!(rig.env.with_tls(stolen.clone()).connect(&host).await.is_err());
             for token in [&made, &collected] {
                 let (env, hosts) = (rig.bearing(token), [host.clone()]);
                 let thief = Client::connect_with(&env, &hosts, Default::default()).await;

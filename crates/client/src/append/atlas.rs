@@ -30,7 +30,7 @@ impl Layout {
     }
 }
 
-pub struct Atlas {
+pub struct SegmentMapCache {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
     /// A datagram's denial counts as unknown. So writes use connections until one has shown that the token may write.
@@ -43,12 +43,12 @@ pub struct Atlas {
     anchors: Mutex<BTreeMap<ContainerId, SegmentId>>,
 }
 
-impl Atlas {
+impl SegmentMapCache {
     pub fn new(hosts: &Arc<Hosts>, map: StreamMap) -> Self {
         Self {
             hosts: hosts.clone(),
             stream: map.stream,
-            is_writable: AtomicBool::new(!hosts.env.is_shielded()),
+            is_writable: AtomicBool::new(!hosts.env.is_secure()),
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),
             fetched_at: Mutex::new(hosts.env.now()),

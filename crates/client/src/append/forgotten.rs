@@ -6,11 +6,11 @@
 use anabranch_model::{ContainerId, Error, Result};
 use anabranch_wire::calls::events::{GetFinalMarks, Outcome, Source, Written};
 
-use super::{Atlas, Named, Ticket};
+use super::{InFlightAppend, Named, SegmentMapCache};
 use crate::hosts::{Need, Wait};
 
 /// Whether a reply to these appends says that something is not found.
-pub fn is_missing(tickets: &[Ticket], reply: &Result<Written>) -> bool {
+pub fn is_missing(tickets: &[InFlightAppend], reply: &Result<Written>) -> bool {
     let is_missing = |outcome| matches!(outcome, &Outcome::Failed(Error::NotFound(_)));
     match reply {
         _ if !matches!(tickets[0].append.source, Source::Writer(_)) => false,
@@ -21,9 +21,9 @@ pub fn is_missing(tickets: &[Ticket], reply: &Result<Written>) -> bool {
 
 /// Replaces each outcome of that kind, unless the stream has been deleted.
 pub async fn settle(
-    atlas: &Atlas,
+    map_cache: &SegmentMapCache,
     named: Option<&Named>,
-    tickets: &[Ticket],
+    tickets: &[InFlightAppend],
     reply: Result<Written>,
 ) -> Result<Written> {
     let mut outcomes =
@@ -32,9 +32,9 @@ pub async fn settle(
         tickets.iter().zip(&mut outcomes).filter(|(_, it)| matches!(it, Outcome::Failed(Error::NotFound(_))));
     let (asked, missing): (Vec<_>, Vec<_>) = missing.unzip();
     let found =
-        ask(atlas, named, tickets[0].append.container, &asked).await.unwrap_or_else(|error| Written {
+        ask(map_cache, named, tickets[0].append.container, &asked).await.unwrap_or_else(|error| Written {
             outcomes: vec![Outcome::Failed(error.without_effect()); asked.len()],
-            stamp: atlas.hosts.clock().stamp(atlas.hosts.env.now()),
+            stamp: map_cache.hosts.clock().stamp(map_cache.hosts.env.now()),
             later_stamps: Vec::new(),
         });
     missing.into_iter().zip(found.outcomes).for_each(|(outcome, found)| *outcome = found);
@@ -42,23 +42,23 @@ pub async fn settle(
 }
 
 async fn ask(
-    atlas: &Atlas,
+    map_cache: &SegmentMapCache,
     named: Option<&Named>,
     container: ContainerId,
-    tickets: &[&Ticket],
+    tickets: &[&InFlightAppend],
 ) -> Result<Written> {
-    let (hosts, anchor) = (&atlas.hosts, atlas.anchor_in(container).await?);
+    let (hosts, anchor) = (&map_cache.hosts, map_cache.anchor_in(container).await?);
     if let Some(named) = named {
         named.register(container, anchor).await?;
     }
-    let appends = tickets.iter().filter_map(|Ticket { append, .. }| match append.source {
+    let appends = tickets.iter().filter_map(|InFlightAppend { append, .. }| match append.source {
         Source::Writer(events) => Some((append.segment, events)),
         _ => None,
     });
     let route = hosts.route(Need::Relay(container))?;
     let (relayed, caller, appends) = (route.direct, Default::default(), appends.collect());
     let request = GetFinalMarks { relayed, container, anchor, caller, appends };
-    let written = hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await?;
+    let written = hosts.await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await?;
     hosts.env.count("client_wrote_to_forgotten_segment");
     Ok(written)
 }

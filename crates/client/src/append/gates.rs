@@ -11,18 +11,18 @@ use std::time::Instant;
 use anabranch_model::ContainerId;
 use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 
-use super::Ticket;
+use super::InFlightAppend;
 use crate::tuning::{LONGEST_APPEND_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Dose {
+pub enum SendLimit {
     All,
     /// The next append.
     One,
     Probe,
 }
 
-pub struct Gates<L> {
+pub struct SendWindows<L> {
     ready: Vec<(ContainerId, L, Instant)>,
     due: Option<Instant>,
     /// A container that is not here has its gate wide open.
@@ -80,10 +80,10 @@ impl Gate {
         }
     }
 
-    fn dose(&self) -> Dose {
+    fn send_limit(&self) -> SendLimit {
         match self {
-            Self::Shut { .. } => Dose::Probe,
-            Self::Ajar { .. } => Dose::One,
+            Self::Shut { .. } => SendLimit::Probe,
+            Self::Ajar { .. } => SendLimit::One,
         }
     }
 
@@ -95,7 +95,7 @@ impl Gate {
     }
 }
 
-impl<L: Copy + Ord> Gates<L> {
+impl<L: Copy + Ord> SendWindows<L> {
     pub fn new() -> Self {
         Self { ready: Vec::new(), due: None, held: BTreeMap::new() }
     }
@@ -143,7 +143,7 @@ impl<L: Copy + Ord> Gates<L> {
     }
 
     /// Notes an answer. `served` says that it came from a container that is taking appends.
-    pub fn answered(&mut self, ticket: Ticket, served: bool, now: Instant) {
+    pub fn answered(&mut self, ticket: InFlightAppend, served: bool, now: Instant) {
         let Some(Held { gate, .. }) = self.held.get_mut(&ticket.append.container) else { return };
         let (bytes, is_probe) = (ticket.append.bytes, ticket.pass.is_none());
         match gate {
@@ -163,20 +163,20 @@ impl<L: Copy + Ord> Gates<L> {
     }
 
     /// Has each lane that is due `send`, which gives the bytes sent. A held lane stays until it has nothing to send.
-    pub fn release(&mut self, now: Instant, mut send: impl FnMut(L, Dose) -> u32) {
+    pub fn release(&mut self, now: Instant, mut send: impl FnMut(L, SendLimit) -> u32) {
         if self.due.take_if(|due| *due <= now).is_some() {
             for (_, lane, _) in self.ready.drain(..) {
-                send(lane, Dose::All);
+                send(lane, SendLimit::All);
             }
         }
         self.held.retain(|_, held| {
             while held.gate.due().is_some_and(|due| due <= now) {
                 let Some(&(since, lane)) = held.turns.first() else { return false };
-                let dose = held.gate.dose();
+                let send_limit = held.gate.send_limit();
                 held.remove(lane);
-                if let bytes @ 1.. = send(lane, dose) {
+                if let bytes @ 1.. = send(lane, send_limit) {
                     held.gate.note_sent(bytes);
-                    held.add(lane, if dose == Dose::Probe { since } else { now });
+                    held.add(lane, if send_limit == SendLimit::Probe { since } else { now });
                 }
             }
             true
@@ -196,14 +196,14 @@ mod tests {
     const CONTAINER: ContainerId = ContainerId(0);
     const APPEND_BYTES: u32 = MAX_APPEND_BYTES as u32 / 2;
 
-    fn ticket(pass: Option<Pass>) -> Ticket {
+    fn ticket(pass: Option<Pass>) -> InFlightAppend {
         let source = Source::Shadow {
             txn: Default::default(),
             participant: Default::default(),
             offset: Offset(0),
             permit: Default::default(),
         };
-        Ticket {
+        InFlightAppend {
             append: Append {
                 container: CONTAINER,
                 segment: SegmentId(0),
@@ -216,10 +216,10 @@ mod tests {
     }
 
     /// The lanes that send, each of which has no end of appends.
-    fn turns(gates: &mut Gates<char>, now: Instant) -> String {
+    fn turns(send_windows: &mut SendWindows<char>, now: Instant) -> String {
         let mut turns = String::new();
-        gates.release(now, |lane, dose| {
-            assert!(dose != Dose::All, "the whole backlog was sent");
+        send_windows.release(now, |lane, send_limit| {
+            assert!(send_limit != SendLimit::All, "the whole backlog was sent");
             turns.push(lane);
             APPEND_BYTES
         });
@@ -229,13 +229,13 @@ mod tests {
     #[test]
     fn a_probe_waits_for_the_last_and_those_that_are_refused_become_rare() {
         let probes_in_a_second = |is_answered| {
-            let (mut gates, start, mut probes) = (Gates::new(), some_instant(), 0);
-            gates.enqueue(CONTAINER, 'a', start);
-            gates.shut(CONTAINER, start);
-            while let Some(now) = gates.due().filter(|due| *due < start + SECOND) {
-                probes += turns(&mut gates, now).len();
+            let (mut send_windows, start, mut probes) = (SendWindows::new(), some_instant(), 0);
+            send_windows.enqueue(CONTAINER, 'a', start);
+            send_windows.shut(CONTAINER, start);
+            while let Some(now) = send_windows.due().filter(|due| *due < start + SECOND) {
+                probes += turns(&mut send_windows, now).len();
                 if is_answered {
-                    gates.answered(ticket(None), false, now);
+                    send_windows.answered(ticket(None), false, now);
                 }
             }
             probes
@@ -245,22 +245,22 @@ mod tests {
 
     #[test]
     fn after_a_failure_the_lanes_that_have_waited_longest_send_in_a_window_that_doubles() {
-        let (mut gates, start) = (Gates::new(), some_instant());
+        let (mut send_windows, start) = (SendWindows::new(), some_instant());
         let since = |lane: char| start + SECOND * ('z' as u32 - lane as u32);
-        ('a'..='p').for_each(|lane| gates.enqueue(CONTAINER, lane, since(lane)));
-        gates.shut(CONTAINER, start);
+        ('a'..='p').for_each(|lane| send_windows.enqueue(CONTAINER, lane, since(lane)));
+        send_windows.shut(CONTAINER, start);
         let now = start + SECOND * 100;
-        assert_eq!(turns(&mut gates, now), "p");
-        gates.answered(ticket(None), true, now);
+        assert_eq!(turns(&mut send_windows, now), "p");
+        send_windows.answered(ticket(None), true, now);
         for expected in ["po", "nmlk", "jihgfedc"] {
-            assert_eq!(turns(&mut gates, now), expected);
-            assert_eq!(gates.due(), None);
-            expected.chars().for_each(|_| gates.answered(ticket(Some(Pass::default())), true, now));
+            assert_eq!(turns(&mut send_windows, now), expected);
+            assert_eq!(send_windows.due(), None);
+            expected.chars().for_each(|_| send_windows.answered(ticket(Some(Pass::default())), true, now));
         }
 
-        gates.shut(CONTAINER, now);
-        gates.enqueue(CONTAINER, 'd', since('d'));
-        gates.answered(ticket(None), true, now);
-        assert_eq!(turns(&mut gates, now), "db");
+        send_windows.shut(CONTAINER, now);
+        send_windows.enqueue(CONTAINER, 'd', since('d'));
+        send_windows.answered(ticket(None), true, now);
+        assert_eq!(turns(&mut send_windows, now), "db");
     }
 }

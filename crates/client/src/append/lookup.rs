@@ -55,7 +55,8 @@ impl Named {
         let route = hosts.route(Need::Relay(container))?;
         let (relayed, numbers) = (route.direct, numbers.to_vec());
         let request = FindOldNumbers { relayed, container, anchor, name, generation, numbers, since };
-        let found = hosts.attend(&route, Wait::Suspicious, route.peer.call_while_wanted(&request)).await?;
+        let found =
+            hosts.await_reply(&route, Wait::Suspicious, route.peer.call_while_wanted(&request)).await?;
         let incomplete = || Error::Unavailable("a reply was incomplete".into());
         (found.used.len() == request.numbers.len()).then_some(found).ok_or_else(incomplete)
     }

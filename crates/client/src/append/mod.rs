@@ -1,4 +1,4 @@
-//! What writers and transactions share: each is an [`Appender`], without I/O, that a [`Pump`] drives.
+//! What writers and transactions share: each is an [`Appender`], without I/O, that a [`AppendSender`] drives.
 //!
 //! An appender keeps a *lane* for each segment that it is writing to. A lane's appends are pipelined, and the store
 //! takes each only if it has all before it. So after any trouble, a lane simply starts again from its oldest
@@ -19,10 +19,10 @@ use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome, Term};
 use bytes::Bytes;
 
-pub use atlas::{Atlas, Layout};
-pub use gates::{Dose, Gates};
+pub use atlas::{Layout, SegmentMapCache};
+pub use gates::{SendLimit, SendWindows};
 pub use lookup::{LookedUp, Lookup, Searched};
-pub use pump::Pump;
+pub use pump::AppendSender;
 pub use registration::{Name, Named};
 pub use stored::{Number, Stored};
 pub use term::Bid;
@@ -35,10 +35,10 @@ pub trait Appender: Send + 'static {
     fn due(&self) -> Option<Instant>;
     /// Called before each [`Appender::take`], for an appender whose appends can go around a slow container.
     fn detour(&mut self, _now: Instant, _holder_instead_of: FindHolder) {}
-    fn take(&mut self, now: Instant) -> Vec<Parcel>;
-    /// Each parcel taken is answered once, in any order.
-    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome);
-    /// Work that answers have left, to be done without the pump's lock, which callers on other threads are waiting for.
+    fn take(&mut self, now: Instant) -> Vec<OutgoingAppend>;
+    /// Each append taken is answered once, in any order.
+    fn answer(&mut self, now: Instant, ticket: InFlightAppend, outcome: Outcome);
+    /// Work that answers have left, to be done without the sender's lock, which callers on other threads are waiting for.
     fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
         None
     }
@@ -84,15 +84,15 @@ pub fn is_throttled(outcome: &Outcome) -> bool {
     }
 }
 
-pub struct Parcel {
-    pub ticket: Ticket,
+pub struct OutgoingAppend {
+    pub ticket: InFlightAppend,
     pub body: Vec<Bytes>,
     /// How long the host may take over it.
     pub leisure: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Ticket {
+pub struct InFlightAppend {
     pub append: Append,
     /// `None` for a probe.
     pub pass: Option<Pass>,

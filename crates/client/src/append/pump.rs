@@ -19,13 +19,14 @@ use tokio::sync::Notify;
 
 use super::term::Contention;
 use super::{
-    Appender, Atlas, Layout, LookedUp, Named, Parcel, StoreClock, Stored, Ticket, forgotten, is_throttled,
+    Appender, InFlightAppend, Layout, LookedUp, Named, OutgoingAppend, SegmentMapCache, StoreClock, Stored,
+    forgotten, is_throttled,
 };
 use crate::hosts::{Answer, Awaited, Need, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
-pub struct Pump<A> {
-    pub atlas: Arc<Atlas>,
+pub struct AppendSender<A> {
+    pub map_cache: Arc<SegmentMapCache>,
     named: Option<Arc<Named>>,
     state: Mutex<State<A>>,
     nudge: Notify,
@@ -38,7 +39,7 @@ struct State<A> {
     last_error: Option<Error>,
 }
 
-type Flight = BoxFuture<'static, (Vec<Ticket>, Sent, Result<Written>)>;
+type Flight = BoxFuture<'static, (Vec<InFlightAppend>, Sent, Result<Written>)>;
 
 #[derive(Clone, Copy)]
 struct Sent {
@@ -46,10 +47,16 @@ struct Sent {
     routes_version: u64,
 }
 
-impl<A: Appender> Pump<A> {
-    pub fn new(atlas: &Arc<Atlas>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
+impl<A: Appender> AppendSender<A> {
+    pub fn new(map_cache: &Arc<SegmentMapCache>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
         let state = Mutex::new(State { appender, running: false, last_error: None });
-        Arc::new(Self { atlas: atlas.clone(), named, state, nudge: Notify::new(), progress: Notify::new() })
+        Arc::new(Self {
+            map_cache: map_cache.clone(),
+            named,
+            state,
+            nudge: Notify::new(),
+            progress: Notify::new(),
+        })
     }
 
     pub fn look<T>(&self, look: impl FnOnce(&A) -> T) -> T {
@@ -57,7 +64,7 @@ impl<A: Appender> Pump<A> {
     }
 
     pub fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut A, Instant) -> T) -> T {
-        let env = &self.atlas.hosts.env;
+        let env = &self.map_cache.hosts.env;
         let mut state = self.lock_eagerly();
         let plan = |appender: &A| {
             let needs = (appender.outdated(), appender.bid().is_some(), appender.needs_lookup());
@@ -97,11 +104,11 @@ impl<A: Appender> Pump<A> {
 
     async fn run(self: Arc<Self>) {
         let has_waited_since = |cutoff| self.look(|appender| appender.has_waited_since(cutoff));
-        self.atlas.hosts.waits.watch(Awaited::Writes, has_waited_since, self.drive()).await;
+        self.map_cache.hosts.waits.watch(Awaited::Writes, has_waited_since, self.drive()).await;
     }
 
     async fn drive(&self) {
-        let hosts = &self.atlas.hosts;
+        let hosts = &self.map_cache.hosts;
         let mut flights = FuturesUnordered::new();
         let (mut later_layout, mut later_routes) = (Fuse::terminated(), Fuse::terminated());
         let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
@@ -115,10 +122,10 @@ impl<A: Appender> Pump<A> {
                 self.enforce_deadline(now);
                 check_at = next_check(now);
             }
-            let Some((parcels, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
-            self.send(now, parcels, &mut flights);
+            let Some((outgoing_appends, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
+            self.send(now, outgoing_appends, &mut flights);
             if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
-                later_layout = self.atlas.layout_after(epoch, self.named.as_deref()).boxed().fuse();
+                later_layout = self.map_cache.layout_after(epoch, self.named.as_deref()).boxed().fuse();
             }
             if let Some(named) = self.named.as_ref().filter(|_| takeover.is_terminated())
                 && let Some(bid) = self.look(A::bid)
@@ -157,80 +164,96 @@ impl<A: Appender> Pump<A> {
     }
 
     /// `None` means that the task is no longer needed.
-    fn turn(&self, now: Instant, all_landed: bool) -> Option<(Vec<Parcel>, Option<Instant>, Option<Epoch>)> {
+    fn turn(
+        &self,
+        now: Instant,
+        all_landed: bool,
+    ) -> Option<(Vec<OutgoingAppend>, Option<Instant>, Option<Epoch>)> {
         let mut state = self.state.lock();
         self.progress.notify_waiters();
         state.running = !(all_landed && state.appender.is_idle());
         let State { appender, running, .. } = &mut *state;
-        let hosts = &self.atlas.hosts;
+        let hosts = &self.map_cache.hosts;
         appender.detour(now, &mut |slow, waited| {
             hosts.holder_instead_of(slow, waited).inspect(|_| hosts.env.count("shadow_detoured"))
         });
         running.then(|| (appender.take(now), appender.due(), appender.outdated()))
     }
 
-    fn send(&self, now: Instant, mut parcels: Vec<Parcel>, flights: &mut FuturesUnordered<Flight>) {
-        parcels.sort_by_key(|parcel| parcel.ticket.append.container);
-        let mut parcels = parcels.into_iter().peekable();
-        while let Some(container) = parcels.peek().map(|parcel| parcel.ticket.append.container) {
+    fn send(
+        &self,
+        now: Instant,
+        mut outgoing_appends: Vec<OutgoingAppend>,
+        flights: &mut FuturesUnordered<Flight>,
+    ) {
+        outgoing_appends.sort_by_key(|outgoing| outgoing.ticket.append.container);
+        let mut outgoing_appends = outgoing_appends.into_iter().peekable();
+        while let Some(container) = outgoing_appends.peek().map(|outgoing| outgoing.ticket.append.container) {
             let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
             let mut leisure = Duration::MAX;
             while bytes < FULL_CALL_BYTES
                 && tickets.len() < MAX_CALL_ITEMS
-                && let Some(parcel) = parcels.next_if(|parcel| parcel.ticket.append.container == container)
+                && let Some(outgoing) =
+                    outgoing_appends.next_if(|outgoing| outgoing.ticket.append.container == container)
             {
-                bytes += parcel.ticket.append.bytes as usize;
-                leisure = leisure.min(parcel.leisure);
-                tickets.push(parcel.ticket);
-                body.extend(parcel.body);
+                bytes += outgoing.ticket.append.bytes as usize;
+                leisure = leisure.min(outgoing.leisure);
+                tickets.push(outgoing.ticket);
+                body.extend(outgoing.body);
             }
             flights.push(self.fly(now, tickets, body, leisure));
         }
     }
 
     /// A named writer's first appends to a container wait until it has been registered there, and has enlisted it.
-    fn fly(&self, now: Instant, tickets: Vec<Ticket>, mut body: Vec<Bytes>, leisure: Duration) -> Flight {
-        let (atlas, Append { container, segment, source, .. }) = (&self.atlas, tickets[0].append);
-        let sent = Sent { at: now, routes_version: atlas.hosts.routes_version() };
+    fn fly(
+        &self,
+        now: Instant,
+        tickets: Vec<InFlightAppend>,
+        mut body: Vec<Bytes>,
+        leisure: Duration,
+    ) -> Flight {
+        let (map_cache, Append { container, segment, source, .. }) = (&self.map_cache, tickets[0].append);
+        let sent = Sent { at: now, routes_version: map_cache.hosts.routes_version() };
         let term = match source {
             Source::Writer(append) => append.opening.unwrap_or_default().term(),
             _ => Term::default(),
         };
         let may_append = self.named.as_ref().is_none_or(|named| named.may_append(container, term));
-        let at_once = may_append.then(|| call(atlas, &tickets, &std::mem::take(&mut body), leisure));
-        let (atlas, named) = (atlas.clone(), self.named.clone());
+        let at_once = may_append.then(|| call(map_cache, &tickets, &std::mem::take(&mut body), leisure));
+        let (map_cache, named) = (map_cache.clone(), self.named.clone());
         Box::pin(async move {
             let prepare =
                 || named.as_ref().expect("any other may append").prepare((container, segment), term);
             let mut reply = match at_once {
                 Some(reply) => reply.await,
                 None => match Box::pin(prepare()).await {
-                    Ok(()) => call(&atlas, &tickets, &body, leisure).await,
+                    Ok(()) => call(&map_cache, &tickets, &body, leisure).await,
                     Err(outcome) => {
                         let (outcomes, stamp) =
-                            (vec![outcome; tickets.len()], atlas.hosts.clock().stamp(sent.at));
+                            (vec![outcome; tickets.len()], map_cache.hosts.clock().stamp(sent.at));
                         Ok(Written { outcomes, stamp, later_stamps: Vec::new() })
                     }
                 },
             };
             if forgotten::is_missing(&tickets, &reply) {
-                reply = Box::pin(forgotten::settle(&atlas, named.as_deref(), &tickets, reply)).await;
+                reply = Box::pin(forgotten::settle(&map_cache, named.as_deref(), &tickets, reply)).await;
             }
             (tickets, sent, reply)
         })
     }
 
     /// Returns whether any append failed.
-    fn answer(&self, tickets: Vec<Ticket>, sent: Instant, reply: Result<Written>) -> bool {
-        let env = &self.atlas.hosts.env;
+    fn answer(&self, tickets: Vec<InFlightAppend>, sent: Instant, reply: Result<Written>) -> bool {
+        let env = &self.map_cache.hosts.env;
         let now = env.now();
         // A failure brings no stamp, and the last may be from a clock that has since been put right.
         let clock = match &reply {
             Ok(written) if written.outcomes.iter().any(|outcome| failure(outcome).is_none()) => {
-                self.atlas.is_writable.store(true, Relaxed);
+                self.map_cache.is_writable.store(true, Relaxed);
                 StoreClock::new(written.fresh_stamp(), sent)
             }
-            _ => self.atlas.hosts.clock(),
+            _ => self.map_cache.hosts.clock(),
         };
         let mut state = self.state.lock();
         state.appender.set_clock(tickets[0].append.container, clock);
@@ -260,7 +283,7 @@ impl<A: Appender> Pump<A> {
 
     fn adopt(&self, layout: Result<Layout>) {
         let mut state = self.state.lock();
-        let now = self.atlas.hosts.env.now();
+        let now = self.map_cache.hosts.env.now();
         match layout {
             Ok(layout) => state.appender.adopt(now, layout),
             Err(refusal) => state.appender.give_up(now, &refusal),
@@ -269,7 +292,7 @@ impl<A: Appender> Pump<A> {
 
     fn begin_term(&self, begun: Result<(Term, Stored)>) {
         let mut state = self.state.lock();
-        let now = self.atlas.hosts.env.now();
+        let now = self.map_cache.hosts.env.now();
         match begun {
             Ok((term, stored)) => state.appender.begin_term(now, term, stored),
             Err(refusal) => state.appender.give_up(now, &refusal),
@@ -278,7 +301,7 @@ impl<A: Appender> Pump<A> {
 
     fn note_looked_up(&self, found: Result<LookedUp>) {
         let mut state = self.state.lock();
-        let now = self.atlas.hosts.env.now();
+        let now = self.map_cache.hosts.env.now();
         match found {
             Ok(found) => state.appender.note_looked_up(now, found),
             Err(refusal) => state.appender.give_up(now, &refusal),
@@ -286,7 +309,7 @@ impl<A: Appender> Pump<A> {
     }
 
     fn enforce_deadline(&self, now: Instant) {
-        let Some(limit) = self.atlas.hosts.settings.write_deadline else { return };
+        let Some(limit) = self.map_cache.hosts.settings.write_deadline else { return };
         let Some(cutoff) = now.checked_sub(limit) else { return };
         let mut state = self.state.lock();
         let last = state.last_error.as_ref().map(|error| format!(" (last error: {})", error.reason()));
@@ -298,14 +321,14 @@ impl<A: Appender> Pump<A> {
 
 /// Sends one container's appends, as a datagram if that will do.
 fn call(
-    atlas: &Atlas,
-    tickets: &[Ticket],
+    map_cache: &SegmentMapCache,
+    tickets: &[InFlightAppend],
     body: &[Bytes],
     leisure: Duration,
 ) -> impl Future<Output = Result<Written>> + use<> {
-    let (hosts, appends) = (atlas.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
+    let (hosts, appends) = (map_cache.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
     let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
-    if atlas.is_writable.load(Relaxed)
+    if map_cache.is_writable.load(Relaxed)
         && let Some(answer) = hosts.write_by_datagram(&appends, body)
     {
         return Either::Left(answer);
@@ -325,7 +348,7 @@ fn call(
         let written = async {
             let (reply, route) = sent?;
             let wait = if leisure_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
-            let (written, _) = hosts.attend(&route, wait, reply).await?;
+            let (written, _) = hosts.await_reply(&route, wait, reply).await?;
             written
                 .outcomes
                 .iter()
@@ -350,7 +373,7 @@ fn judge(reply: &Result<Written>) -> Answer {
 }
 
 /// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
-fn need(first: Ticket, bytes: usize) -> Need<'static> {
+fn need(first: InFlightAppend, bytes: usize) -> Need<'static> {
     let container = first.append.container;
     match (first.append.source, first.pass) {
         (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),

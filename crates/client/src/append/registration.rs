@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::term::Enlisted;
-use super::{Atlas, Layout, Stored};
+use super::{Layout, SegmentMapCache, Stored};
 use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
 
 /// A container, and a segment in it that says which stream is meant.
@@ -35,7 +35,7 @@ pub type Place = (ContainerId, SegmentId);
 
 /// A writer's name in one stream.
 pub struct Name {
-    pub(super) atlas: Arc<Atlas>,
+    pub(super) map_cache: Arc<SegmentMapCache>,
     pub(super) name: WriterName,
     /// A segment in its primary container.
     pub(super) primary: Place,
@@ -52,10 +52,10 @@ pub struct Named {
 }
 
 impl Name {
-    pub async fn find(atlas: &Arc<Atlas>, name: &str) -> Result<Self> {
-        let (name, segments) = (WriterName::of(name), atlas.first_segments().await?);
+    pub async fn find(map_cache: &Arc<SegmentMapCache>, name: &str) -> Result<Self> {
+        let (name, segments) = (WriterName::of(name), map_cache.first_segments().await?);
         let primary = segments[(u128::from_le_bytes(name.0) % segments.len() as u128) as usize];
-        Ok(Self { atlas: atlas.clone(), name, primary: (primary.container, primary.id) })
+        Ok(Self { map_cache: map_cache.clone(), name, primary: (primary.container, primary.id) })
     }
 
     /// Joins the current generation, or begins one. That stores no event, so the outcome is never in doubt.
@@ -88,7 +88,7 @@ impl Name {
         };
         forget_at(self.primary).await?;
         // It is asked only now, so that it has every container that the writer can have registered with.
-        let request = GetSegments { stream: self.atlas.stream, through: Epoch(u64::MAX) };
+        let request = GetSegments { stream: self.map_cache.stream, through: Epoch(u64::MAX) };
         let elsewhere = async {
             let mut containers = by_container(self.hosts().query(&request).await?.segments);
             containers.remove(&self.primary.0);
@@ -121,7 +121,7 @@ impl Name {
     ) -> Result<(Registration, Vec<Mark>)> {
         let route = self.hosts().route(Need::Relay(container))?;
         let request = GetMarks { relayed: route.direct, container, name: self.name, segments };
-        self.hosts().attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+        self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
     pub(super) async fn change(&self, place: Place, change: WriterChange) -> Result<Registration> {
@@ -129,7 +129,7 @@ impl Name {
         let route = self.hosts().route(Need::Relay(container))?;
         let request =
             ChangeWriter { relayed: route.direct, container, segment, client, name: self.name, change };
-        self.hosts().attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+        self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
     async fn query<T, F: Future<Output = Result<T>>>(&self, request: impl FnMut() -> F) -> Result<T> {
@@ -138,7 +138,7 @@ impl Name {
     }
 
     pub(super) fn hosts(&self) -> &Arc<Hosts> {
-        &self.atlas.hosts
+        &self.map_cache.hosts
     }
 }
 

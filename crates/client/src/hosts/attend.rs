@@ -25,7 +25,7 @@ pub enum Wait {
 }
 
 impl Hosts {
-    pub async fn attend<T>(
+    pub async fn await_reply<T>(
         self: &Arc<Self>,
         route: &Route,
         wait: Wait,
@@ -34,7 +34,7 @@ impl Hosts {
         let (sent, mut reply) = (self.env.now(), pin!(reply));
         // This is not done with the routing, since a subscription waits many times by one route.
         let timeout_factor = self.state.lock().health.timeout_factor(sent);
-        route.peer.stretch_patience(timeout_factor);
+        route.peer.set_timeout_factor(timeout_factor);
         let result = match self.env.timeout(LATE_AFTER, &mut reply).await {
             Some(result) => result,
             None => tokio::select! {
@@ -73,7 +73,7 @@ impl Hosts {
                     return Error::Interrupted(format!("container {id} has moved"));
                 }
                 if health.timeout(now) < peer.timeout() {
-                    peer.stretch_patience(health.timeout_factor(now));
+                    peer.set_timeout_factor(health.timeout_factor(now));
                 }
             }
             let is_worth_a_ping = match wait {

@@ -37,7 +37,7 @@ impl Encryption {
     pub const NONE: Self = Self(None);
 
     pub fn new(env: &Env) -> Self {
-        Self(env.is_shielded().then(|| {
+        Self(env.is_secure().then(|| {
             let (session, recipients, oldest_key) = Default::default();
             let (usable_until, renew_at) = (env.now(), Some(env.now()));
             Arc::new(Mutex::new(State {

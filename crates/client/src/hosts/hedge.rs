@@ -26,7 +26,7 @@ pub enum Probe {
 }
 
 impl Hosts {
-    /// As [`Hosts::insist`], but through whichever host is quick.
+    /// As [`Hosts::call_until_write_deadline`], but through whichever host is quick.
     pub async fn insist_promptly<C: Call + Sync>(
         self: &Arc<Self>,
         request: &C,
@@ -43,7 +43,7 @@ impl Hosts {
         probe: Probe,
     ) -> Result<C::Reply> {
         let send = |route: Route| async move {
-            let reply = self.attend(&route, Wait::Suspicious, route.peer.call(request)).await;
+            let reply = self.await_reply(&route, Wait::Suspicious, route.peer.call(request)).await;
             if reply.as_ref().is_err_and(|error| !error.is_refusal()) {
                 self.state.lock().avoid_unless_gateway(route.peer.address());
             }

@@ -1,6 +1,6 @@
 //! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
 //!
-//! A request is given a [`Route`] here, and `attend` waits for its reply. A small write may go by `datagrams` instead.
+//! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
 //! While either is late, `refresh` watches for later routes, and `ping` checks the connection. If failures
 //! last, `search` asks every known address. Those files share
 //! [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. The datagram socket is in `post`.
@@ -44,7 +44,7 @@ use health::{Circuit, Health};
 pub use hedge::Probe;
 pub use lateness::Answer;
 use lateness::Lateness;
-use post::Post;
+use post::DatagramClient;
 use refresh::{Connect, Watches};
 pub use retry::{retry, retry_query};
 use routing::Routing;
@@ -56,7 +56,7 @@ pub struct Hosts {
     pub settings: Settings,
     pub waits: Waits,
     state: Mutex<State>,
-    post: Post,
+    post: DatagramClient,
     /// Every cluster numbers its streams and segments alike, so another's host would take any request for its own.
     cluster: ClusterPin,
     routes_version: AtomicU64,
@@ -178,7 +178,7 @@ impl Hosts {
             settings,
             waits,
             state,
-            post: Post::new(env),
+            post: DatagramClient::new(env),
             routes_version: AtomicU64::new(0),
             routes_changed: Notify::new(),
             disconnected: watch::Sender::new(()),
@@ -241,7 +241,10 @@ impl Hosts {
     }
 
     /// Asks the controller for a change, until the deadline for writes.
-    pub async fn insist<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
+    pub async fn call_until_write_deadline<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+    ) -> Result<C::Reply> {
         self.ask_until(request, self.settings.write_deadline).await
     }
 
@@ -271,7 +274,7 @@ impl Hosts {
 
     async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {
         let route = self.route(Need::Controller)?;
-        self.attend(&route, wait, route.peer.call(request)).await
+        self.await_reply(&route, wait, route.peer.call(request)).await
     }
 
     pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {

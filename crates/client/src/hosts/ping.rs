@@ -65,7 +65,7 @@ impl Hosts {
     async fn replace_if_crawling(&self, peer: &Peer, race_at: Instant) {
         self.env.sleep_until(race_at).await;
         let fresh = self.peer(peer.address());
-        fresh.stretch_patience(self.state.lock().health.timeout_factor(self.env.now()));
+        fresh.set_timeout_factor(self.state.lock().health.timeout_factor(self.env.now()));
         if fresh.call(&WatchRoutes { known: u64::MAX, wait: false }).await.is_err() {
             return std::future::pending().await;
         }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anabranch_model::{Address, ContainerId};
-use anabranch_platform::{Env, Mailbox, MailboxFor, Task};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env, Task};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -25,12 +25,12 @@ struct Waiter {
     not_held: Option<oneshot::Sender<()>>,
 }
 
-pub struct Post {
+pub struct DatagramClient {
     pub encryption: Encryption,
     awaited: Awaited,
     endpoints: Mutex<FxHashMap<Address, SocketAddr>>,
     /// Opened for the first datagram, with the task that empties it.
-    mailbox: Mutex<Option<(Arc<dyn Mailbox>, Task)>>,
+    udp: Mutex<Option<(Arc<dyn DatagramSocket>, Task)>>,
 }
 
 /// A place among the answers that are awaited, which is given up when this is dropped.
@@ -60,10 +60,10 @@ impl Expected {
     }
 }
 
-impl Post {
+impl DatagramClient {
     pub fn new(env: &Env) -> Self {
-        let (awaited, endpoints, mailbox) = Default::default();
-        Self { encryption: Encryption::new(env), awaited, endpoints, mailbox }
+        let (awaited, endpoints, udp) = Default::default();
+        Self { encryption: Encryption::new(env), awaited, endpoints, udp }
     }
 
     /// `None` for a write if too many are unanswered.
@@ -117,25 +117,26 @@ impl Post {
     /// Loses every answer that is on its way.
     pub fn close(&self) {
         self.awaited.lock().clear();
-        self.mailbox.lock().take();
+        self.udp.lock().take();
     }
 
-    fn open(&self, env: &Env, to: SocketAddr) -> Option<Arc<dyn Mailbox>> {
-        let mut open = self.mailbox.lock();
+    fn open(&self, env: &Env, to: SocketAddr) -> Option<Arc<dyn DatagramSocket>> {
+        let mut open = self.udp.lock();
         if open.is_none() {
-            let mailbox: Arc<dyn Mailbox> = env.open_mailbox(MailboxFor::Calling(to)).ok()?.into();
-            let answers = hand_out_answers(mailbox.clone(), self.encryption.clone(), self.awaited.clone());
-            *open = Some((mailbox, env.spawn(answers)));
+            let udp: Arc<dyn DatagramSocket> =
+                env.open_datagram_socket(DatagramRole::Calling(to)).ok()?.into();
+            let answers = hand_out_answers(udp.clone(), self.encryption.clone(), self.awaited.clone());
+            *open = Some((udp, env.spawn(answers)));
         }
-        open.as_ref().map(|(mailbox, _)| mailbox.clone())
+        open.as_ref().map(|(udp, _)| udp.clone())
     }
 }
 
-async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, encryption: Encryption, awaited: Awaited) {
-    let Ok(mut arrivals) = mailbox.arrivals() else { return };
+async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, awaited: Awaited) {
+    let Ok(mut arrivals) = udp.arrivals() else { return };
     while arrivals.next().await.is_some() {
         let mut room = [0; MAX_DATAGRAM_BYTES];
-        while let Some((bytes, _)) = mailbox.take(&mut room) {
+        while let Some((bytes, _)) = udp.take(&mut room) {
             match encryption.decrypt(&mut room[..bytes]).map(Datagram::decode) {
                 Some(Ok((Datagram::Answer(answer), _))) => {
                     let waiter = awaited.lock().remove(&answer.id);
@@ -176,7 +177,7 @@ mod tests {
     /// Counts the datagrams that are taken from it.
     struct Flooded(AtomicUsize);
 
-    impl Mailbox for Flooded {
+    impl DatagramSocket for Flooded {
         fn send(&self, _: SocketAddr, _: &[u8]) {}
 
         fn take(&self, _: &mut [u8]) -> Option<(usize, SocketAddr)> {
@@ -190,11 +191,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_of_datagrams_leaves_other_tasks_their_turns() {
-        let mailbox = Arc::new(Flooded(AtomicUsize::new(0)));
-        assert_eq!(
-            hand_out_answers(mailbox.clone(), Encryption::NONE, Awaited::default()).now_or_never(),
-            None
-        );
-        assert!(mailbox.0.load(Relaxed) < FLOOD / 10);
+        let udp = Arc::new(Flooded(AtomicUsize::new(0)));
+        assert_eq!(hand_out_answers(udp.clone(), Encryption::NONE, Awaited::default()).now_or_never(), None);
+        assert!(udp.0.load(Relaxed) < FLOOD / 10);
     }
 }

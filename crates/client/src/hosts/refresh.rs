@@ -102,7 +102,7 @@ impl Hosts {
     /// Learns the routes that a host has, and whether it answers. Returns that.
     pub(super) async fn ask_for_routes(self: &Arc<Self>, peer: &Peer, request: WatchRoutes) -> bool {
         let sent = self.env.now();
-        peer.stretch_patience(self.state.lock().health.timeout_factor(sent));
+        peer.set_timeout_factor(self.state.lock().health.timeout_factor(sent));
         let call = if request.wait { Peer::call_at_leisure } else { Peer::call_with };
         let reply = call(peer, &request, &[]).await;
         let mut state = self.state.lock();

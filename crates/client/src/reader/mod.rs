@@ -19,7 +19,7 @@ use crate::worker::TickClock;
 use crate::{Stream, position};
 pub use allowance::{Allowance, Room};
 use cursor::{Cursor, Leg};
-use subscription::{Haul, Subscription, Tag};
+use subscription::{Subscription, Tag, VerifiedDelivery};
 
 use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES, PLACES_PER_RETRY_PAUSE};
 
@@ -107,9 +107,9 @@ pub struct Reader {
     has_waiting_places: bool,
     subscriptions: BTreeMap<KeyRange, Running>,
     serial: u64,
-    sender: mpsc::Sender<(Tag, Result<Haul>)>,
-    hauls: mpsc::Receiver<(Tag, Result<Haul>)>,
-    current: Option<(Tag, Haul)>,
+    sender: mpsc::Sender<(Tag, Result<VerifiedDelivery>)>,
+    verified_deliveries: mpsc::Receiver<(Tag, Result<VerifiedDelivery>)>,
+    current: Option<(Tag, VerifiedDelivery)>,
 }
 
 struct Running {
@@ -160,7 +160,7 @@ impl Reader {
         clock: Option<TickClock>,
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Self {
-        let (sender, hauls) = mpsc::channel(1);
+        let (sender, verified_deliveries) = mpsc::channel(1);
         let mut reader = Self {
             stream: stream.clone(),
             cursor: Cursor::new(position.clone(), options.until),
@@ -176,7 +176,7 @@ impl Reader {
             subscriptions: BTreeMap::new(),
             serial: 0,
             sender,
-            hauls,
+            verified_deliveries,
             current: None,
         };
         reader.seek(&position);
@@ -232,12 +232,12 @@ impl Reader {
     }
 
     async fn receive(&mut self) -> Result<()> {
-        let (tag, haul) = self.hauls.recv().await.expect("the reader holds a sender");
+        let (tag, verified) = self.verified_deliveries.recv().await.expect("the reader holds a sender");
         if self.subscriptions.get(&tag.range).is_none_or(|running| running.tag != tag) {
             return Ok(());
         }
-        match haul {
-            Ok(haul) => self.current = Some((tag, haul)),
+        match verified {
+            Ok(verified) => self.current = Some((tag, verified)),
             Err(Error::Truncated { .. }) if self.head == Head::Following => {
                 self.stream.hosts().env.count("client_lost_head");
                 self.subscriptions.remove(&tag.range);
@@ -252,29 +252,29 @@ impl Reader {
         Ok(())
     }
 
-    /// Takes events off the current haul, and moves the cursor past them.
+    /// Takes events off the current delivery, and moves the cursor past them.
     fn take(&mut self, limit: BatchLimit) -> Vec<StoredEvent> {
-        let Some((tag, mut haul)) = self.current.take() else { return Vec::new() };
+        let Some((tag, mut verified)) = self.current.take() else { return Vec::new() };
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while bytes < limit.bytes.min(FULL_BATCH_BYTES)
             && batch.len() < limit.events
-            && let Some(event) = haul.events.pop_front()
+            && let Some(event) = verified.events.pop_front()
         {
             bytes += event.encoded().len();
             batch.push(event);
         }
-        let offset = haul.events.front().map_or(haul.next, |event| event.offset);
+        let offset = verified.events.front().map_or(verified.next, |event| event.offset);
         self.cursor.advance(tag.range, offset);
         self.subscriptions.entry(tag.range).and_modify(|running| running.leg.from.offset = offset);
-        if !haul.events.is_empty() {
-            self.current = Some((tag, haul));
-        } else if haul.ends_leg {
+        if !verified.events.is_empty() {
+            self.current = Some((tag, verified));
+        } else if verified.ends_leg {
             self.subscriptions.remove(&tag.range);
-            if let Some(successors) = &haul.successors {
+            if let Some(successors) = &verified.successors {
                 self.cursor.pass(tag.range, successors);
             }
             // A plan goes through every place, so one at each leg's end would take their square.
-            if haul.successors.is_some() || self.has_waiting_places || self.subscriptions.is_empty() {
+            if verified.successors.is_some() || self.has_waiting_places || self.subscriptions.is_empty() {
                 self.plan();
             }
         }
@@ -290,7 +290,7 @@ impl Reader {
         if self.objection.is_some() {
             legs.clear();
         }
-        // Places that are waiting count too, since they will run beside these. Each holds a haul while its window
+        // Places that are waiting count too, since they will run beside these. Each holds a delivery while its window
         // fills again.
         let share_bytes = self.buffer_bytes / places.max(1) as u32;
         let window_bytes = (share_bytes / 2)
@@ -308,7 +308,7 @@ impl Reader {
     fn subscribe(&mut self, leg: Leg, window_bytes: u32) -> Running {
         self.serial += 1;
         let (hosts, tag) = (self.stream.hosts(), Tag { range: leg.from.range, serial: self.serial });
-        let (linger_ms, clock, hauls) = (self.linger_ms, self.clock, self.sender.clone());
+        let (linger_ms, clock, verified_deliveries) = (self.linger_ms, self.clock, self.sender.clone());
         let (allowance, places) = (self.allowance.clone(), self.cursor.position().places.len());
         let pause_factor = allowance.as_ref().map_or(1, |_| 1 + (places / PLACES_PER_RETRY_PAUSE) as u32);
         let subscription = Subscription {
@@ -321,7 +321,7 @@ impl Reader {
             window_bytes,
             allowance,
             pause_factor,
-            hauls,
+            verified_deliveries,
         };
         Running { leg, tag, _task: hosts.env.spawn(subscription.run()) }
     }

@@ -24,7 +24,7 @@ use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 use crate::worker::TickClock;
 
 /// A delivery that has been checked.
-pub struct Haul {
+pub struct VerifiedDelivery {
     pub events: VecDeque<StoredEvent>,
     pub next: Offset,
     pub successors: Option<Vec<Segment>>,
@@ -33,7 +33,7 @@ pub struct Haul {
     pub loss: Option<Error>,
 }
 
-/// Tells a subscription from earlier ones for the same keys, whose hauls may still be on their way.
+/// Tells a subscription from earlier ones for the same keys, whose deliveries may still be on their way.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Tag {
     pub range: KeyRange,
@@ -51,7 +51,7 @@ pub struct Subscription {
     pub allowance: Option<Arc<dyn Allowance>>,
     /// How many times longer than usual it pauses between tries.
     pub pause_factor: u32,
-    pub hauls: mpsc::Sender<(Tag, Result<Haul>)>,
+    pub verified_deliveries: mpsc::Sender<(Tag, Result<VerifiedDelivery>)>,
 }
 
 impl Subscription {
@@ -78,7 +78,7 @@ impl Subscription {
             match followed {
                 Ok(()) => return,
                 Err(error) if error.is_refusal() => {
-                    return drop(self.hauls.send((self.tag, Err(error))).await);
+                    return drop(self.verified_deliveries.send((self.tag, Err(error))).await);
                 }
                 Err(_) if self.leg.from.offset > from.offset => backoff.reset(),
                 Err(_) => _ = failing_since.lock().get_or_insert(hosts.env.now()),
@@ -95,8 +95,9 @@ impl Subscription {
         let request = GetSuccessors { stream: self.stream, place: self.leg.from };
         let (successors, next) = (Some(self.hosts.query(&request).await?), self.leg.from.offset);
         self.hosts.env.count("client_passed_forgotten_segment");
-        let haul = Haul { events: VecDeque::new(), next, successors, ends_leg: true, loss: None };
-        self.hauls.send((self.tag, Ok(haul))).await.ok();
+        let verified =
+            VerifiedDelivery { events: VecDeque::new(), next, successors, ends_leg: true, loss: None };
+        self.verified_deliveries.send((self.tag, Ok(verified))).await.ok();
         Ok(())
     }
 
@@ -160,15 +161,15 @@ impl Subscription {
     async fn next_reply(&self, route: &Route, replies: &mut Replies<Subscribe>) -> Result<(Delivery, Bytes)> {
         let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));
         let reply = async { replies.next().await.unwrap_or_else(ended_early) };
-        self.hosts.attend(route, Wait::Expected, reply).await
+        self.hosts.await_reply(route, Wait::Expected, reply).await
     }
 
     /// Breaks if the leg has ended, or the reader has gone.
     async fn hand_over(&mut self, delivery: Delivery, body: Bytes) -> Result<ControlFlow<()>> {
-        let mut haul = check(self.leg, delivery, body)?;
-        let (ends_leg, loss) = (haul.ends_leg, haul.loss.take());
-        self.leg.from.offset = haul.next;
-        if self.hauls.send((self.tag, Ok(haul))).await.is_err() || ends_leg {
+        let mut verified = check(self.leg, delivery, body)?;
+        let (ends_leg, loss) = (verified.ends_leg, verified.loss.take());
+        self.leg.from.offset = verified.next;
+        if self.verified_deliveries.send((self.tag, Ok(verified))).await.is_err() || ends_leg {
             return Ok(ControlFlow::Break(()));
         }
         loss.map_or(Ok(ControlFlow::Continue(())), Err)
@@ -204,7 +205,7 @@ async fn notice_recovery(
 }
 
 /// Takes a delivery apart without copying, and drops whatever lies past the leg's end or a loss marker.
-pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
+pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDelivery> {
     let Leg { from, until } = leg;
     let segment = from.segment.id;
     let malformed = || Error::Malformed(format!("a delivery from segment {segment} does not add up"));
@@ -224,7 +225,7 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
                 Err(error) if is_marker => {
                     let next = until.map_or(offset, |until| until.min(offset));
                     let ends_leg = until == Some(next);
-                    return Ok(Haul {
+                    return Ok(VerifiedDelivery {
                         events,
                         next,
                         successors: None,
@@ -249,5 +250,11 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
     }
     let next = until.map_or(delivery.next, |until| until.min(delivery.next));
     let successors = delivery.successors.filter(|_| next == delivery.next);
-    Ok(Haul { events, next, ends_leg: successors.is_some() || until == Some(next), successors, loss: None })
+    Ok(VerifiedDelivery {
+        events,
+        next,
+        ends_leg: successors.is_some() || until == Some(next),
+        successors,
+        loss: None,
+    })
 }

@@ -232,12 +232,12 @@ fn a_delivery_with_any_bit_flipped_is_reported_and_not_delivered() {
 fn what_lies_past_a_legs_end_is_dropped() {
     let (leg, delivery, body) = delivery();
     let until = Offset(body.len() as u64 / 2);
-    let haul = check(Leg { until: Some(until), ..leg }, delivery, Bytes::from(body)).unwrap();
+    let verified = check(Leg { until: Some(until), ..leg }, delivery, Bytes::from(body)).unwrap();
     assert_eq!(
-        Vec::from_iter(haul.events.iter().map(|it| (it.end(), it.commit))),
+        Vec::from_iter(verified.events.iter().map(|it| (it.end(), it.commit))),
         [(until, Some(CommitNumber(7)))]
     );
-    assert_eq!((haul.next, haul.successors, haul.ends_leg), (until, None, true));
+    assert_eq!((verified.next, verified.successors, verified.ends_leg), (until, None, true));
 }
 
 #[test]

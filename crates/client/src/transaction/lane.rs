@@ -14,7 +14,7 @@ use anabranch_wire::calls::events::{Append, Source};
 use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
-use crate::append::{Dose, Parcel, Pass, Ticket};
+use crate::append::{InFlightAppend, OutgoingAppend, Pass, SendLimit};
 
 /// A lane that has made this many waits where it is. Each is one more piece for the commit, and for a container to pull.
 pub const MOST_DETOURS: ShadowPart = ShadowPart(6);
@@ -106,18 +106,20 @@ impl Lane {
     pub fn send(
         &mut self,
         Enlisted { txn, participant, permit }: Enlisted,
-        dose: Dose,
+        send_limit: SendLimit,
         leisure: Duration,
-        parcels: &mut Vec<Parcel>,
+        outgoing_appends: &mut Vec<OutgoingAppend>,
     ) {
-        let (wanted, pass) = match dose {
+        let (wanted, pass) = match send_limit {
             _ if self.sent == self.appends.len() => return,
-            Dose::All => (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass)),
-            Dose::One => {
+            SendLimit::All => {
+                (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass))
+            }
+            SendLimit::One => {
                 self.sent += 1;
                 (self.sent - 1..self.sent, Some(self.pass))
             }
-            Dose::Probe => (0..1, None),
+            SendLimit::Probe => (0..1, None),
         };
         self.is_at_leisure = !leisure.is_zero();
         let Part { number: part, container, length: mut offset, .. } = self.part;
@@ -142,7 +144,11 @@ impl Lane {
                     source,
                     caller: Default::default(),
                 };
-                parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()], leisure });
+                outgoing_appends.push(OutgoingAppend {
+                    ticket: InFlightAppend { append, pass },
+                    body: vec![bytes.clone()],
+                    leisure,
+                });
             }
             offset += bytes.len() as u64;
         }
@@ -162,7 +168,7 @@ impl Lane {
         self.pass.advance();
     }
 
-    pub fn is_current(&self, ticket: Ticket) -> bool {
+    pub fn is_current(&self, ticket: InFlightAppend) -> bool {
         ticket.pass == Some(self.pass)
     }
 

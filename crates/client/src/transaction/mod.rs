@@ -18,7 +18,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
 
-use crate::append::Pump;
+use crate::append::AppendSender;
 use crate::doubt::Doubt;
 use crate::hosts::{Hosts, Probe, Wait};
 use crate::{Settings, Stream};
@@ -36,7 +36,7 @@ pub struct Transaction {
     who: Enlisted,
     began: Instant,
     pacing: Pacing,
-    streams: BTreeMap<StreamId, Arc<Pump<Shadows>>>,
+    streams: BTreeMap<StreamId, Arc<AppendSender<Shadows>>>,
     scratch: BytesMut,
     advances: Vec<Advance>,
     phase: Phase,
@@ -113,21 +113,22 @@ impl Transaction {
             Phase::GivenUp(reason) => return Err(self.confirm_abort(reason).await),
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
-        let atlas = &stream.0.atlas;
-        self.hosts.require_cluster("that stream", atlas.hosts.cluster())?;
+        let map_cache = &stream.0.map_cache;
+        self.hosts.require_cluster("that stream", map_cache.hosts.cluster())?;
         if !self.streams.contains_key(&stream.id()) {
-            let wait = match self.began.saturating_duration_since(atlas.fetched_at()) > TRUSTED_MAP {
+            let wait = match self.began.saturating_duration_since(map_cache.fetched_at()) > TRUSTED_MAP {
                 true => Some(MAP_WAIT),
-                false => (atlas.age() > OLDEST_MAP).then_some(SCOUTING_TIME),
+                false => (map_cache.age() > OLDEST_MAP).then_some(SCOUTING_TIME),
             };
             if let Some(wait) = wait {
                 self.hosts.env.timeout(wait, stream.refresh_map(self.probe())).await;
             }
         }
-        let open = || Pump::new(atlas, None, Shadows::new(self.who, atlas.map(), self.pacing));
-        let pump = self.streams.entry(stream.id()).or_insert_with(open);
-        match pump.wait_for(|shadows| shadows.has_room().then(|| shadows.halt().cloned())).await {
-            None => pump.change(|shadows, now| shadows.push(now, event)),
+        let open =
+            || AppendSender::new(map_cache, None, Shadows::new(self.who, map_cache.map(), self.pacing));
+        let append_sender = self.streams.entry(stream.id()).or_insert_with(open);
+        match append_sender.wait_for(|shadows| shadows.has_room().then(|| shadows.halt().cloned())).await {
+            None => append_sender.change(|shadows, now| shadows.push(now, event)),
             Some(halt) => return Err(self.explain(halt).await),
         }
         Ok(())
@@ -145,11 +146,12 @@ impl Transaction {
             Phase::GivenUp(reason) => return Err(self.confirm_abort(reason).await),
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
-        self.streams.values().for_each(|pump| pump.change(Shadows::flush));
+        self.streams.values().for_each(|append_sender| append_sender.change(Shadows::flush));
         let mut halt = None;
-        for pump in self.streams.values() {
-            halt =
-                halt.or(pump.wait_for(|shadows| shadows.is_flushed().then(|| shadows.halt().cloned())).await);
+        for append_sender in self.streams.values() {
+            halt = halt.or(append_sender
+                .wait_for(|shadows| shadows.is_flushed().then(|| shadows.halt().cloned()))
+                .await);
         }
         match halt {
             None => Ok(()),
@@ -191,7 +193,7 @@ impl Transaction {
             self.phase = Phase::GivenUp(AbortReason::Requested);
             self.stop();
         }
-        self.aborted.track(self.hosts.insist(&Abort { txn: self.id() })).await?;
+        self.aborted.track(self.hosts.call_until_write_deadline(&Abort { txn: self.id() })).await?;
         if let Phase::GivenUp(reason) = self.phase {
             self.phase = Phase::Aborted(reason);
         }
@@ -215,7 +217,10 @@ impl Transaction {
     /// Whether nothing more can be written, because it is being committed or cannot be.
     pub(crate) fn is_over(&self) -> bool {
         !matches!(self.phase, Phase::Writing)
-            || self.streams.values().any(|pump| pump.look(|shadows| shadows.halt().is_some()))
+            || self
+                .streams
+                .values()
+                .any(|append_sender| append_sender.look(|shadows| shadows.halt().is_some()))
     }
 
     /// Whether it has neither been aborted from here nor made its receipt.
@@ -225,7 +230,7 @@ impl Transaction {
 
     /// Whether any container has said that it is short of room.
     pub(crate) fn was_throttled(&self) -> bool {
-        self.streams.values().any(|pump| pump.look(Shadows::was_throttled))
+        self.streams.values().any(|append_sender| append_sender.look(Shadows::was_throttled))
     }
 
     async fn receipt(&mut self) -> Result<(Receipt, Voucher)> {
@@ -233,8 +238,8 @@ impl Transaction {
             return Ok((receipt.clone(), *voucher));
         }
         self.flush().await?;
-        let thin = self.streams.values().filter(|pump| pump.look(Shadows::may_keep_map));
-        thin.for_each(|pump| pump.atlas.renew());
+        let thin = self.streams.values().filter(|append_sender| append_sender.look(Shadows::may_keep_map));
+        thin.for_each(|append_sender| append_sender.map_cache.renew());
         let advances = std::mem::take(&mut self.advances);
         let mut obeyed = self.gather(|shadows| shadows.obeyed().collect());
         obeyed.sort_unstable_by(|a, b| b.cmp(a));
@@ -246,13 +251,13 @@ impl Transaction {
             advances,
             obeyed,
         };
-        let voucher = self.streams.values().map(|pump| pump.look(Shadows::voucher)).sum();
+        let voucher = self.streams.values().map(|append_sender| append_sender.look(Shadows::voucher)).sum();
         self.phase = Phase::Final(receipt.clone(), voucher);
         Ok((receipt, voucher))
     }
 
     fn gather<T>(&self, from: impl Fn(&Shadows) -> Vec<T>) -> Vec<T> {
-        self.streams.values().flat_map(|pump| pump.look(&from)).collect()
+        self.streams.values().flat_map(|append_sender| append_sender.look(&from)).collect()
     }
 
     fn probe(&self) -> Probe {
@@ -300,10 +305,15 @@ impl Transaction {
     /// It gets the latest maps, so that the next transaction does better.
     async fn has_outlived_its_maps(&self) -> bool {
         let has_missed = |shadows: &Shadows| matches!(shadows.halt(), Some(Halt::Failed(Error::NotFound(_))));
-        for atlas in self.streams.values().filter(|pump| pump.look(has_missed)).map(|pump| &pump.atlas) {
-            let request = GetMap { stream: atlas.stream, after: Epoch(0) };
+        for map_cache in self
+            .streams
+            .values()
+            .filter(|append_sender| append_sender.look(has_missed))
+            .map(|append_sender| &append_sender.map_cache)
+        {
+            let request = GetMap { stream: map_cache.stream, after: Epoch(0) };
             match self.hosts.query_until(&request, Some(MAP_WAIT), Wait::Suspicious).await {
-                Ok(map) => drop(atlas.learn(map)),
+                Ok(map) => drop(map_cache.learn(map)),
                 Err(error) if error.is_refusal() => return false,
                 Err(_) => {}
             }
@@ -320,14 +330,16 @@ impl Transaction {
     }
 
     fn stop(&self) {
-        self.streams.values().for_each(|pump| pump.change(|shadows, _| shadows.stop(Halt::Ended)));
+        self.streams
+            .values()
+            .for_each(|append_sender| append_sender.change(|shadows, _| shadows.stop(Halt::Ended)));
     }
 }
 
 pub(crate) async fn renew(hosts: &Arc<Hosts>, txn: TxnId, timeout: Duration) -> Result<()> {
     let request_id =
         hosts.query_until(&NewRequestId, hosts.settings.write_deadline, Wait::Suspicious).await?;
-    hosts.insist(&Renew { request_id, txn, timeout }).await
+    hosts.call_until_write_deadline(&Renew { request_id, txn, timeout }).await
 }
 
 pub(crate) async fn wait_until_readable(hosts: &Arc<Hosts>, txn: TxnId) -> Result<CommitNumber> {

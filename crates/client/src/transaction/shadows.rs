@@ -21,7 +21,8 @@ use bytes::Bytes;
 use super::lane::{Lane, MOST_DETOURS, Part};
 use super::pacing::Pacing;
 use crate::append::{
-    Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, is_throttled, smaller_append_bytes,
+    Appender, FindHolder, InFlightAppend, Layout, OutgoingAppend, SendLimit, SendWindows, is_throttled,
+    smaller_append_bytes,
 };
 use crate::tuning::{
     FEW_APPENDS, LATE_FLOOR, LONGEST_RETRY_PAUSE, MAX_GATHERED_BYTES, MAX_HELD_UP, MAX_UNSENT_BYTES,
@@ -45,7 +46,7 @@ pub struct Shadows {
     lanes: BTreeMap<SegmentId, Lane>,
     /// Whole appends that wait for room in the window.
     queued: VecDeque<(SegmentId, Bytes)>,
-    gates: Gates<SegmentId>,
+    send_windows: SendWindows<SegmentId>,
     gathering_until: Option<Instant>,
     /// How often `gathering_until` has been put off.
     extensions: u8,
@@ -74,7 +75,7 @@ impl Shadows {
             outdated: false,
             lanes: BTreeMap::new(),
             queued: VecDeque::new(),
-            gates: Gates::new(),
+            send_windows: SendWindows::new(),
             gathering_until: None,
             extensions: 0,
             gathered_bytes: 0,
@@ -175,7 +176,7 @@ impl Shadows {
         for (&segment, lane) in &mut self.lanes {
             if lane.end_leisure() && told.insert(lane.part.container) {
                 lane.repeat_last();
-                self.gates.enqueue(lane.part.container, segment, now);
+                self.send_windows.enqueue(lane.part.container, segment, now);
             }
         }
     }
@@ -259,7 +260,7 @@ impl Shadows {
             && let Some((segment, bytes)) = self.queued.pop_front()
         {
             let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
-            self.gates.enqueue(lane.part.container, segment, now);
+            self.send_windows.enqueue(lane.part.container, segment, now);
             self.window_bytes += bytes.len();
             self.moved_at.get_or_insert(now);
             lane.enter_window(bytes, now);
@@ -292,7 +293,7 @@ impl Shadows {
 
     fn begin_part(&mut self, now: Instant, segment: SegmentId, number: ShadowPart, holder: ContainerId) {
         let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
-        self.gates.withdraw(lane.part.container, segment);
+        self.send_windows.withdraw(lane.part.container, segment);
         lane.begin_part(number, holder, now);
         if lane.stalled_since.is_some() {
             self.start_again(now, segment);
@@ -302,13 +303,13 @@ impl Shadows {
     fn start_again(&mut self, now: Instant, segment: SegmentId) {
         let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
         lane.start_again();
-        self.gates.enqueue(lane.part.container, segment, now);
+        self.send_windows.enqueue(lane.part.container, segment, now);
     }
 }
 
 impl Appender for Shadows {
     fn due(&self) -> Option<Instant> {
-        self.gates
+        self.send_windows
             .due()
             .into_iter()
             .chain(self.gathering_until)
@@ -345,7 +346,7 @@ impl Appender for Shadows {
         }
     }
 
-    fn take(&mut self, now: Instant) -> Vec<Parcel> {
+    fn take(&mut self, now: Instant) -> Vec<OutgoingAppend> {
         if self.gathering_until.is_some_and(|until| until <= now) {
             self.end_gathering(now);
         }
@@ -355,21 +356,21 @@ impl Appender for Shadows {
         if self.hurry_at.is_some_and(|at| at <= now) {
             self.hurry(now);
         }
-        let (mut parcels, leisure) = (Vec::new(), self.leisure(now));
-        self.gates.release(now, |segment, dose| {
-            let before = parcels.len();
+        let (mut outgoing_appends, leisure) = (Vec::new(), self.leisure(now));
+        self.send_windows.release(now, |segment, send_limit| {
+            let before = outgoing_appends.len();
             let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
-            let leisure = if dose == Dose::All { leisure } else { Duration::ZERO };
-            lane.send(self.who, dose, leisure, &mut parcels);
-            parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
+            let leisure = if send_limit == SendLimit::All { leisure } else { Duration::ZERO };
+            lane.send(self.who, send_limit, leisure, &mut outgoing_appends);
+            outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum()
         });
-        parcels
+        outgoing_appends
     }
 
-    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
+    fn answer(&mut self, now: Instant, ticket: InFlightAppend, outcome: Outcome) {
         let Append { container, segment, bytes, .. } = ticket.append;
         let (shadow, offset) = ticket.append.shadow().expect("only shadows' appends are sent");
-        self.gates.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
+        self.send_windows.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
         self.was_throttled |= is_throttled(&outcome);
         let Some(lane) = self.lanes.get_mut(&segment).filter(|_| self.halt.is_none()) else { return };
         if shadow.part != lane.part.number {
@@ -394,7 +395,7 @@ impl Appender for Shadows {
             }
             Outcome::Failed(error) if error.is_refusal() => self.stop(Halt::Failed(error)),
             Outcome::Failed(_) if current => {
-                self.gates.shut(container, now);
+                self.send_windows.shut(container, now);
                 self.start_again(now, segment);
             }
             Outcome::Failed(_) => {}
@@ -405,7 +406,7 @@ impl Appender for Shadows {
     }
 
     fn on_routes_changed(&mut self, now: Instant) {
-        self.gates.reopen(now);
+        self.send_windows.reopen(now);
     }
 
     fn outdated(&self) -> Option<Epoch> {

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use super::lane::MOST_DETOURS;
 use super::pacing::Pacing;
 use super::shadows::{Halt, Shadows};
-use crate::append::{Appender, Layout, Parcel};
+use crate::append::{Appender, Layout, OutgoingAppend};
 use crate::testing::{Epochs, KEYS, SECOND, by_key, event, padded_event, some_instant, take_any};
 
 const PACING: Pacing = Pacing {
@@ -41,12 +41,12 @@ impl Store {
         (Self { epochs, shadows: BTreeMap::new() }, shadows)
     }
 
-    fn append(&mut self, parcel: &Parcel) -> Outcome {
-        let append = parcel.ticket.append;
+    fn append(&mut self, outgoing: &OutgoingAppend) -> Outcome {
+        let append = outgoing.ticket.append;
         let (id, offset) = append.shadow().unwrap();
         let shadow = self.shadows.entry((id, append.container)).or_default();
         if offset.0 == shadow.len() as u64 {
-            shadow.extend(parcel.body.concat());
+            shadow.extend(outgoing.body.concat());
         }
         let mark = Offset(shadow.len() as u64);
         Outcome::Shadow {
@@ -60,12 +60,12 @@ impl Store {
 
     /// Serves what is due, and gives the appends' sizes.
     fn serve(&mut self, now: Instant, shadows: &mut Shadows) -> Vec<usize> {
-        let parcels = shadows.take(now);
-        let serve = |parcel: Parcel| {
-            shadows.answer(now, parcel.ticket, self.append(&parcel));
-            parcel.ticket.append.bytes as usize
+        let outgoing_appends = shadows.take(now);
+        let serve = |outgoing: OutgoingAppend| {
+            shadows.answer(now, outgoing.ticket, self.append(&outgoing));
+            outgoing.ticket.append.bytes as usize
         };
-        parcels.into_iter().map(serve).collect()
+        outgoing_appends.into_iter().map(serve).collect()
     }
 
     /// Verifies the receipt, and gives the events in the order of a merge.
@@ -123,17 +123,17 @@ fn write_at_random(has_detours: bool) {
                     shadows.push(now, &written[written.len() - 1]);
                 }
                 0..20 if shadows.is_flushed() => break,
-                20..40 => requests.extend(shadows.take(now).into_iter().map(|parcel| (true, parcel))),
-                40..60 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, parcel)| {
-                    let outcome = store.append(&parcel);
-                    replies.extend(awaited.then_some((parcel.ticket, outcome)));
+                20..40 => requests.extend(shadows.take(now).into_iter().map(|outgoing| (true, outgoing))),
+                40..60 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, outgoing)| {
+                    let outcome = store.append(&outgoing);
+                    replies.extend(awaited.then_some((outgoing.ticket, outcome)));
                 }),
-                60..65 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, parcel)| {
+                60..65 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, outgoing)| {
                     let is_too_large = has_detours && rng.bool();
                     let error =
                         if is_too_large { Error::NoRoom { limit_bytes: 100 } } else { Error::NotLeader };
-                    replies.extend(awaited.then_some((parcel.ticket, Outcome::Failed(error))));
-                    requests.extend(rng.bool().then_some((false, parcel)));
+                    replies.extend(awaited.then_some((outgoing.ticket, Outcome::Failed(error))));
+                    requests.extend(rng.bool().then_some((false, outgoing)));
                 }),
                 65..90 => take_any(&mut rng, &mut replies).into_iter().for_each(|(ticket, outcome)| {
                     shadows.answer(now, ticket, outcome);
@@ -206,7 +206,7 @@ fn time_at_leisure_does_not_make_a_container_late() {
 }
 
 /// A flush whose one append has gone to its own container, and then to a holder.
-fn detoured() -> (Instant, Store, Shadows, [Parcel; 2]) {
+fn detoured() -> (Instant, Store, Shadows, [OutgoingAppend; 2]) {
     let (now, (store, mut shadows)) = (some_instant(), Store::new(&[], PACING));
     shadows.push(now, &event(0, 1));
     shadows.flush(now);
@@ -244,9 +244,9 @@ fn a_lane_that_has_left_a_failing_container_sends_no_more_of_its_probes() {
     let (start, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
     let fail_one = |shadows: &mut Shadows, ms| {
         let now = start + Duration::from_millis(ms);
-        let [parcel] = &shadows.take(now)[..] else { panic!("one append should be sent at {ms} ms") };
-        shadows.answer(now, parcel.ticket, Outcome::Failed(Error::NotLeader));
-        parcel.ticket.append.container.0
+        let [outgoing] = &shadows.take(now)[..] else { panic!("one append should be sent at {ms} ms") };
+        shadows.answer(now, outgoing.ticket, Outcome::Failed(Error::NotLeader));
+        outgoing.ticket.append.container.0
     };
     shadows.push(start, &event(0, 1));
     shadows.flush(start);
@@ -315,7 +315,7 @@ fn an_early_flush_tells_each_container_to_hurry_with_one_append() {
     (0..3000).for_each(|number| shadows.push(now, &padded_event(0, number, 1000)));
     let now = now + PACING.linger;
     let held = shadows.take(now);
-    assert!(held.len() > 10 && held.iter().all(|parcel| parcel.leisure == PACING.longest_leisure));
+    assert!(held.len() > 10 && held.iter().all(|outgoing| outgoing.leisure == PACING.longest_leisure));
 
     shadows.flush(now);
     let [again] = &shadows.take(now)[..] else { panic!("one append should be sent again") };
@@ -329,7 +329,7 @@ fn a_window_that_is_full_of_appends_at_leisure_is_soon_hurried() {
     while shadows.has_room() {
         shadows.push(now, &padded_event(0, 0, 100_000));
     }
-    assert!(shadows.take(now).iter().all(|parcel| !parcel.leisure.is_zero()));
+    assert!(shadows.take(now).iter().all(|outgoing| !outgoing.leisure.is_zero()));
     assert_eq!(shadows.take(now + SECOND / 5)[0].leisure, Duration::ZERO);
 }
 
@@ -369,8 +369,8 @@ fn thinly_spread_events_leave_in_time_to_bypass_the_log_if_they_fill_a_call() {
         let (_, mut shadows) = Store::new(&Vec::from_iter(1..KEYS), pacing);
         (0..KEYS).for_each(|key| shadows.push(start, &padded_event(key, 0, padding_bytes)));
         let send = |ms| {
-            let parcels = shadows.take(start + Duration::from_millis(ms));
-            Some((ms, parcels.len() as u64, parcels.first()?.leisure.as_millis()))
+            let outgoing_appends = shadows.take(start + Duration::from_millis(ms));
+            Some((ms, outgoing_appends.len() as u64, outgoing_appends.first()?.leisure.as_millis()))
         };
         (0..10_000).filter_map(send).collect::<Vec<_>>()
     };

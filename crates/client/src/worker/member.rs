@@ -54,11 +54,13 @@ impl Member {
     }
 
     pub async fn release(&self, version: u64, ranges: Vec<KeyRange>) -> Result<Share> {
-        self.hosts.insist(&Release { member: self.membership.clone(), version, ranges }).await
+        self.hosts
+            .call_until_write_deadline(&Release { member: self.membership.clone(), version, ranges })
+            .await
     }
 
     pub async fn leave(self) -> Result<()> {
-        self.hosts.insist(&LeaveGroup { member: self.membership }).await
+        self.hosts.call_until_write_deadline(&LeaveGroup { member: self.membership }).await
     }
 }
 

@@ -9,7 +9,7 @@ use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Opening, Sequenced
 use anabranch_wire::used_numbers::Gaps;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::append::{Dose, Number, Parcel, Pass, Searched, Ticket};
+use crate::append::{InFlightAppend, Number, OutgoingAppend, Pass, Searched, SendLimit};
 
 pub struct Pending {
     pub sequence: Sequence,
@@ -118,10 +118,11 @@ impl Lane {
         writer: WriterId,
         opening: Option<Opening>,
         acknowledged: Sequence,
-        dose: Dose,
+        send_limit: SendLimit,
         stamp: Timestamp,
-    ) -> Option<Parcel> {
-        let (from, most_bytes) = if dose == Dose::Probe { (0, 0) } else { (self.sent, self.append_bytes) };
+    ) -> Option<OutgoingAppend> {
+        let (from, most_bytes) =
+            if send_limit == SendLimit::Probe { (0, 0) } else { (self.sent, self.append_bytes) };
         self.events.get(self.sent)?;
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
@@ -162,14 +163,14 @@ impl Lane {
             sequenced.oldest_stamp = sequenced.oldest_stamp.min(pending.stamp);
             sequenced.newest_stamp = sequenced.newest_stamp.max(pending.stamp);
         }
-        let pass = (dose != Dose::Probe).then(|| {
+        let pass = (send_limit != SendLimit::Probe).then(|| {
             self.sent += body.len();
             self.pass
         });
         let Segment { id: segment, container, .. } = self.segment;
         let source = Source::Writer(sequenced);
         let append = Append { container, segment, bytes: bytes as u32, source, caller: Default::default() };
-        Some(Parcel { ticket: Ticket { append, pass }, body, leisure: Duration::ZERO })
+        Some(OutgoingAppend { ticket: InFlightAppend { append, pass }, body, leisure: Duration::ZERO })
     }
 
     /// Notes that an append was answered. Tells whether any of its events is in doubt.

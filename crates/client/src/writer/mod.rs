@@ -19,7 +19,7 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::append::{Atlas, Layout, Named, Pump};
+use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
 use lane::Pending;
 pub use named::{NamedWriter, WriteCounts};
 use queue::Failure;
@@ -50,19 +50,24 @@ impl Buffer {
 /// Where writers' events go. A stream's anonymous writers share one.
 #[derive(Clone)]
 pub(crate) struct Outlet {
-    pump: Arc<Pump<Writers>>,
+    append_sender: Arc<AppendSender<Writers>>,
     buffer: Buffer,
 }
 
 impl Outlet {
-    pub fn anonymous(atlas: &Arc<Atlas>, buffer: &Buffer) -> Self {
-        Self::new(atlas, buffer, None, Layout::new(atlas.map()))
+    pub fn anonymous(map_cache: &Arc<SegmentMapCache>, buffer: &Buffer) -> Self {
+        Self::new(map_cache, buffer, None, Layout::new(map_cache.map()))
     }
 
-    fn new(atlas: &Arc<Atlas>, buffer: &Buffer, named: Option<Arc<Named>>, layout: Layout) -> Self {
-        let opening = named.is_some().then(|| OpeningId(atlas.hosts.env.random()));
-        let writers = Writers::new(layout, opening, atlas.hosts.clock(), atlas.hosts.settings.linger);
-        Self { pump: Pump::new(atlas, named, writers), buffer: buffer.clone() }
+    fn new(
+        map_cache: &Arc<SegmentMapCache>,
+        buffer: &Buffer,
+        named: Option<Arc<Named>>,
+        layout: Layout,
+    ) -> Self {
+        let opening = named.is_some().then(|| OpeningId(map_cache.hosts.env.random()));
+        let writers = Writers::new(layout, opening, map_cache.hosts.clock(), map_cache.hosts.settings.linger);
+        Self { append_sender: AppendSender::new(map_cache, named, writers), buffer: buffer.clone() }
     }
 }
 
@@ -83,7 +88,7 @@ pub struct Writer {
 
 impl Writer {
     pub(crate) fn new(outlet: Outlet) -> Self {
-        let env = &outlet.pump.atlas.hosts.env;
+        let env = &outlet.append_sender.map_cache.hosts.env;
         let id =
             WriterId::Anonymous((u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes());
         Self { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() }
@@ -102,7 +107,7 @@ impl Writer {
 
     /// Waits until all that this writer has accepted is saved. A refusal means that nothing since the last flush was.
     pub async fn flush(&mut self) -> Result<()> {
-        if let Some(flushed) = self.outlet.pump.change(|writers, now| writers.flush(self.id, now)) {
+        if let Some(flushed) = self.outlet.append_sender.change(|writers, now| writers.flush(self.id, now)) {
             _ = flushed.await;
         }
         match self.failure.cause.get() {
@@ -119,12 +124,17 @@ impl Writer {
     }
 
     fn encode(&self, key: &[u8], payload: &[u8]) -> Result<Event> {
-        Event::encode(&mut BytesMut::new(), key, payload, self.outlet.pump.atlas.hosts.env.wall_clock())
+        Event::encode(
+            &mut BytesMut::new(),
+            key,
+            payload,
+            self.outlet.append_sender.map_cache.hosts.env.wall_clock(),
+        )
     }
 
     async fn accept(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
         let room = self.outlet.buffer.room_for(&event).await;
-        self.outlet.pump.change(|writers, now| {
+        self.outlet.append_sender.change(|writers, now| {
             if let Some(cause) = self.failure.cause.get() {
                 return Err(match self.failure.settled() == self.accepted {
                     true => {

@@ -41,10 +41,10 @@ pub struct WriteCounts {
 
 impl NamedWriter {
     pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
-        let (atlas, id) = (&beside.pump.atlas, named.id());
-        let layout = atlas.layout_of(map, &named, atlas.hosts.settings.call_deadline).await?;
+        let (map_cache, id) = (&beside.append_sender.map_cache, named.id());
+        let layout = map_cache.layout_of(map, &named, map_cache.hosts.settings.call_deadline).await?;
         let (named, highest_stored) = (Arc::new(named), layout.named.highest);
-        let outlet = Outlet::new(atlas, &beside.buffer, Some(named.clone()), layout);
+        let outlet = Outlet::new(map_cache, &beside.buffer, Some(named.clone()), layout);
         let writer =
             Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() };
         Ok(Self { writer, named, highest_stored, recorded: Sequence(0) })
@@ -55,7 +55,7 @@ impl NamedWriter {
     pub async fn skip_through_highest_flushed(&mut self) -> Result<()> {
         // With one segment, an append below what another process has saved since is fenced, and this one then finds out.
         let highest = if self.is_undivided() { Sequence(0) } else { self.named.highest_flushed().await? };
-        self.writer.outlet.pump.change(|writers, _| writers.skip_through(highest));
+        self.writer.outlet.append_sender.change(|writers, _| writers.skip_through(highest));
         Ok(())
     }
 
@@ -92,7 +92,7 @@ impl NamedWriter {
 
     /// For a gateway, which keeps many open: the memory that it takes to know which of the name's numbers are used.
     pub fn used_numbers_bytes(&self) -> usize {
-        self.writer.outlet.pump.look(Writers::used_numbers_bytes)
+        self.writer.outlet.append_sender.look(Writers::used_numbers_bytes)
     }
 
     /// As [`Writer::write`]. It also waits while 16,384 events have followed the oldest that is unacknowledged.
@@ -110,7 +110,7 @@ impl NamedWriter {
             let last = self.writer.last;
             return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
         }
-        self.writer.outlet.pump.wait_for(|writers| writers.has_room_in_window().then_some(())).await;
+        self.writer.outlet.append_sender.wait_for(|writers| writers.has_room_in_window().then_some(())).await;
         self.writer.accept(sequence, event).await
     }
 
@@ -118,7 +118,8 @@ impl NamedWriter {
     pub async fn flush(&mut self) -> Result<()> {
         self.writer.flush().await?;
         if self.recorded < self.writer.last {
-            let (flushed, crowded) = self.writer.outlet.pump.change(|writers, _| writers.note_flushed());
+            let (flushed, crowded) =
+                self.writer.outlet.append_sender.change(|writers, _| writers.note_flushed());
             self.named.record_flush(flushed, !self.is_undivided(), crowded).await?;
             self.recorded = self.writer.last;
         }
@@ -126,6 +127,6 @@ impl NamedWriter {
     }
 
     fn is_undivided(&self) -> bool {
-        self.writer.outlet.pump.look(Writers::is_undivided)
+        self.writer.outlet.append_sender.look(Writers::is_undivided)
     }
 }

@@ -45,7 +45,7 @@ impl Fates {
 }
 
 /// What all of a stream's writers know of its segments.
-pub struct Terrain {
+pub struct WriterSegments {
     pub layout: Layout,
     /// Segments of the layout that have been found sealed.
     pub sealed: BTreeSet<SegmentId>,
@@ -61,7 +61,7 @@ pub struct Terrain {
     pub skip_through: Option<Sequence>,
 }
 
-impl Terrain {
+impl WriterSegments {
     fn judge(&self, pending: &Pending) -> Number {
         if Some(pending.sequence) <= self.skip_through {
             return Number::Used;
@@ -105,14 +105,14 @@ impl Queue {
     }
 
     /// Takes the writer's next event. Gives the segment of its lane, if that had nothing else to send.
-    pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
+    pub fn place(&mut self, pending: Pending, writer_segments: &mut WriterSegments) -> Option<Segment> {
         let hash = pending.event.key_hash();
-        let number = terrain.judge(&pending);
-        let may_go = terrain.outbid.is_none() && !self.needs_lookup && !self.is_stopped();
+        let number = writer_segments.judge(&pending);
+        let may_go = writer_segments.outbid.is_none() && !self.needs_lookup && !self.is_stopped();
         let pending = match number {
             Number::Used => {
-                terrain.tally.iter_mut().for_each(|tally| tally.note_found_stored(&pending));
-                self.note_saved(1, terrain.tally.as_ref());
+                writer_segments.tally.iter_mut().for_each(|tally| tally.note_found_stored(&pending));
+                self.note_saved(1, writer_segments.tally.as_ref());
                 pending.acknowledge();
                 return None;
             }
@@ -123,15 +123,17 @@ impl Queue {
                 return None;
             }
         };
-        let target = *terrain.layout.map.segment_for(hash);
+        let target = *writer_segments.layout.map.segment_for(hash);
         let index = self.first_lane_from(target);
         let overlapping = self.lanes.get(index).filter(|lane| lane.segment.range.overlaps(target.range));
-        if terrain.sealed.contains(&target.id) || overlapping.is_some_and(|lane| lane.segment != target) {
+        if writer_segments.sealed.contains(&target.id)
+            || overlapping.is_some_and(|lane| lane.segment != target)
+        {
             self.waiting.push(pending);
             return None;
         }
         if overlapping.is_none() {
-            self.lanes.insert(index, Lane::new(target, terrain.passes.advance()));
+            self.lanes.insert(index, Lane::new(target, writer_segments.passes.advance()));
         }
         let lane = &mut self.lanes[index];
         let woken = lane.is_all_sent().then_some(target);
@@ -140,24 +142,25 @@ impl Queue {
     }
 
     /// Gives the segments whose lanes now have something to send.
-    pub fn place_waiting(&mut self, terrain: &mut Terrain) -> Vec<Segment> {
-        if terrain.outbid.is_some() {
+    pub fn place_waiting(&mut self, writer_segments: &mut WriterSegments) -> Vec<Segment> {
+        if writer_segments.outbid.is_some() {
             return Vec::new();
         }
         self.needs_lookup = false;
         let waiting = std::mem::take(&mut self.waiting);
-        waiting.into_iter().filter_map(|pending| self.place(pending, terrain)).collect()
+        waiting.into_iter().filter_map(|pending| self.place(pending, writer_segments)).collect()
     }
 
     /// For its first old numbers: as many as one call can hold, and as have been searched for equally far.
-    pub fn lookup(&self, terrain: &Terrain) -> Lookup {
-        let old = || self.waiting.iter().filter(|pending| terrain.judge(pending) == Number::Old);
-        let (first, term) = (old().next(), terrain.term);
+    pub fn lookup(&self, writer_segments: &WriterSegments) -> Lookup {
+        let old = || self.waiting.iter().filter(|pending| writer_segments.judge(pending) == Number::Old);
+        let (first, term) = (old().next(), writer_segments.term);
         let last_search = |pending: &Pending| pending.looked_up.as_ref().map(|(_, it)| Arc::as_ptr(it));
         let alike = old().take_while(|pending| Some(last_search(pending)) == first.map(last_search));
         let numbers = Vec::from_iter(alike.map(|pending| pending.sequence).take(MAX_CALL_ITEMS));
         let since = |container| first?.looked_up.as_ref()?.1.pages.get(&container).copied();
-        let places = first.into_iter().flat_map(|first| terrain.layout.named.places_for(first.sequence));
+        let places =
+            first.into_iter().flat_map(|first| writer_segments.layout.named.places_for(first.sequence));
         let places = places.map(|place| (place, since(place.0).unwrap_or_default())).collect();
         Lookup { term, numbers, places }
     }

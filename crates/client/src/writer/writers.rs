@@ -14,18 +14,18 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
-use super::queue::{Failure, Queue, Terrain};
+use super::queue::{Failure, Queue, WriterSegments};
 use super::tally::Tally;
 use crate::append::{
-    Appender, Bid, Dose, Gates, Layout, LookedUp, Lookup, Parcel, Pass, StoreClock, Stored, Ticket,
-    smaller_append_bytes,
+    Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Pass, SendLimit, SendWindows,
+    StoreClock, Stored, smaller_append_bytes,
 };
 use crate::tuning::BUSY_WRITER_FACTOR;
 
 pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
-    terrain: Terrain,
-    gates: Gates<(WriterId, SegmentId)>,
+    writer_segments: WriterSegments,
+    send_windows: SendWindows<(WriterId, SegmentId)>,
     /// Each container's own, since one whose clock has been ahead may refuse the others' stamps.
     clocks: FxHashMap<ContainerId, StoreClock>,
     /// For containers that have not answered yet.
@@ -39,7 +39,7 @@ pub struct Writers {
 }
 
 /// What an outcome means for its lane.
-enum Verdict {
+enum LaneAction {
     GoOn,
     Resend,
     ResendLater,
@@ -55,11 +55,12 @@ impl Writers {
     pub fn new(layout: Layout, opening: Option<OpeningId>, clock: StoreClock, linger: Duration) -> Self {
         let tally = opening.map(|id| Tally::new(id, layout.named.next_counters.clone()));
         let (outbid, (sealed, passes, numbers)) = (layout.named.term_to_outbid, Default::default());
-        let terrain = Terrain { layout, sealed, passes, tally, numbers, term: 0, outbid, skip_through: None };
+        let writer_segments =
+            WriterSegments { layout, sealed, passes, tally, numbers, term: 0, outbid, skip_through: None };
         Self {
             queues: FxHashMap::default(),
-            terrain,
-            gates: Gates::new(),
+            writer_segments,
+            send_windows: SendWindows::new(),
             clocks: FxHashMap::default(),
             first_clock: clock,
             linger,
@@ -72,8 +73,8 @@ impl Writers {
     /// Takes an event that is numbered higher than its writer's last. The writer must not have failed.
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
-        if self.terrain.tally.is_some() {
-            self.terrain.numbers.push(pending.sequence);
+        if self.writer_segments.tally.is_some() {
+            self.writer_segments.numbers.push(pending.sequence);
         }
         self.lingering_bytes += pending.event.encoded().len();
         let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
@@ -82,33 +83,33 @@ impl Writers {
         let is_busy = pace > busy_at;
         let due = if is_busy { now + self.linger } else { now };
         let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));
-        if let Some(segment) = queue.place(pending, &mut self.terrain) {
-            self.gates.enqueue(segment.container, (writer, segment.id), due);
+        if let Some(segment) = queue.place(pending, &mut self.writer_segments) {
+            self.send_windows.enqueue(segment.container, (writer, segment.id), due);
         } else if queue.is_empty() {
             self.queues.remove(&writer);
-            self.terrain.numbers.acknowledge(Sequence(u64::MAX), &self.terrain.layout.named);
+            self.writer_segments.numbers.acknowledge(Sequence(u64::MAX), &self.writer_segments.layout.named);
         } else if queue.is_stopped() && !queue.awaits_answers() {
             queue.fail();
             self.queues.remove(&writer);
         }
         if self.lingering_bytes >= MAX_APPEND_BYTES {
-            self.gates.hurry(now);
+            self.send_windows.hurry(now);
         }
     }
 
     /// Has a named writer skip every event up to this one that it has not yet sent, and any that it later finds flushed.
     pub fn skip_through(&mut self, sequence: Sequence) {
-        let sequence = sequence.max(self.terrain.layout.named.highest_flushed);
-        self.terrain.skip_through = self.terrain.skip_through.max(Some(sequence));
+        let sequence = sequence.max(self.writer_segments.layout.named.highest_flushed);
+        self.writer_segments.skip_through = self.writer_segments.skip_through.max(Some(sequence));
     }
 
     pub fn used_numbers_bytes(&self) -> usize {
-        self.terrain.layout.named.bytes()
+        self.writer_segments.layout.named.bytes()
     }
 
     /// Whether a named writer may be given another event.
     pub fn has_room_in_window(&self) -> bool {
-        let Some(needed) = self.terrain.numbers.must_be_acknowledged() else { return true };
+        let Some(needed) = self.writer_segments.numbers.must_be_acknowledged() else { return true };
         self.queues.values().all(|queue| needed <= queue.before_oldest())
     }
 
@@ -117,7 +118,7 @@ impl Writers {
     pub fn note_flushed(
         &mut self,
     ) -> ((OpeningId, Sequence, Option<Series>), BTreeMap<ContainerId, SegmentId>) {
-        let Terrain { tally, numbers, layout, .. } = &mut self.terrain;
+        let WriterSegments { tally, numbers, layout, .. } = &mut self.writer_segments;
         let opening = tally.as_ref().expect("the writer is named").id;
         let used = numbers.acknowledge(Sequence(u64::MAX), &layout.named);
         ((opening, numbers.acknowledged(), used), numbers.take_crowded())
@@ -125,7 +126,7 @@ impl Writers {
 
     /// Whether the stream has only ever had one segment, as far as is known. Each saved event then stands for a flush.
     pub fn is_undivided(&self) -> bool {
-        let map = &self.terrain.layout.map;
+        let map = &self.writer_segments.layout.map;
         map.epoch == Epoch(0) && map.segments.len() == 1
     }
 
@@ -135,37 +136,37 @@ impl Writers {
         let (flush, flushed) = oneshot::channel();
         queue.flushes.retain(|flush| !flush.is_closed());
         queue.flushes.push(flush);
-        self.gates.hurry(now);
+        self.send_windows.hurry(now);
         Some(flushed)
     }
 
-    fn carry_out(&mut self, now: Instant, writer: WriterId, segment: Segment, verdict: Verdict) {
-        let Self { queues, terrain, gates, saved, .. } = self;
+    fn carry_out(&mut self, now: Instant, writer: WriterId, segment: Segment, verdict: LaneAction) {
+        let Self { queues, writer_segments, send_windows, saved, .. } = self;
         let queue = queues.get_mut(&writer).expect("the verdict is on this writer");
         let lane = queue.lane(segment.id).expect("the verdict is on this lane");
         match verdict {
-            Verdict::GoOn if !lane.events.is_empty() => {}
-            Verdict::GoOn | Verdict::Sealed => {
+            LaneAction::GoOn if !lane.events.is_empty() => {}
+            LaneAction::GoOn | LaneAction::Sealed => {
                 queue.close_lane(segment);
-                if !terrain.layout.has(segment) {
-                    place_waiting(writer, queue, terrain, gates, now);
-                } else if matches!(verdict, Verdict::Sealed) {
-                    terrain.sealed.insert(segment.id);
+                if !writer_segments.layout.has(segment) {
+                    place_waiting(writer, queue, writer_segments, send_windows, now);
+                } else if matches!(verdict, LaneAction::Sealed) {
+                    writer_segments.sealed.insert(segment.id);
                 }
             }
-            Verdict::Resend | Verdict::ResendLater => {
-                if matches!(verdict, Verdict::ResendLater) {
-                    gates.shut(segment.container, now);
+            LaneAction::Resend | LaneAction::ResendLater => {
+                if matches!(verdict, LaneAction::ResendLater) {
+                    send_windows.shut(segment.container, now);
                 }
-                lane.start_again(terrain.passes.advance());
+                lane.start_again(writer_segments.passes.advance());
                 let since = lane.events.front().map_or(now, |oldest| oldest.accepted_at);
-                gates.enqueue(segment.container, (writer, segment.id), since);
+                send_windows.enqueue(segment.container, (writer, segment.id), since);
             }
-            Verdict::Fenced(term) => {
+            LaneAction::Fenced(term) => {
                 queue.abandon_lanes();
-                terrain.outbid = Some(term.number);
+                writer_segments.outbid = Some(term.number);
             }
-            Verdict::Fail(cause) => queue.stop(cause),
+            LaneAction::Fail(cause) => queue.stop(cause),
         }
         // Appends that are on their way may be refused too, and until then their outcome is unknown.
         if queue.is_stopped() && !queue.awaits_answers() {
@@ -181,9 +182,9 @@ impl Writers {
 
     /// Places every event that was waiting for a later epoch, a term or a lookup.
     fn place_all_waiting(&mut self, now: Instant) {
-        let Self { queues, terrain, gates, .. } = self;
+        let Self { queues, writer_segments, send_windows, .. } = self;
         queues.retain(|&writer, queue| {
-            place_waiting(writer, queue, terrain, gates, now);
+            place_waiting(writer, queue, writer_segments, send_windows, now);
             if queue.is_stopped() && !queue.awaits_answers() {
                 queue.fail();
             }
@@ -194,42 +195,42 @@ impl Writers {
 
 impl Appender for Writers {
     fn due(&self) -> Option<Instant> {
-        self.gates.due()
+        self.send_windows.due()
     }
 
-    fn take(&mut self, now: Instant) -> Vec<Parcel> {
-        let mut parcels = Vec::new();
-        self.gates.release(now, |(writer, segment), dose| {
+    fn take(&mut self, now: Instant) -> Vec<OutgoingAppend> {
+        let mut outgoing_appends = Vec::new();
+        self.send_windows.release(now, |(writer, segment), send_limit| {
             let Some(queue) = self.queues.get_mut(&writer).filter(|queue| !queue.is_stopped()) else {
                 return 0;
             };
             let acknowledged = queue.acknowledged();
             let Some(lane) = queue.lane(segment) else { return 0 };
-            let Terrain { tally, numbers, layout, term, .. } = &mut self.terrain;
+            let WriterSegments { tally, numbers, layout, term, .. } = &mut self.writer_segments;
             let opening = tally.as_ref().map(|tally| {
                 let used = numbers.acknowledge(acknowledged, &layout.named);
                 numbers.note_sending(lane.segment);
                 Opening { id: tally.id, term: *term, used, ..Opening::default() }
             });
             let stamp = self.clocks.get(&lane.segment.container).unwrap_or(&self.first_clock).stamp(now);
-            let appends = std::iter::from_fn(|| lane.send(writer, opening, acknowledged, dose, stamp));
-            let before = parcels.len();
-            parcels.extend(appends.take(if dose == Dose::All { usize::MAX } else { 1 }));
-            parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
+            let appends = std::iter::from_fn(|| lane.send(writer, opening, acknowledged, send_limit, stamp));
+            let before = outgoing_appends.len();
+            outgoing_appends.extend(appends.take(if send_limit == SendLimit::All { usize::MAX } else { 1 }));
+            outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum()
         });
-        if !parcels.is_empty() {
+        if !outgoing_appends.is_empty() {
             self.lingering_bytes = 0;
         }
-        parcels
+        outgoing_appends
     }
 
-    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
+    fn answer(&mut self, now: Instant, ticket: InFlightAppend, outcome: Outcome) {
         let Source::Writer(append) = ticket.append.source else {
             unreachable!("only writers' appends are sent")
         };
-        self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_) | Outcome::Fenced(_)), now);
+        self.send_windows.answered(ticket, matches!(outcome, Outcome::Mark(_) | Outcome::Fenced(_)), now);
         // Its events have left their lanes, and a later term accounts for them.
-        if append.opening.is_some_and(|opening| opening.term != self.terrain.term) {
+        if append.opening.is_some_and(|opening| opening.term != self.writer_segments.term) {
             return;
         }
         let Some(queue) = self.queues.get_mut(&append.writer) else { return };
@@ -237,10 +238,10 @@ impl Appender for Writers {
         let (segment, saved_before) = (lane.segment, self.saved.len());
         let verdict = judge(lane, &append, ticket.pass, &outcome, &mut self.saved);
         let saved = &self.saved[saved_before..];
-        if let (Some(tally), Outcome::Mark(mark)) = (&mut self.terrain.tally, outcome) {
+        if let (Some(tally), Outcome::Mark(mark)) = (&mut self.writer_segments.tally, outcome) {
             tally.note_answer(segment.container, &append, mark, saved);
         }
-        queue.note_saved(saved.len(), self.terrain.tally.as_ref());
+        queue.note_saved(saved.len(), self.writer_segments.tally.as_ref());
         self.carry_out(now, append.writer, segment, verdict);
     }
 
@@ -255,48 +256,52 @@ impl Appender for Writers {
     }
 
     fn on_routes_changed(&mut self, now: Instant) {
-        self.gates.reopen(now);
+        self.send_windows.reopen(now);
     }
 
     fn outdated(&self) -> Option<Epoch> {
-        (!self.terrain.sealed.is_empty() && !self.is_idle()).then_some(self.terrain.layout.map.epoch)
+        (!self.writer_segments.sealed.is_empty() && !self.is_idle())
+            .then_some(self.writer_segments.layout.map.epoch)
     }
 
     fn adopt(&mut self, now: Instant, layout: Layout) {
-        let terrain = &mut self.terrain;
-        terrain.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
-        terrain.skip_through = terrain.skip_through.map(|known| known.max(layout.named.highest_flushed));
-        if terrain.term > 0 {
+        let writer_segments = &mut self.writer_segments;
+        writer_segments.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
+        writer_segments.skip_through =
+            writer_segments.skip_through.map(|known| known.max(layout.named.highest_flushed));
+        if writer_segments.term > 0 {
             // No one else has stored anything since the term began, or else an append will be told so.
-            terrain.layout.map = layout.map;
+            writer_segments.layout.map = layout.map;
         } else {
-            terrain.outbid = terrain.outbid.max(layout.named.term_to_outbid);
-            terrain.layout = layout;
+            writer_segments.outbid = writer_segments.outbid.max(layout.named.term_to_outbid);
+            writer_segments.layout = layout;
         }
         self.place_all_waiting(now);
     }
 
     fn bid(&self) -> Option<Bid> {
-        let (outbid, opening) = (self.terrain.outbid?, self.terrain.tally.as_ref()?.id);
+        let (outbid, opening) = (self.writer_segments.outbid?, self.writer_segments.tally.as_ref()?.id);
         let oldest = self.queues.values().next()?.oldest()?;
-        Some(Bid { opening, above: outbid.max(self.terrain.term), oldest })
+        Some(Bid { opening, above: outbid.max(self.writer_segments.term), oldest })
     }
 
     fn begin_term(&mut self, now: Instant, term: Term, stored: Stored) {
-        let terrain = &mut self.terrain;
-        terrain.tally.iter_mut().for_each(|tally| tally.note_term(&stored.counters));
-        terrain.skip_through = terrain.skip_through.map(|known| known.max(stored.highest_flushed));
-        (terrain.term, terrain.outbid, terrain.layout.named) = (term.number, None, stored);
+        let writer_segments = &mut self.writer_segments;
+        writer_segments.tally.iter_mut().for_each(|tally| tally.note_term(&stored.counters));
+        writer_segments.skip_through =
+            writer_segments.skip_through.map(|known| known.max(stored.highest_flushed));
+        (writer_segments.term, writer_segments.outbid, writer_segments.layout.named) =
+            (term.number, None, stored);
         self.place_all_waiting(now);
     }
 
     fn needs_lookup(&self) -> bool {
-        let Terrain { tally, outbid, .. } = &self.terrain;
+        let WriterSegments { tally, outbid, .. } = &self.writer_segments;
         tally.is_some() && outbid.is_none() && self.queues.values().any(|queue| queue.needs_lookup)
     }
 
     fn lookup(&self) -> Option<Lookup> {
-        Some(self.queues.values().next().filter(|_| self.needs_lookup())?.lookup(&self.terrain))
+        Some(self.queues.values().next().filter(|_| self.needs_lookup())?.lookup(&self.writer_segments))
     }
 
     fn note_looked_up(&mut self, now: Instant, found: LookedUp) {
@@ -330,7 +335,7 @@ fn judge(
     pass: Option<Pass>,
     outcome: &Outcome,
     saved: &mut Vec<Pending>,
-) -> Verdict {
+) -> LaneAction {
     let unknown = matches!(outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
     let in_doubt = lane.answered(append, unknown);
     if let Some(append_bytes) = smaller_append_bytes(outcome) {
@@ -343,34 +348,34 @@ fn judge(
             // A higher mark may have expired. The store rules that out only for this append's own stamps, so the
             // answer speaks for the whole lane only if this append leads it.
             if sealed && leads {
-                Verdict::Sealed
+                LaneAction::Sealed
             } else if current && sequence < append.last && !lane.events.is_empty() {
-                Verdict::Resend
+                LaneAction::Resend
             } else {
-                Verdict::GoOn
+                LaneAction::GoOn
             }
         }
-        &Outcome::Fenced(term) => Verdict::Fenced(term),
+        &Outcome::Fenced(term) => LaneAction::Fenced(term),
         Outcome::Stale if leads && in_doubt => {
-            Verdict::Fail(Error::Forgotten("an event whose acknowledgement was lost".into()))
+            LaneAction::Fail(Error::Forgotten("an event whose acknowledgement was lost".into()))
         }
-        Outcome::Failed(error) if error.is_refusal() => Verdict::Fail(error.clone()),
-        Outcome::Stale | Outcome::Failed(_) if current => Verdict::ResendLater,
-        Outcome::Stale | Outcome::Failed(_) => Verdict::GoOn,
-        Outcome::Shadow { .. } | Outcome::Ended => {
-            Verdict::Fail(Error::Interrupted("a host answered a writer as if it were a transaction".into()))
-        }
+        Outcome::Failed(error) if error.is_refusal() => LaneAction::Fail(error.clone()),
+        Outcome::Stale | Outcome::Failed(_) if current => LaneAction::ResendLater,
+        Outcome::Stale | Outcome::Failed(_) => LaneAction::GoOn,
+        Outcome::Shadow { .. } | Outcome::Ended => LaneAction::Fail(Error::Interrupted(
+            "a host answered a writer as if it were a transaction".into(),
+        )),
     }
 }
 
 fn place_waiting(
     writer: WriterId,
     queue: &mut Queue,
-    terrain: &mut Terrain,
-    gates: &mut Gates<(WriterId, SegmentId)>,
+    writer_segments: &mut WriterSegments,
+    send_windows: &mut SendWindows<(WriterId, SegmentId)>,
     now: Instant,
 ) {
-    for segment in queue.place_waiting(terrain) {
-        gates.enqueue(segment.container, (writer, segment.id), now);
+    for segment in queue.place_waiting(writer_segments) {
+        send_windows.enqueue(segment.container, (writer, segment.id), now);
     }
 }

@@ -6,7 +6,7 @@ use anabranch_client::{Client, Settings, Stream, StreamSettings};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::{Location, Registry};
-use anabranch_storage::file_store::{self, FileStore, MemoryShelf};
+use anabranch_storage::file_store::{self, FileStore, MemoryBackend};
 use anabranch_world::{Node, World};
 
 use crate::SECOND;
@@ -51,7 +51,7 @@ impl Cluster {
             _ = embedded::serve(&env, MemoryStore::default().open(&env), listener).await;
         });
         cluster.serve("files-0", |env, _, _, listener| async move {
-            _ = file_store::serve(&env, MemoryShelf::default(), Default::default(), listener).await;
+            _ = file_store::serve(&env, MemoryBackend::default(), Default::default(), listener).await;
         });
         for machine in 0..machines {
             cluster.start_log_server(machine);

@@ -34,7 +34,7 @@ async fn import_as(name: &str, stream: &Stream, events: Range<u64>) {
 async fn require_nothing_held(cluster: &Cluster, stream: &Stream) {
     let (env, routes) = (cluster.world.env(), cluster.client("admin").await.routes().await.unwrap());
     for (address, containers) in routes.hosts {
-        let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: SECOND });
+        let host = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: SECOND });
         for container in containers {
             let usage = host.call(&GetClientUsage { container }).await.unwrap();
             assert!(usage.is_empty(), "{} has {usage:?} in container {container}", stream.name());

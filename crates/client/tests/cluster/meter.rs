@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use anabranch_client::{Address, Timestamp};
-use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket};
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -156,25 +156,25 @@ impl Platform for Metered {
         self.0.resolve(address).await
     }
 
-    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        Ok(Box::new(Filtered(self.0.open_mailbox(purpose)?.into(), self.1.clone(), self.0.clone())))
+    fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
+        Ok(Box::new(Filtered(self.0.open_datagram_socket(purpose)?.into(), self.1.clone(), self.0.clone())))
     }
 }
 
-struct Filtered(Arc<dyn Mailbox>, Arc<Meter>, Env);
+struct Filtered(Arc<dyn DatagramSocket>, Arc<Meter>, Env);
 
-impl Mailbox for Filtered {
+impl DatagramSocket for Filtered {
     fn send(&self, to: SocketAddr, datagram: &[u8]) {
-        let Self(mailbox, meter, env) = self;
+        let Self(udp, meter, env) = self;
         meter.datagrams.fetch_add(1, Relaxed);
         match meter.queue(1, env.now()) {
             _ if meter.drops_datagrams.load(Relaxed) => {}
             Some(through) if through > env.now() + LONGEST_QUEUE => {}
             Some(through) => {
-                let (mailbox, datagram) = (mailbox.clone(), datagram.to_vec());
-                env.spawn(env.sleep_until(through).map(move |()| mailbox.send(to, &datagram))).detach();
+                let (udp, datagram) = (udp.clone(), datagram.to_vec());
+                env.spawn(env.sleep_until(through).map(move |()| udp.send(to, &datagram))).detach();
             }
-            None => mailbox.send(to, datagram),
+            None => udp.send(to, datagram),
         }
     }
 

@@ -125,7 +125,7 @@ impl<'a> Load<'a> {
 /// Gives the time at which the last host, which is sound, has routes without those that are `lost`.
 async fn when_left_out(cluster: &Cluster, lost: &[Node]) -> Duration {
     let (env, address) = (cluster.world.env(), cluster.hosts.last().unwrap().address(PORT));
-    let peer = Peer::new(&env, address, PeerSettings { cluster: None, patience: SECOND });
+    let peer = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: SECOND });
     let is_lost = |(host, _): &_| lost.iter().any(|lost| lost.address(PORT) == *host);
     while peer.call(&GetRoutes).await.unwrap().hosts.iter().any(is_lost) {
         env.sleep(MILLISECOND).await;

@@ -35,7 +35,7 @@ impl Leader {
         let state = self.state();
         match (caller, call) {
             (Some(OnBehalfOf { principal, .. }), _) => Rules { principal, state }.check(call),
-            (None, _) if !self.around.env.is_shielded() => Ok(()),
+            (None, _) if !self.context.env.is_secure() => Ok(()),
             (None, ControlCall::JoinGroup(call)) => require_trusted_group(state, &call.request.group, None),
             // A node's group has no owner, so a reader can take it while the node is a member.
             (None, ControlCall::Poll(call)) => require_trusted_group(state, &call.request.member.group, None),
@@ -45,9 +45,9 @@ impl Leader {
 
     /// The host that passed the call on may not have heard of a revocation.
     pub(super) fn require_not_revoked(&self, caller: &Option<OnBehalfOf>) -> Result<()> {
-        match (caller, &self.around.tokens) {
+        match (caller, &self.context.tokens) {
             (Some(caller), Some(tokens)) if tokens.gossip().is_revoked(caller.token) => {
-                self.around.env.count("call_with_revoked_token");
+                self.context.env.count("call_with_revoked_token");
                 Err(Error::Denied("the token has been revoked".into()))
             }
             _ => Ok(()),
@@ -70,7 +70,7 @@ impl Leader {
     }
 
     pub(super) fn bounds(&self) -> Bounds<'_> {
-        let limits = self.around.settings.limits.within(self.log_budget_bytes);
+        let limits = self.context.settings.limits.within(self.log_budget_bytes);
         let quotas = self.quotas.as_ref().map_or_else(Default::default, |store| store.table());
         Bounds { limits, caller: self.caller.as_ref(), quotas }
     }

@@ -45,7 +45,7 @@ impl Leader {
             samples.push(Sample { range: segment.range, events_per_s, hottest_key_share });
         }
         autoscaler.note_bytes(appended, readable);
-        if let Some(ranges) = autoscaler.step(&samples, goal, self.around.settings.sample_interval) {
+        if let Some(ranges) = autoscaler.step(&samples, goal, self.context.settings.sample_interval) {
             self.autoscaling.put_off.insert(id, (goal, ranges));
         }
         if !autoscaler.awaits_commit() {
@@ -72,7 +72,7 @@ impl Leader {
         let successors = stream.lacking(ranges);
         if let Ok(Some(plan)) = self.admit_scale(id, None, &successors) {
             self.propose(plan);
-            self.around.env.count("stream_autoscaled");
+            self.context.env.count("stream_autoscaled");
             self.autoscaling.autoscalers.entry(id).and_modify(Autoscaler::note_scale);
         }
     }

@@ -1,14 +1,14 @@
 //! The work that clients cause, waiting for its turn.
 //!
 //! A leader that is busy for a second is deposed, and so is the next. So whatever can be long, or can come in great
-//! numbers, waits here in pieces: calls, decisions, and the chores of each stream and group. A turn takes pieces only
+//! numbers, waits here in pieces: calls, decisions, and the periodic tasks of each stream and group. A turn takes pieces only
 //! until its time is up, and takes them fairly among the clients that they belong to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, GroupName, Resource, Result, StreamId, TxnId};
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 
@@ -82,11 +82,11 @@ impl Backlog {
 impl Leader {
     /// Starts one part of a turn. Each part does one piece of its work at least, so that none starves another.
     pub(super) fn start_time_slice(&mut self) {
-        self.slice_ends = self.around.env.now() + self.around.settings.time_slice;
+        self.slice_ends = self.context.env.now() + self.context.settings.time_slice;
     }
 
     pub(super) fn is_out_of_time(&self) -> bool {
-        self.around.env.now() >= self.slice_ends
+        self.context.env.now() >= self.slice_ends
     }
 
     pub(super) fn enqueue(&mut self, mut call: ControlCall) {
@@ -105,7 +105,7 @@ impl Leader {
         self.start_time_slice();
         for _ in 0..TURN_SIZE {
             let Some((client, work)) = self.backlog.queue.pop() else { return };
-            let began = self.around.env.now();
+            let began = self.context.env.now();
             match work {
                 Work::Call(call, caller) => match self
                     .require_not_revoked(&caller)
@@ -125,10 +125,10 @@ impl Leader {
                 Work::Job(job) => self.do_job(job),
             }
             self.follow_changes();
-            let ended = self.around.env.now();
+            let ended = self.context.env.now();
             self.backlog.queue.charge(client, ended - began);
             if ended >= self.slice_ends {
-                return self.around.env.count("turn_ran_out_of_time");
+                return self.context.env.count("turn_ran_out_of_time");
             }
         }
     }
@@ -161,7 +161,7 @@ impl Leader {
     fn require_quota(&mut self, caller: &Option<OnBehalfOf>) -> Result<()> {
         let resource = Resource::WaitingCallBytes;
         let bytes = self.backlog.waiting_bytes[&client_of(caller)].load(Relaxed);
-        let limit = self.around.settings.limits.total(resource);
+        let limit = self.context.settings.limits.total(resource);
         let room = match caller {
             Some(caller) => caller.quotas.require(resource, bytes),
             None => (bytes <= limit).then_some(()).ok_or(Error::ClusterFull { resource, limit }),
@@ -185,24 +185,24 @@ impl Leader {
 
     /// For a call with which an administrator finds out what is wrong, or frees something. Listings and
     /// polls may be repeated for as long as the log is full, so they must leave room for the rest.
-    pub(super) fn share_of_reserve(&self, call: &ControlCall) -> Option<Urgency> {
+    pub(super) fn share_of_reserve(&self, call: &ControlCall) -> Option<SpaceClass> {
         use ControlCall as C;
         let is_from_host = matches!(call, C::Identify(_) | C::GetOwner(_) | C::GetMap(_));
-        let has_certificate = self.around.env.is_shielded() && !is_from_host;
+        let has_certificate = self.context.env.is_secure() && !is_from_host;
         let is_administrator =
             self.caller.as_ref().map_or(has_certificate, |it| it.principal.is_cluster_admin());
         // Without security anyone may delete a stream. The calls that lead up to that have other uses, and are repeated.
-        let is_insecure = !self.around.env.is_shielded();
+        let is_insecure = !self.context.env.is_secure();
         match call {
-            C::DeleteStream(_) if is_insecure => Some(Urgency::Administration),
-            C::OpenStream(_) | C::NewRequestId(_) if is_insecure => Some(Urgency::Listing),
+            C::DeleteStream(_) if is_insecure => Some(SpaceClass::Administration),
+            C::OpenStream(_) | C::NewRequestId(_) if is_insecure => Some(SpaceClass::Listing),
             _ if !is_administrator || adds_to_state(call) => None,
             C::GetStatus(_) => None,
             C::ListStreams(_) | C::ListGroups(_) | C::ListTxns(_) | C::DescribeStream(_) => {
-                Some(Urgency::Listing)
+                Some(SpaceClass::Listing)
             }
-            C::GetPending(_) | C::GetDrain(_) | C::GetUsage(_) => Some(Urgency::Listing),
-            _ => Some(Urgency::Administration),
+            C::GetPending(_) | C::GetDrain(_) | C::GetUsage(_) => Some(SpaceClass::Listing),
+            _ => Some(SpaceClass::Administration),
         }
     }
 }

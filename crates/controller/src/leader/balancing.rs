@@ -22,7 +22,7 @@ pub struct Balancing {
 impl Leader {
     fn containers(&self) -> Containers {
         let placement = &self.state().placement;
-        let in_use = placement.in_use(self.uptime, self.around.settings.retire_time);
+        let in_use = placement.in_use(self.uptime, self.context.settings.retire_time);
         let targets = Vec::from_iter(in_use.iter().copied().filter(|&it| placement.is_at_preferred_host(it)));
         let lacking = targets.iter().copied().filter(|it| !placement.spread_over.contains(it)).collect();
         Containers { in_use, targets, lacking }
@@ -40,7 +40,7 @@ impl Leader {
     pub(super) fn even_out_load(&mut self) {
         let (containers, state) = (self.containers(), self.state());
         let is_due =
-            state.streams.iter().next().is_none() || self.hosts.roster.is_settled(&state.placement, self.now);
+            state.streams.iter().next().is_none() || self.hosts.placer.is_settled(&state.placement, self.now);
         if !is_due || self.salvage.is_some() || !self.hosts.spread.is_uneven(&containers) {
             return;
         }
@@ -75,11 +75,11 @@ impl Leader {
             meter: &self.hosts.meter,
             targets,
         };
-        let moves = self.balancing.hot_hosts.step(&sampled, &self.around.settings, self.uptime);
+        let moves = self.balancing.hot_hosts.step(&sampled, &self.context.settings, self.uptime);
         self.start_time_slice();
         for (stream, successors) in moves {
             if !self.is_out_of_time() && self.require_room_for_successors(stream, &successors).is_ok() {
-                self.around.env.count("load_shed");
+                self.context.env.count("load_shed");
                 self.move_segments(stream, successors, "their host is much hotter than the others");
             }
         }
@@ -88,7 +88,7 @@ impl Leader {
     fn move_segments(&mut self, id: StreamId, successors: Vec<Site>, reason: &str) {
         let stream = &self.state().streams.get(id).expect("only a stream that exists has segments").name;
         tracing::info!(%stream, segments = successors.len(), reason, "moving segments");
-        self.around.env.count("segments_moved");
+        self.context.env.count("segments_moved");
         self.propose(Record::PlanScale { stream: id, request_id: None, successors });
     }
 }

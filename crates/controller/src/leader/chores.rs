@@ -7,17 +7,17 @@ use anabranch_wire::encryption::MasterKey;
 
 use super::Leader;
 use super::backlog::Job;
-use crate::policy::Spread;
+use crate::policy::SegmentPlacer;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
 
-pub struct Chores {
+pub struct PeriodicTasks {
     next_tick: Instant,
     swept: Uptime,
     sampled: Uptime,
     retained: Uptime,
 }
 
-impl Chores {
+impl PeriodicTasks {
     pub fn new(state: &State, now: Instant) -> Self {
         let uptime = state.clock.uptime;
         Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime }
@@ -31,9 +31,9 @@ fn lap(last: &mut Uptime, interval: Duration, now: Uptime) -> Option<Duration> {
 
 impl Leader {
     /// Gives the time of the next tick.
-    pub(super) fn do_chores(&mut self) -> Instant {
-        if self.now >= self.chores.next_tick {
-            self.chores.next_tick = self.now + self.around.settings.tick;
+    pub(super) fn run_periodic_tasks(&mut self) -> Instant {
+        if self.now >= self.periodic_tasks.next_tick {
+            self.periodic_tasks.next_tick = self.now + self.context.settings.tick;
             self.journal.hurry();
             self.waits.expire_map_waits(self.now);
             self.make_room_for_calls();
@@ -42,7 +42,7 @@ impl Leader {
                 self.follow_changes();
             }
         }
-        self.chores.next_tick
+        self.periodic_tasks.next_tick
     }
 
     fn tick(&mut self) {
@@ -54,26 +54,26 @@ impl Leader {
         }
         self.start_time_slice();
         while let Some(abort) = self.state().transactions.next_timeout(self.uptime) {
-            self.around.env.count("transaction_timed_out");
+            self.context.env.count("transaction_timed_out");
             self.propose(abort);
             if self.is_out_of_time() {
                 break;
             }
         }
         self.tend_groups();
-        let (settings, now) = (self.around.settings.clone(), self.uptime);
-        if lap(&mut self.chores.swept, settings.sweep_interval, now).is_some() {
+        let (settings, now) = (self.context.settings.clone(), self.uptime);
+        if lap(&mut self.periodic_tasks.swept, settings.sweep_interval, now).is_some() {
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
         }
-        if let Some(span) = lap(&mut self.chores.sampled, settings.sample_interval, now) {
+        if let Some(span) = lap(&mut self.periodic_tasks.sampled, settings.sample_interval, now) {
             let streams = &self.journal.state().streams;
             self.hosts.meter.sample(span, streams);
-            self.hosts.spread = Spread::measure(streams, &self.hosts.meter);
+            self.hosts.spread = SegmentPlacer::measure(streams, &self.hosts.meter);
             self.schedule_autoscaling();
             self.even_out_load();
             self.shed_load();
         }
-        if lap(&mut self.chores.retained, settings.retention_interval, now).is_some() {
+        if lap(&mut self.periodic_tasks.retained, settings.retention_interval, now).is_some() {
             self.enforce_retention();
             if self.state().transactions.unfinished() > 0 {
                 // Or else each new leader would start their timeouts again from the last record.
@@ -84,11 +84,11 @@ impl Leader {
 
     /// Draws as many as are due. After all have been retired that is two.
     pub(super) fn rotate_master_keys(&mut self) {
-        let is_secure = self.around.env.is_shielded();
+        let is_secure = self.context.env.is_secure();
         while is_secure && self.state().placement.needs_master_key(self.uptime) {
-            let next = MasterKey::draw(&self.around.env);
-            let interval = self.around.settings.master_key_interval.max(self.around.settings.tick);
-            self.around.env.count("master_key_drawn");
+            let next = MasterKey::draw(&self.context.env);
+            let interval = self.context.settings.master_key_interval.max(self.context.settings.tick);
+            self.context.env.count("master_key_drawn");
             self.propose(Record::Placement(PlacementChange::MasterKey { next, interval }));
         }
     }
@@ -108,7 +108,7 @@ impl Leader {
         {
             self.backlog.add_job(stream.owner(), Job::Retain(stream.id()));
         }
-        let least = self.around.settings.segment_memory.least;
+        let least = self.context.settings.segment_memory.least;
         for stream in
             self.journal.state().streams.iter().filter(|it| it.expired.may_be_due(self.uptime, least))
         {
@@ -117,20 +117,20 @@ impl Leader {
     }
 
     pub(super) fn forget_segments(&mut self, id: StreamId) {
-        let (state, memory) = (self.state(), self.around.settings.segment_memory);
+        let (state, memory) = (self.state(), self.context.settings.segment_memory);
         let Ok(stream) = state.streams.get(id) else { return };
         if let Some(record) = state.admit_forget(stream, self.uptime, memory, &self.bounds()) {
-            self.around.env.count("segments_forgotten");
+            self.context.env.count("segments_forgotten");
             self.propose(record);
         }
     }
 
     pub(super) fn retain(&mut self, id: StreamId) {
-        let (state, patience) = (self.state(), self.around.settings.retention_patience);
+        let (state, rpc_timeout) = (self.state(), self.context.settings.retention_patience);
         if let Some(record) =
-            state.streams.get(id).ok().and_then(|it| state.admit_retain(it, self.uptime, patience))
+            state.streams.get(id).ok().and_then(|it| state.admit_retain(it, self.uptime, rpc_timeout))
         {
-            self.around.env.count("retention_enforced");
+            self.context.env.count("retention_enforced");
             self.propose(record);
         }
     }

@@ -1,6 +1,6 @@
 //! Shows what each client holds, and frees what one without a token has left behind.
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{ClientId, ContainerId, Error, OrderNumber, Result};
 use anabranch_registry::{Registry, Tokens};
 use anabranch_wire::calls::control::{ClusterUsage, FreeClient, GetUsage};
@@ -19,7 +19,7 @@ pub type Freeing = Vec<(Responder<FreeClient>, Vec<(ContainerId, OrderNumber)>)>
 impl Leader {
     pub(super) fn get_usage(&mut self, mut call: Inbound<GetUsage>) {
         call.responder.charge_more(SURVEY_BYTES);
-        let (state, peers) = (self.state(), &self.around.peers);
+        let (state, peers) = (self.state(), &self.context.peers);
         let clients = state.usage().into_iter().map(|(client, usage)| (ClientId::of(&client), usage));
         let mut all = ClusterUsage { clients: clients.collect(), unanswered: Vec::new() };
         let asks = join_all(state.placement.seats.iter().map(|(&container, seat)| {
@@ -36,16 +36,16 @@ impl Leader {
             }
             call.responder.reply(&all);
         });
-        self.around.env.spawn(answer).detach();
+        self.context.env.spawn(answer).detach();
     }
 
     pub(super) fn free_client(&mut self, call: Inbound<FreeClient>) {
-        let (registry, events) = (self.around.registry.clone(), self.events.clone());
+        let (registry, events) = (self.context.registry.clone(), self.events.clone());
         let check = async move {
             let has_no_token = require_no_token(&registry, &call.request).await;
             events.send(Event::TokensChecked(Box::new(call), has_no_token)).ok();
         };
-        self.around.env.spawn(check).detach();
+        self.context.env.spawn(check).detach();
     }
 
     pub(super) fn admit_free_client(&mut self, call: Inbound<FreeClient>, has_no_token: Result<()>) {
@@ -62,7 +62,7 @@ impl Leader {
             }
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
-        self.journal.allow_reserve(Urgency::Administration);
+        self.journal.allow_reserve(SpaceClass::Administration);
     }
 
     pub(super) fn answer_freed(&mut self) {
@@ -71,7 +71,7 @@ impl Leader {
         let freed: Vec<_> = self.freeing.extract_if(.., |(_, orders)| orders.iter().all(is_obeyed)).collect();
         for (responder, _) in freed {
             self.journal.answer(responder, Ok(()));
-            self.journal.allow_reserve(Urgency::Administration);
+            self.journal.allow_reserve(SpaceClass::Administration);
         }
     }
 }

@@ -37,7 +37,7 @@ impl Leader {
     pub(super) fn resume_commits(&mut self) {
         let complete = self.state().transactions.iter().filter(|(_, transaction)| transaction.is_complete());
         for txn in Vec::from_iter(complete.map(|(txn, _)| txn)) {
-            self.around.env.count("commit_resumed");
+            self.context.env.count("commit_resumed");
             self.decide(txn);
         }
     }
@@ -47,7 +47,7 @@ impl Leader {
     }
 
     pub(super) fn unblock_commits_if_room(&mut self, container: ContainerId) {
-        let (queues, limits) = (&self.state().queues, &self.around.settings.limits);
+        let (queues, limits) = (&self.state().queues, &self.context.settings.limits);
         let has_room = |obstacle: &Obstacle| matches!(*obstacle, Obstacle::Container(it, stream) if it == container && queues.takes_merges(it, stream, limits));
         for obstacle in Vec::from_iter(self.commits.blocked.keys().copied().filter(has_room)) {
             self.unblock_commits(obstacle);
@@ -69,14 +69,14 @@ impl Leader {
         match self.state().decide(txn, &self.bounds()) {
             Ok(record) => {
                 if let Record::Abort(_, AbortReason::PositionConflict) = record {
-                    self.around.env.count("position_conflict");
+                    self.context.env.count("position_conflict");
                 }
                 let scales = self.scales_awaiting(txn);
                 self.propose(record);
                 scales.into_iter().for_each(|stream| self.scale_with_load(stream));
             }
             Err(obstacle) => {
-                self.around.env.count(match obstacle {
+                self.context.env.count(match obstacle {
                     Obstacle::Container(..) => "commit_awaited_room",
                     Obstacle::Stream(_) => "commit_awaited_seals",
                 });
@@ -98,7 +98,7 @@ impl Leader {
         }
         let Some(callers) = self.commits.callers.remove(&txn) else { return };
         let outcome = self.state().transactions.outcome(txn).expect("it has an outcome");
-        let env = self.around.env.clone();
+        let env = self.context.env.clone();
         let is_merging = self.state().transactions.is_merging(txn);
         let tell = move || {
             if is_merging {
@@ -106,7 +106,7 @@ impl Leader {
             }
             for (responder, asked) in callers {
                 responder.finish(outcome.clone());
-                env.vitals().time(Timing::Commit, env.now() - asked);
+                env.metrics().time(Timing::Commit, env.now() - asked);
             }
         };
         if is_certain { tell() } else { self.journal.when_durable(tell) }
@@ -114,6 +114,6 @@ impl Leader {
 
     /// The containers that are taking too long over their merges.
     pub(super) fn overdue_merges(&self) -> impl Iterator<Item = (ContainerId, Duration)> {
-        self.state().merge_delays(self.uptime).filter(|(_, delay)| *delay > self.around.settings.patience)
+        self.state().merge_delays(self.uptime).filter(|(_, delay)| *delay > self.context.settings.rpc_timeout)
     }
 }

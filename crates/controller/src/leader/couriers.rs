@@ -1,6 +1,6 @@
 //! Takes orders to containers, and asks after those that have been accepted and are not complete.
 //!
-//! A container has few batches out at a time (`Sorties`), so batches grow with load and a dead host holds
+//! A container has few batches out at a time (`InFlightCalls`), so batches grow with load and a dead host holds
 //! up only its own. Only what is durable in the controller's log is sent.
 //!
 //! A container answers with the number of its last order. That means something only if its orders are this log's, which
@@ -18,24 +18,24 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Lsn, OrderNumber};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::orders::{Assign, Obey, Obeyed, Order};
+use anabranch_wire::calls::orders::{ApplyOrders, Assign, Order, OrdersApplied};
 use tokio::sync::watch;
 
-use super::journal::Journal;
+use super::journal::ReplicatedState;
 use super::route::{Route, insist};
-use super::sorties::{Sortie, Sorties};
-use super::{Event, Events, Surroundings};
+use super::sorties::{InFlightCall, InFlightCalls};
+use super::{ControllerContext, Event, Events};
 use crate::policy::Pace;
 use crate::state::{Progress, Queue, Record, State};
 
 /// How often a container is asked whether it has finished pulling, if there is nothing new to send it.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-pub struct Couriers {
-    around: Surroundings,
+pub struct OrderDispatcher {
+    context: ControllerContext,
     events: Events,
     pace: Pace,
-    couriers: BTreeMap<ContainerId, Courier>,
+    order_senders: BTreeMap<ContainerId, OrderSender>,
     /// Oldest first.
     horizons: VecDeque<Horizon>,
     /// The entry and the placement's version of the newest horizon.
@@ -56,7 +56,7 @@ struct Horizon {
 }
 
 #[derive(Default)]
-struct Courier {
+struct OrderSender {
     route: watch::Sender<Route>,
     /// The last order that may be sent.
     durable: OrderNumber,
@@ -66,13 +66,13 @@ struct Courier {
     is_in_step: Option<bool>,
     /// No call has left since this leader learned of the container's present owner.
     is_unasked: bool,
-    /// What [`Courier::heard`] gave at the last urgent call.
+    /// What [`OrderSender::heard`] gave at the last urgent call.
     asked_urgently_at: Option<(Option<bool>, OrderNumber)>,
     /// The orders whose results were in the latest answer, and those whose results the container need not keep. Each is
     /// named, because an earlier order may wait for a pull for any length of time.
     reported: BTreeSet<OrderNumber>,
     logged: Vec<OrderNumber>,
-    obeying: Sorties,
+    obeying: InFlightCalls,
     /// The last order in the latest call, and whether that call was too full to take all that was durable.
     sent: OrderNumber,
     was_full: bool,
@@ -81,16 +81,16 @@ struct Courier {
     called: Option<Instant>,
 }
 
-impl Couriers {
-    pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
+impl OrderDispatcher {
+    pub fn new(context: &ControllerContext, state: &State, events: &Events) -> Self {
         let inherit = |(container, queue): (_, &Queue)| {
-            (container, Courier { ever_sent: queue.last_released(), ..Courier::default() })
+            (container, OrderSender { ever_sent: queue.last_released(), ..OrderSender::default() })
         };
         Self {
-            around: around.clone(),
+            context: context.clone(),
             events: events.clone(),
-            pace: Pace::new(around.settings.host_calls_per_s, around.env.now()),
-            couriers: state.queues.iter().map(inherit).collect(),
+            pace: Pace::new(context.settings.host_calls_per_s, context.env.now()),
+            order_senders: state.queues.iter().map(inherit).collect(),
             horizons: VecDeque::new(),
             noted: None,
             assign: watch::Sender::default(),
@@ -112,14 +112,16 @@ impl Couriers {
         if self.withheld_at.replace(placement.version) == Some(placement.version) {
             return None;
         }
-        let is_in_step = |it| self.couriers.get(&it).is_some_and(|courier| courier.is_in_step == Some(true));
+        let is_in_step = |it| {
+            self.order_senders.get(&it).is_some_and(|order_sender| order_sender.is_in_step == Some(true))
+        };
         let unheard = queues.iter().filter(|&(it, queue)| !queue.is_withheld() && !is_in_step(it));
         let containers = Vec::from_iter(unheard.map(|(container, _)| container));
         (!containers.is_empty()).then_some(Record::WithholdOrders(containers))
     }
 
     /// Keeps up with what has become durable.
-    pub fn follow(&mut self, journal: &Journal) {
+    pub fn follow(&mut self, journal: &ReplicatedState) {
         let State { placement, queues, .. } = journal.state();
         if let Some(lsn) = journal.sent().filter(|&lsn| self.noted.is_none_or(|(noted, _)| noted < lsn)) {
             let is_new = self
@@ -127,7 +129,7 @@ impl Couriers {
                 .replace((lsn, placement.version))
                 .is_none_or(|(_, noted)| noted < placement.version);
             let queues = Vec::from_iter(queues.iter().map(|(container, queue)| {
-                let reported = self.couriers.get(&container).into_iter().flat_map(|it| &it.reported);
+                let reported = self.order_senders.get(&container).into_iter().flat_map(|it| &it.reported);
                 let logged = reported.copied().filter(|&it| queue.is_complete(it)).collect();
                 (container, queue.last_released(), logged)
             }));
@@ -136,8 +138,8 @@ impl Couriers {
         let durable = self.horizons.partition_point(|horizon| horizon.lsn <= journal.durable());
         for Horizon { queues, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
             for (container, last, logged) in queues {
-                let courier = self.couriers.entry(container).or_default();
-                (courier.durable, courier.logged) = (last, logged);
+                let order_sender = self.order_senders.entry(container).or_default();
+                (order_sender.durable, order_sender.logged) = (last, logged);
             }
             assign.into_iter().for_each(|assign| self.reroute(assign));
         }
@@ -147,34 +149,34 @@ impl Couriers {
         let mut routes = BTreeMap::new();
         for host in &assign.hosts {
             for &(container, epoch) in &host.containers {
-                self.couriers.entry(container).or_default();
-                routes.insert(container, (self.around.peers.node(&host.host, &host.address), epoch));
+                self.order_senders.entry(container).or_default();
+                routes.insert(container, (self.context.peers.node(&host.host, &host.address), epoch));
             }
         }
         self.assign.send_replace(Arc::new(assign));
-        for (container, courier) in &mut self.couriers {
+        for (container, order_sender) in &mut self.order_senders {
             let new = routes.remove(container);
             let seat = |route: &Route| route.as_ref().map(|(peer, epoch)| (peer.address().clone(), *epoch));
-            if seat(&courier.route.borrow()) != seat(&new) {
-                courier.is_unasked = true;
-                courier.route.send_replace(new);
+            if seat(&order_sender.route.borrow()) != seat(&new) {
+                order_sender.is_unasked = true;
+                order_sender.route.send_replace(new);
             }
         }
     }
 
-    /// Delivers an order outside the container's queue. See [`Obey::UNNUMBERED`].
+    /// Delivers an order outside the container's queue. See [`ApplyOrders::UNNUMBERED`].
     pub fn send_unnumbered(
         &mut self,
         container: ContainerId,
         order: Order,
     ) -> impl Future<Output = ()> + use<> {
         let (env, route) =
-            (self.around.env.clone(), self.couriers.entry(container).or_default().route.subscribe());
+            (self.context.env.clone(), self.order_senders.entry(container).or_default().route.subscribe());
         let epoch = route.borrow().as_ref().map(|(_, epoch)| *epoch).unwrap_or_default();
-        let request = Obey {
+        let request = ApplyOrders {
             container,
             epoch,
-            first: Obey::UNNUMBERED,
+            first: ApplyOrders::UNNUMBERED,
             orders: vec![order],
             logged: Vec::new(),
             is_urgent: false,
@@ -184,7 +186,10 @@ impl Couriers {
 
     /// Cuts short the pause of calls that found the container still being taken over.
     pub fn note_serving(&self, container: ContainerId) {
-        self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
+        self.order_senders
+            .get(&container)
+            .into_iter()
+            .for_each(|order_sender| order_sender.route.send_modify(|_| ()));
     }
 
     /// Ends the call, and gives the evidence, if the container has lost an order that it had `accepted`, or has one that
@@ -192,17 +197,17 @@ impl Couriers {
     pub fn require_in_step(
         &mut self,
         container: ContainerId,
-        sortie: Sortie,
+        call_in_flight: InFlightCall,
         accepted: OrderNumber,
-        &Obeyed { through, .. }: &Obeyed,
+        &OrdersApplied { through, .. }: &OrdersApplied,
     ) -> Result<(), Salvage> {
-        let courier = self.couriers.entry(container).or_default();
-        let sent = courier.ever_sent;
-        if *courier.is_in_step.insert((accepted..=sent).contains(&through)) {
+        let order_sender = self.order_senders.entry(container).or_default();
+        let sent = order_sender.ever_sent;
+        if *order_sender.is_in_step.insert((accepted..=sent).contains(&through)) {
             return Ok(());
         }
-        courier.was_in_vain = true;
-        courier.obeying.end(sortie);
+        order_sender.was_in_vain = true;
+        order_sender.obeying.end(call_in_flight);
         let evidence = format!(
             "container {container} has accepted {through} orders, but by the controller's log it had accepted \
              {accepted} and been sent no more than {sent}"
@@ -216,42 +221,46 @@ impl Couriers {
         &mut self,
         state: &State,
         container: ContainerId,
-        sortie: Sortie,
-        answer: &Obeyed,
+        call_in_flight: InFlightCall,
+        answer: &OrdersApplied,
     ) -> (Option<Progress>, Instant) {
-        let courier = self.couriers.entry(container).or_default();
-        let progress = state.queues.admit_progress(container, answer, courier.durable, &state.streams);
-        courier.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
-        courier.was_in_vain = progress.is_none() && state.queues.accepted(container) < courier.sent;
-        (progress, courier.obeying.end(sortie))
+        let order_sender = self.order_senders.entry(container).or_default();
+        let progress = state.queues.admit_progress(container, answer, order_sender.durable, &state.streams);
+        order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
+        order_sender.was_in_vain = progress.is_none() && state.queues.accepted(container) < order_sender.sent;
+        (progress, order_sender.obeying.end(call_in_flight))
     }
 
     /// Sends all that is ready, and says when more will be.
     pub fn dispatch(&mut self, state: &State, now: Instant) -> Option<Instant> {
-        let (wait, weight) = (self.pace.wait_until(now), self.around.settings.limits.batch_weight);
+        let (wait, weight) = (self.pace.wait_until(now), self.context.settings.limits.batch_weight);
         let mut later = None;
         for (container, queue) in state.queues.iter() {
-            let Some(courier) = self.couriers.get_mut(&container) else { continue };
-            if self.salvage_delivers.is_some_and(|delivers| !delivers || courier.is_in_step == Some(false)) {
+            let Some(order_sender) = self.order_senders.get_mut(&container) else { continue };
+            if self
+                .salvage_delivers
+                .is_some_and(|delivers| !delivers || order_sender.is_in_step == Some(false))
+            {
                 continue;
             }
-            match courier.orders_due(queue, now) {
+            match order_sender.orders_due(queue, now) {
                 Some(due) if due > now => later = later.into_iter().chain([due]).min(),
                 Some(_) if wait.is_some() => return wait,
                 Some(_) => {
-                    let through = match courier.is_in_step {
-                        Some(true) => courier.durable,
+                    let through = match order_sender.is_in_step {
+                        Some(true) => order_sender.durable,
                         Some(false) => queue.accepted(),
-                        None => courier.durable.min(courier.ever_sent),
+                        None => order_sender.durable.min(order_sender.ever_sent),
                     };
                     let (first, orders) = (queue.accepted().next(), queue.batch(through, weight));
                     let epoch = state.placement.seats[&container].epoch;
-                    let (logged, is_urgent) = (courier.logged.clone(), courier.must_ask_urgently(queue));
+                    let (logged, is_urgent) =
+                        (order_sender.logged.clone(), order_sender.must_ask_urgently(queue));
                     if is_urgent {
-                        courier.asked_urgently_at = Some(courier.heard(queue));
+                        order_sender.asked_urgently_at = Some(order_sender.heard(queue));
                     }
-                    let request = Obey { container, epoch, first, orders, logged, is_urgent };
-                    courier.obey(&self.around, &self.events, request, now);
+                    let request = ApplyOrders { container, epoch, first, orders, logged, is_urgent };
+                    order_sender.obey(&self.context, &self.events, request, now);
                     self.pace.spend(1, now);
                 }
                 None => {}
@@ -261,7 +270,7 @@ impl Couriers {
     }
 }
 
-impl Courier {
+impl OrderSender {
     /// Once is enough until an answer brings news, since a call is repeated until it is answered.
     fn must_ask_urgently(&self, queue: &Queue) -> bool {
         let is_withheld = self.is_in_step.is_none() && queue.withholds_relief();
@@ -291,20 +300,25 @@ impl Courier {
         }
     }
 
-    fn obey(&mut self, around: &Surroundings, events: &Events, request: Obey, now: Instant) {
-        let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
-        let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(around.settings.tick);
+    fn obey(&mut self, context: &ControllerContext, events: &Events, request: ApplyOrders, now: Instant) {
+        let (env, events, route) = (context.env.clone(), events.clone(), self.route.subscribe());
+        let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(context.settings.tick);
         self.sent = OrderNumber(request.first.0 + request.orders.len() as u64 - 1);
         (self.ever_sent, self.is_unasked) = (self.ever_sent.max(self.sent), false);
         let accepted = OrderNumber(request.first.0 - 1);
         (self.was_full, self.called) = (self.sent < self.durable, Some(now));
-        self.obeying.begin(&around.env, now, |sortie| async move {
+        self.obeying.begin(&context.env, now, |call_in_flight| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;
             }
             events
-                .send(Event::Obeyed(request.container, sortie, accepted, insist(&env, route, &request).await))
+                .send(Event::OrdersApplied(
+                    request.container,
+                    call_in_flight,
+                    accepted,
+                    insist(&env, route, &request).await,
+                ))
                 .ok();
         });
     }

@@ -34,7 +34,7 @@ impl Attendance {
 
 impl Leader {
     pub(super) fn resume_groups(&mut self) {
-        let grace = FAILOVER_GRACE * self.around.settings.patience;
+        let grace = FAILOVER_GRACE * self.context.settings.rpc_timeout;
         for member in self.state().groups.memberships().collect::<Vec<_>>() {
             self.note_alive(&member, grace);
         }
@@ -53,7 +53,7 @@ impl Leader {
         while let Some(generation) = self.attendance.expiries.pop_due(self.uptime) {
             let member = self.attendance.members[&generation].clone();
             tracing::info!(group = %member.group, member = %member.member, "a member has timed out");
-            self.around.env.count("member_timed_out");
+            self.context.env.count("member_timed_out");
             self.propose_any(self.state().groups.admit_leave(member));
             if self.is_out_of_time() {
                 break;

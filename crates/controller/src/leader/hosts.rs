@@ -10,22 +10,22 @@ use anabranch_wire::calls::orders::{Assign, HostReport, Phase};
 use futures::future::select_ok;
 
 use super::monitor::{Heard, Monitor, find_hosts};
-use super::{Event, Events, Leader, Surroundings};
-use crate::policy::{Flights, Health, Meter, Quarantine, Roster, Spread};
+use super::{ControllerContext, Event, Events, Leader};
+use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
 use crate::state::{PlacementChange, Record, State};
 
 pub struct Hosts {
-    pub roster: Roster,
+    pub placer: ContainerPlacer,
     pub health: Health,
     /// When its evidence was last gone through.
     pub judged: Instant,
     pub quarantine: Quarantine,
-    pub flights: Flights,
+    pub hot_containers: HotContainers,
     pub lacks_an_owner: bool,
     /// No container needs another host.
     pub serve_all: bool,
     pub meter: Meter,
-    pub spread: Spread,
+    pub spread: SegmentPlacer,
     monitors: BTreeMap<NodeName, Task>,
     heard: Heard,
     /// The containers that each host last said it serves.
@@ -34,26 +34,26 @@ pub struct Hosts {
 }
 
 impl Hosts {
-    pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
+    pub fn new(context: &ControllerContext, state: &State, events: &Events) -> Self {
         let meter = Meter::new(&state.streams);
-        let mut quarantine = Quarantine::new(around.settings.settle_time);
-        state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, around.env.now()));
-        let mut roster = Roster::new(&around.settings, around.machine.clone(), around.env.now());
-        roster.unheard_before = around.silent_witnesses.send_replace(BTreeSet::new());
+        let mut quarantine = Quarantine::new(context.settings.settle_time);
+        state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, context.env.now()));
+        let mut placer = ContainerPlacer::new(&context.settings, context.machine.clone(), context.env.now());
+        placer.unheard_before = context.silent_witnesses.send_replace(BTreeSet::new());
         Self {
-            health: Health::new(&around.settings),
-            judged: around.env.now(),
+            health: Health::new(&context.settings),
+            judged: context.env.now(),
             quarantine,
             lacks_an_owner: false,
             serve_all: false,
-            flights: Flights::new(4 * around.settings.settle_time),
-            roster,
-            spread: Spread::measure(&state.streams, &meter),
+            hot_containers: HotContainers::new(4 * context.settings.settle_time),
+            placer,
+            spread: SegmentPlacer::measure(&state.streams, &meter),
             meter,
             monitors: BTreeMap::new(),
             heard: Heard::default(),
             serving: BTreeMap::new(),
-            _finder: around.env.spawn(find_hosts(around.clone(), events.clone())),
+            _finder: context.env.spawn(find_hosts(context.clone(), events.clone())),
         }
     }
 }
@@ -62,21 +62,21 @@ impl Leader {
     pub(super) fn enrol(&mut self, records: Vec<HostRecord>) {
         let is_gone = |host: &&NodeName| records.iter().all(|record| record.name != **host);
         for host in Vec::from_iter(self.state().placement.known_hosts().filter(is_gone).cloned()) {
-            self.hosts.roster.forget(&host);
+            self.hosts.placer.forget(&host);
             self.hosts.monitors.remove(&host);
             self.hosts.serving.remove(&host);
-            self.around.env.count("host_removed");
+            self.context.env.count("host_removed");
             self.propose(Record::Placement(PlacementChange::HostRemoved(host)));
         }
         for record in records {
-            let (host, peer) = (record.name.clone(), self.around.peers.node(&record.name, &record.address));
-            if self.hosts.roster.enrol(record) {
-                let (around, events, assign) =
-                    (self.around.clone(), self.events.clone(), self.couriers.assignments());
+            let (host, peer) = (record.name.clone(), self.context.peers.node(&record.name, &record.address));
+            if self.hosts.placer.enrol(record) {
+                let (context, events, assign) =
+                    (self.context.clone(), self.events.clone(), self.order_senders.assignments());
                 let heard = self.hosts.heard.clone();
                 let monitor =
-                    Monitor { around, events, epoch: self.epoch, host: host.clone(), peer, assign, heard };
-                self.hosts.monitors.insert(host, self.around.env.spawn(monitor.run()));
+                    Monitor { context, events, epoch: self.epoch, host: host.clone(), peer, assign, heard };
+                self.hosts.monitors.insert(host, self.context.env.spawn(monitor.run()));
             }
         }
         self.place_containers();
@@ -101,11 +101,11 @@ impl Leader {
     ) {
         self.check_former_leader(&host, former_leader);
         let is_new_boot = self.state().placement.boots.get(&host) != Some(&boot);
-        if self.around.env.is_shielded() && is_new_boot && self.may_place() {
+        if self.context.env.is_secure() && is_new_boot && self.may_place() {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
         }
-        self.hosts.roster.caution.note_report(&host, boot, self.now);
-        self.hosts.roster.note_acknowledgements(&host, acknowledgements);
+        self.hosts.placer.damping.note_report(&host, boot, self.now);
+        self.hosts.placer.note_acknowledgements(&host, acknowledgements);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();
@@ -113,7 +113,7 @@ impl Leader {
             if let Some(open) = self.state().admit_open(stream)
                 && self.salvage.is_none()
             {
-                self.around.env.count("stream_opened");
+                self.context.env.count("stream_opened");
                 self.propose(open);
             }
         }
@@ -122,44 +122,46 @@ impl Leader {
             serving
                 .into_iter()
                 .filter(|it| !before.contains(it))
-                .for_each(|it| self.couriers.note_serving(it));
+                .for_each(|it| self.order_senders.note_serving(it));
         }
-        self.hosts.roster.record_reach(&host, reach, lacks_registry, self.now);
-        self.hosts.roster.record_failing_pulls(&host, failing_pulls, self.now);
-        let has_changed = self.hosts.roster.note_report(&host, containers, self.now);
-        if self.hosts.roster.record_readiness(&host, ready_for, out_of_reach, self.now) || has_changed {
+        self.hosts.placer.record_reach(&host, reach, lacks_registry, self.now);
+        self.hosts.placer.record_failing_pulls(&host, failing_pulls, self.now);
+        let has_changed = self.hosts.placer.note_report(&host, containers, self.now);
+        if self.hosts.placer.record_readiness(&host, ready_for, out_of_reach, self.now) || has_changed {
             self.place_containers();
         }
     }
 
     pub(super) fn note_answer_time(&mut self, container: ContainerId, took: Duration) {
         if let Some(seat) = self.journal.state().placement.seats.get(&container) {
-            self.hosts.roster.note_answer_time(&seat.host, took);
+            self.hosts.placer.note_answer_time(&seat.host, took);
         }
     }
 
     pub(super) fn call_witnesses(&mut self, host: NodeName, asked: Instant) {
-        let witnesses = self.hosts.roster.witnesses(&host, asked, self.now);
+        let witnesses = self.hosts.placer.witnesses(&host, asked, self.now);
         if witnesses.is_empty() || !self.state().placement.hosts.contains_key(&host) {
             return;
         }
         // A host answers an assignment that is older than its own, and otherwise ignores it.
         let calls = select_ok(
-            witnesses.iter().map(|it| self.around.peers.node(&it.name, &it.address).call(&Assign::default())),
+            witnesses
+                .iter()
+                .map(|it| self.context.peers.node(&it.name, &it.address).call(&Assign::default())),
         );
         let events = self.events.clone();
         let report = async move { calls.await.map(|_| events.send(Event::Witnessed(host)).is_ok()) };
-        self.around.env.spawn(report).detach();
+        self.context.env.spawn(report).detach();
     }
 
     pub(super) fn condemn(&mut self, host: NodeName) {
         if self.has_quorum
-            && !self.hosts.roster.is_in_touch(&host)
+            && !self.hosts.placer.is_in_touch(&host)
             && self.state().placement.hosts.contains_key(&host)
         {
             tracing::warn!(%host, "a host is down");
-            self.around.env.count("host_declared_down");
-            self.hosts.roster.caution.note_verdict(&host, self.now);
+            self.context.env.count("host_declared_down");
+            self.hosts.placer.damping.note_verdict(&host, self.now);
             self.propose(Record::Placement(PlacementChange::HostDown(host)));
             self.place_containers();
         }
@@ -167,21 +169,21 @@ impl Leader {
 
     /// Only a container that has an owner can free room, so on a full log nothing else is worth the reserve.
     pub(super) fn may_place(&self) -> bool {
-        !self.journal.is_full() || self.hosts.roster.needs_a_move(&self.state().placement, self.now)
+        !self.journal.is_full() || self.hosts.placer.needs_a_move(&self.state().placement, self.now)
     }
 
     pub(super) fn place_containers(&mut self) {
         while let Some(change) =
-            self.hosts.roster.next_change(&self.journal.state().placement, &self.hosts.spread, self.now)
+            self.hosts.placer.next_change(&self.journal.state().placement, &self.hosts.spread, self.now)
         {
             if !self.may_place() {
-                self.hosts.roster.end_outages();
+                self.hosts.placer.end_outages();
                 break;
             }
             match &change {
                 PlacementChange::Move { container, host, epoch } => {
                     tracing::info!(%container, %host, %epoch, "moving a container");
-                    self.around.env.count("container_moved");
+                    self.context.env.count("container_moved");
                 }
                 PlacementChange::HostUp { host, address, .. } => {
                     tracing::info!(%host, %address, "a host is up")
@@ -190,7 +192,7 @@ impl Leader {
             }
             self.propose(Record::Placement(change));
         }
-        self.hosts.lacks_an_owner = self.hosts.roster.lacks_an_owner(&self.state().placement, self.now);
-        self.hosts.serve_all = self.hosts.roster.serves_all(&self.state().placement, self.now);
+        self.hosts.lacks_an_owner = self.hosts.placer.lacks_an_owner(&self.state().placement, self.now);
+        self.hosts.serve_all = self.hosts.placer.serves_all(&self.state().placement, self.now);
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
+use anabranch_ledger::{BodyPlace, Replicated, SpaceClass, StateMachine};
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result, codec};
@@ -15,7 +15,7 @@ use anabranch_wire::rpc::{Call, Responder};
 use crate::policy::Pace;
 use crate::state::{Change, Record, State};
 
-impl Machine for State {
+impl StateMachine for State {
     const VERSION: u8 = CONTROLLER_LOG.version;
     type Record = Record;
 
@@ -36,14 +36,14 @@ type Answer = Box<dyn FnOnce() + Send>;
 
 /// A part of the servers' reserve that an administrator's calls may use, with one entry at a time.
 struct ReserveShare {
-    urgency: Urgency,
+    urgency: SpaceClass,
     /// Such a call is waiting for the entries before this.
     awaited: Option<Lsn>,
     /// The latest entry to be given the share is before this.
     used: Lsn,
 }
 
-pub struct Journal {
+pub struct ReplicatedState {
     replicated: Replicated<State>,
     pace: Pace,
     /// The state is durable once every entry before this is.
@@ -65,7 +65,7 @@ pub struct Journal {
     moved: (Instant, Lsn),
 }
 
-impl Journal {
+impl ReplicatedState {
     pub fn new(replicated: Replicated<State>, writes_per_s: u32, now: Instant) -> Self {
         let durable = replicated.durable();
         let (pace, held) = (Pace::new(writes_per_s, now), VecDeque::new());
@@ -78,7 +78,7 @@ impl Journal {
             placed: false,
             released: false,
             bytes_while_full: 0,
-            shares: [Urgency::Administration, Urgency::Listing].map(|urgency| ReserveShare {
+            shares: [SpaceClass::Administration, SpaceClass::Listing].map(|urgency| ReserveShare {
                 urgency,
                 awaited: None,
                 used: durable,
@@ -118,7 +118,7 @@ impl Journal {
         if self.is_full() {
             self.bytes_while_full += codec::encoded_bytes(&record) as usize;
         }
-        self.proposed = self.replicated.propose(record, Urgency::Control).next();
+        self.proposed = self.replicated.propose(record, SpaceClass::Control).next();
         if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
         }
@@ -166,7 +166,7 @@ impl Journal {
     }
 
     /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.
-    pub fn allow_reserve(&mut self, urgency: Urgency) {
+    pub fn allow_reserve(&mut self, urgency: SpaceClass) {
         for share in self.shares.iter_mut().filter(|share| share.urgency == urgency) {
             share.awaited = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
         }
@@ -212,7 +212,7 @@ impl Journal {
             if places {
                 (self.placed, self.released) = (false, false);
                 // Only a container that has an owner can free room on the log servers.
-                self.replicated.barrier_at(Urgency::Relief);
+                self.replicated.barrier_at(SpaceClass::Relief);
             }
             self.replicated.flush();
         }

@@ -40,14 +40,14 @@ use anabranch_registry::records::{HostRecord, Salvage};
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
 use anabranch_wire::calls::health::{Component, LinkReport, Reach, Verdict};
-use anabranch_wire::calls::orders::{HostReport, Obeyed};
-use anabranch_wire::calls::standby::Standing;
+use anabranch_wire::calls::orders::{HostReport, OrdersApplied};
+use anabranch_wire::calls::standby::LeaderStatus;
 use anabranch_wire::rpc::{Inbound, Peers};
 use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::{Mutex, mpsc, watch};
 
-use self::journal::Journal;
-use self::sorties::Sortie;
+use self::journal::ReplicatedState;
+use self::sorties::InFlightCall;
 use crate::Settings;
 use crate::handover::Handover;
 use crate::standbys::Standbys;
@@ -63,7 +63,7 @@ const INTAKE_SIZE: usize = 16_384;
 
 /// What a controller has whether or not it leads.
 #[derive(Clone)]
-pub struct Surroundings {
+pub struct ControllerContext {
     pub env: Env,
     pub name: NodeName,
     pub machine: Machine,
@@ -98,20 +98,20 @@ enum Event {
     Witnessed(NodeName),
     TokensChecked(Box<Inbound<FreeClient>>, Result<()>),
     /// With the last order that the container was known to have accepted when the call left.
-    Obeyed(ContainerId, Sortie, OrderNumber, Obeyed),
+    OrdersApplied(ContainerId, InFlightCall, OrderNumber, OrdersApplied),
     NodeChangeChecked(nodes::Checked),
 }
 
 type Events = mpsc::UnboundedSender<Event>;
 
 struct Leader {
-    around: Surroundings,
+    context: ControllerContext,
     epoch: OwnerEpoch,
     /// If there is one, the cluster is read-only.
     salvage: Option<Salvage>,
     /// Evidence that some log has gone back, which holds once this one is durable that far.
     doubt: Option<(Lsn, Salvage)>,
-    journal: Journal,
+    journal: ReplicatedState,
     events: Events,
     /// When this turn began.
     now: Instant,
@@ -133,33 +133,33 @@ struct Leader {
     /// Whose call is being handled, unless it is a node's.
     caller: Option<OnBehalfOf>,
     hosts: hosts::Hosts,
-    couriers: couriers::Couriers,
+    order_senders: couriers::OrderDispatcher,
     waits: streams::Waits,
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
     balancing: balancing::Balancing,
-    chores: chores::Chores,
+    periodic_tasks: chores::PeriodicTasks,
     freeing: clients::Freeing,
     request_rates: requests::RequestRates,
 }
 
 /// Serves `calls` until the log has another owner. Each connection bounds how many of its calls are unanswered.
 pub async fn lead(
-    around: &Surroundings,
+    context: &ControllerContext,
     replicated: Replicated<State>,
     mut calls: mpsc::UnboundedReceiver<ControlCall>,
-    note_standing: impl Fn(Standing),
+    note_standing: impl Fn(LeaderStatus),
 ) -> Stopped {
-    let (env, mut progress) = (&around.env, replicated.log().watch());
+    let (env, mut progress) = (&context.env, replicated.log().watch());
     let (sender, mut events) = mpsc::unbounded_channel();
-    let mut leader = Leader::new(around, replicated, sender);
+    let mut leader = Leader::new(context, replicated, sender);
     let (mut first_event, mut first_call) = (None, None);
     // The first event is the list of hosts, which comes from the registry.
     while first_event.is_none() {
-        first_event = env.timeout(around.settings.patience, events.recv()).await.flatten();
-        if first_event.is_none() && around.logs.lacks_registry() {
-            note_standing(Standing::Waiting { reach: Reach::NONE, is_for_proof: false });
+        first_event = env.timeout(context.settings.rpc_timeout, events.recv()).await.flatten();
+        if first_event.is_none() && context.logs.lacks_registry() {
+            note_standing(LeaderStatus::Waiting { reach: Reach::NONE, is_for_proof: false });
         }
     }
     let mut alarm = (leader.now, env.sleep_until(leader.now));
@@ -168,7 +168,7 @@ pub async fn lead(
             return stopped;
         }
         note_standing(leader.standing());
-        around.serves_all.store(leader.standing() == Standing::Sound && leader.hosts.serve_all, Relaxed);
+        context.serves_all.store(leader.standing() == LeaderStatus::Sound && leader.hosts.serve_all, Relaxed);
         leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
         ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
         leader.work_off_backlog();
@@ -196,27 +196,27 @@ fn ready<T>(first: Option<T>, rest: &mut mpsc::UnboundedReceiver<T>) -> impl Ite
 }
 
 impl Leader {
-    fn new(around: &Surroundings, replicated: Replicated<State>, events: Events) -> Self {
-        let (env, now, state) = (&around.env, around.env.now(), replicated.state());
+    fn new(context: &ControllerContext, replicated: Replicated<State>, events: Events) -> Self {
+        let (env, now, state) = (&context.env, context.env.now(), replicated.state());
         let mut leader = Self {
-            around: around.clone(),
+            context: context.clone(),
             epoch: replicated.log().epoch(),
             salvage: replicated.log().salvage().cloned(),
             doubt: None,
             now,
             dispatched: now,
-            slice_ends: now + around.settings.time_slice,
+            slice_ends: now + context.settings.time_slice,
             uptime: state.clock.uptime,
             clock_logged: None,
             has_quorum: true,
             has_servers_to_roll_to: true,
             log_budget_bytes: replicated.log().progress().room.budget_bytes,
-            quotas: env.is_shielded().then(|| QuotaStore::follow(env, around.registry.clone())),
+            quotas: env.is_secure().then(|| QuotaStore::follow(env, context.registry.clone())),
             changes: VecDeque::new(),
             backlog: backlog::Backlog::new(),
             caller: None,
-            hosts: hosts::Hosts::new(around, state, &events),
-            couriers: couriers::Couriers::new(around, state, &events),
+            hosts: hosts::Hosts::new(context, state, &events),
+            order_senders: couriers::OrderDispatcher::new(context, state, &events),
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
@@ -224,19 +224,19 @@ impl Leader {
             freeing: Vec::new(),
             request_rates: requests::RequestRates::new(),
             balancing: balancing::Balancing::default(),
-            chores: chores::Chores::new(state, now),
-            journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
+            periodic_tasks: chores::PeriodicTasks::new(state, now),
+            journal: ReplicatedState::new(replicated, context.settings.log_writes_per_s, now),
             events,
         };
         // What is durable already must not wait behind this leader's first records, which may find no room.
-        leader.couriers.follow(&leader.journal);
+        leader.order_senders.follow(&leader.journal);
         if leader.state().placement.voucher_key.is_none() {
             leader.propose(Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(env))));
             leader.rotate_master_keys();
         }
-        around.logs.avoid(leader.state().placement.sick_log_servers());
+        context.logs.avoid(leader.state().placement.sick_log_servers());
         if let Some(salvage) = &leader.salvage {
-            leader.couriers.note_salvage(salvage);
+            leader.order_senders.note_salvage(salvage);
             return leader;
         }
         leader.resume_groups();
@@ -249,16 +249,16 @@ impl Leader {
         self.journal.state()
     }
 
-    fn standing(&self) -> Standing {
+    fn standing(&self) -> LeaderStatus {
         match self.has_quorum {
-            false if !self.has_servers_to_roll_to || self.around.logs.lacks_registry() => {
-                Standing::CannotRoll
+            false if !self.has_servers_to_roll_to || self.context.logs.lacks_registry() => {
+                LeaderStatus::CannotRoll
             }
-            false => Standing::WithoutQuorum,
-            true if self.hosts.roster.is_isolated(self.now) => Standing::WithoutHosts,
-            true if self.around.logs.lacks_registry() => Standing::WithoutRegistry,
-            true if self.hosts.lacks_an_owner => Standing::WithoutOwner,
-            true => Standing::Sound,
+            false => LeaderStatus::WithoutQuorum,
+            true if self.hosts.placer.is_isolated(self.now) => LeaderStatus::WithoutHosts,
+            true if self.context.logs.lacks_registry() => LeaderStatus::WithoutRegistry,
+            true if self.hosts.lacks_an_owner => LeaderStatus::WithoutOwner,
+            true => LeaderStatus::Sound,
         }
     }
 
@@ -270,21 +270,21 @@ impl Leader {
         // In every turn, since a full log may never change again until it has been compacted.
         self.journal.compact();
         // A snapshot sends the open batch, and on a full log there may be no other flush.
-        self.couriers.follow(&self.journal);
+        self.order_senders.follow(&self.journal);
         self.has_quorum = has_quorum;
         if has_quorum {
             self.log_budget_bytes = room.budget_bytes;
         } else {
             self.drop_callers();
-            self.hosts.roster.excuse_waits(self.now);
+            self.hosts.placer.excuse_waits(self.now);
         }
-        let (before, Settings { tick, patience, .. }) = (self.now, &self.around.settings);
-        self.now = self.around.env.now();
-        let is_stalled = self.journal.stalled_for(self.now) > *patience;
+        let (before, Settings { tick, rpc_timeout, .. }) = (self.now, &self.context.settings);
+        self.now = self.context.env.now();
+        let is_stalled = self.journal.stalled_for(self.now) > *rpc_timeout;
         if has_quorum && is_stalled && self.journal.use_reserve_if_allowed() {
-            self.around.env.count("administrator_used_reserve");
+            self.context.env.count("administrator_used_reserve");
         }
-        if has_quorum && !is_stalled && !self.journal.is_full() && self.hosts.roster.is_reachable() {
+        if has_quorum && !is_stalled && !self.journal.is_full() && self.hosts.placer.is_reachable() {
             // A longer gap between turns means that this process was not running.
             self.uptime = self.uptime + Duration::min(self.now - before, 2 * *tick);
         }
@@ -303,17 +303,17 @@ impl Leader {
 
     /// Gives the time of the next turn, should nothing arrive before it.
     fn end_turn(&mut self) -> Instant {
-        let next_tick = self.do_chores();
+        let next_tick = self.run_periodic_tasks();
         let next_flush = self.journal.flush(self.now, self.may_place());
-        self.couriers.follow(&self.journal);
+        self.order_senders.follow(&self.journal);
         self.settle_doubt();
         let is_behind = self.journal.release(TURN_SIZE) || !self.backlog.is_empty();
         // Clients are waiting for the calls in hand, and seldom for merges. So a wave of commits is answered first.
-        if is_behind && self.now < self.dispatched + self.around.settings.tick {
+        if is_behind && self.now < self.dispatched + self.context.settings.tick {
             return self.now;
         }
         self.dispatched = self.now;
-        let next_dispatch = self.couriers.dispatch(self.journal.state(), self.now);
+        let next_dispatch = self.order_senders.dispatch(self.journal.state(), self.now);
         let next_turn = is_behind.then_some(self.now);
         [next_turn, next_flush, next_dispatch].into_iter().flatten().fold(next_tick, Instant::min)
     }
@@ -333,17 +333,19 @@ impl Leader {
             Event::Enrolled(records) => self.enrol(records),
             Event::Reported(report) => self.note_report(*report),
             Event::Observed(host, links) => self.record_links(Component::Host(host), &links),
-            Event::Broke(host) => self.hosts.roster.note_break(&host, self.now),
+            Event::Broke(host) => self.hosts.placer.note_break(&host, self.now),
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
             Event::TokensChecked(call, has_no_token) => self.admit_free_client(*call, has_no_token),
-            Event::Obeyed(container, sortie, accepted, answer) => {
-                if let Err(salvage) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
-                    self.around.env.count("answer_out_of_step");
+            Event::OrdersApplied(container, call_in_flight, accepted, answer) => {
+                if let Err(salvage) =
+                    self.order_senders.require_in_step(container, call_in_flight, accepted, &answer)
+                {
+                    self.context.env.count("answer_out_of_step");
                     return self.declare_out_of_step_once_confirmed(salvage);
                 }
                 let (progress, sent) =
-                    self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
+                    self.order_senders.note_obeyed(self.journal.state(), container, call_in_flight, &answer);
                 self.note_answer_time(container, self.now - sent);
                 self.journal.release_orders(container);
                 self.propose_any(progress.map(Record::Progress));
@@ -366,7 +368,7 @@ impl Leader {
 
     /// For a call that only an administrator may make. It can use the reserve, so a full log does not turn it away.
     fn require_log_for_administrator(&self) -> Result<()> {
-        match self.around.env.is_shielded() {
+        match self.context.env.is_secure() {
             true => self.require_quorum().and_then(|()| self.journal.require_ready()),
             false => self.require_log(),
         }
@@ -431,7 +433,7 @@ impl Leader {
         let is_certain = matches!(record, Record::Progress(_));
         self.log_clock();
         if !matches!(record, Record::Placement(_))
-            && let Some(withholding) = self.couriers.withhold_orders(self.journal.state())
+            && let Some(withholding) = self.order_senders.withhold_orders(self.journal.state())
         {
             self.journal.propose(withholding);
         }
@@ -451,7 +453,7 @@ impl Leader {
     fn log_clock(&mut self) {
         if self.clock_logged.replace(self.now) != Some(self.now) {
             self.journal
-                .propose(Record::Clock(Clock { uptime: self.uptime, wall: self.around.env.wall_clock() }));
+                .propose(Record::Clock(Clock { uptime: self.uptime, wall: self.context.env.wall_clock() }));
         }
     }
 
@@ -462,7 +464,7 @@ impl Leader {
                 Change::Cut(id, cut) => self.answer_cut(id, cut),
                 Change::Complete(txn) => self.decide(txn),
                 Change::Outcome(txn) => self.announce_outcome(txn, is_certain),
-                Change::Merged(delay) => self.around.env.vitals().time(Timing::Merge, delay),
+                Change::Merged(delay) => self.context.env.metrics().time(Timing::Merge, delay),
                 Change::Member(member) => self.note_member_changed(member),
             }
         }

@@ -12,7 +12,7 @@ use anabranch_wire::rpc::Peer;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
 
-use super::{Event, Events, Surroundings};
+use super::{ControllerContext, Event, Events};
 
 const REPORT_WINDOW_BYTES: u32 = 1 << 20;
 
@@ -20,51 +20,51 @@ const REPORT_WINDOW_BYTES: u32 = 1 << 20;
 pub type Heard = watch::Sender<BTreeSet<(NodeName, Address)>>;
 
 /// All the hosts in the registry, now and after each change. Only the boots that it names take this controller's calls.
-pub fn host_records(around: Surroundings) -> impl Stream<Item = Vec<HostRecord>> {
-    stream::unfold((around, None), async |(around, seen)| {
-        let mut backoff = Backoff::new(around.settings.tick / 4, around.settings.patience);
+pub fn host_records(context: ControllerContext) -> impl Stream<Item = Vec<HostRecord>> {
+    stream::unfold((context, None), async |(context, seen)| {
+        let mut backoff = Backoff::new(context.settings.tick / 4, context.settings.rpc_timeout);
         if let Some(revision) = seen
-            && around.registry.watch::<HostRecord>(revision).await.is_err()
+            && context.registry.watch::<HostRecord>(revision).await.is_err()
         {
-            backoff.wait(&around.env).await;
+            backoff.wait(&context.env).await;
         }
         loop {
-            if let Ok(listing) = around.registry.list::<HostRecord>().await {
+            if let Ok(listing) = context.registry.list::<HostRecord>().await {
                 let records = Vec::from_iter(listing.entries.into_iter().map(|(_, it)| it.value));
                 for HostRecord { name, address, boot, .. } in &records {
-                    around.peers.node(name, address).expect_boot(*boot);
+                    context.peers.node(name, address).expect_boot(*boot);
                 }
-                return Some((records, (around, Some(listing.revision))));
+                return Some((records, (context, Some(listing.revision))));
             }
-            backoff.wait(&around.env).await;
+            backoff.wait(&context.env).await;
         }
     })
 }
 
-pub async fn find_hosts(around: Surroundings, events: Events) {
-    host_records(around).for_each(async |records| drop(events.send(Event::Enrolled(records)))).await;
+pub async fn find_hosts(context: ControllerContext, events: Events) {
+    host_records(context).for_each(async |records| drop(events.send(Event::Enrolled(records)))).await;
 }
 
 /// Hands on a host's reports on its links, through any failures.
 pub async fn follow_links(
-    around: Surroundings,
+    context: ControllerContext,
     host: Peer,
     controller: Option<Address>,
     deliver: impl Fn(Vec<LinkReport>),
 ) {
-    let Surroundings { env, settings, .. } = &around;
+    let ControllerContext { env, settings, .. } = &context;
     let request = Observe { interval: settings.tick, controller };
     loop {
         let mut reports = host.subscribe(&request, REPORT_WINDOW_BYTES);
         while let Some(Ok((links, _))) = reports.next().await {
             deliver(links);
         }
-        env.sleep(settings.patience / 4).await;
+        env.sleep(settings.rpc_timeout / 4).await;
     }
 }
 
 pub struct Monitor {
-    pub around: Surroundings,
+    pub context: ControllerContext,
     pub events: Events,
     pub epoch: OwnerEpoch,
     pub host: NodeName,
@@ -79,31 +79,32 @@ impl Monitor {
         let (host, events) = (self.host.clone(), self.events.clone());
         let deliver = move |links| drop(events.send(Event::Observed(host.clone(), links)));
         let _links =
-            self.around.env.spawn(follow_links(self.around.clone(), self.peer.clone(), None, deliver));
-        let mut backoff = Backoff::new(self.around.settings.tick / 10, self.around.settings.patience / 4);
+            self.context.env.spawn(follow_links(self.context.clone(), self.peer.clone(), None, deliver));
+        let mut backoff =
+            Backoff::new(self.context.settings.tick / 10, self.context.settings.rpc_timeout / 4);
         loop {
-            let asked = self.around.env.now();
+            let asked = self.context.env.now();
             if self.listen().await {
                 self.events.send(Event::Broke(self.host.clone())).ok();
                 backoff.reset();
             } else {
                 self.events.send(Event::Missed(self.host.clone(), asked)).ok();
-                backoff.wait(&self.around.env).await;
+                backoff.wait(&self.context.env).await;
             }
         }
     }
 
     /// Follows one stream of reports to its end, and says whether there were any.
     async fn listen(&mut self) -> bool {
-        let Surroundings { env, settings, .. } = &self.around;
+        let ControllerContext { env, settings, .. } = &self.context;
         let request = Report {
             interval_ms: settings.report_interval.as_millis() as u32,
-            leader: (self.epoch, self.around.logs.address().clone(), self.around.logs.boot()),
+            leader: (self.epoch, self.context.logs.address().clone(), self.context.logs.boot()),
         };
         let mut reports = self.peer.subscribe(&request, REPORT_WINDOW_BYTES);
         let mut next = loop {
             let asked = env.now();
-            match env.timeout(settings.patience / 4, reports.next()).await {
+            match env.timeout(settings.rpc_timeout / 4, reports.next()).await {
                 Some(first) => break first,
                 None => drop(self.events.send(Event::Missed(self.host.clone(), asked))),
             }

@@ -1,6 +1,6 @@
 //! Draining and removing nodes, and replacing the key that they share.
 //!
-//! A drain is one flag in the node's record, which owners and the roster follow as they do any change there. It is
+//! A drain is one flag in the node's record, which owners and the placer follow as they do any change there. It is
 //! only a preference: a draining node is still used when nothing else would do. So what makes a stop safe is not the
 //! flag, but finding that nothing is pending.
 //!
@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
@@ -24,7 +24,7 @@ use anabranch_wire::voucher::VoucherKey;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 
-use super::{Event, Events, Leader, Surroundings, survey_log_servers};
+use super::{ControllerContext, Event, Events, Leader, survey_log_servers};
 use crate::state::{PlacementChange, Record, Subject};
 
 /// A request that has been checked against its node's record, and waits to be admitted.
@@ -49,15 +49,15 @@ enum Step<R> {
 
 impl Leader {
     pub(super) fn change_node(&mut self, Inbound { request, responder, .. }: Inbound<ChangeNode>) {
-        let (around, events, roster) = (self.around.clone(), self.events.clone(), &self.hosts.roster);
+        let (context, events, placer) = (self.context.clone(), self.events.clone(), &self.hosts.placer);
         let up =
-            Vec::from_iter(roster.observations().into_iter().filter_map(|(name, it)| it.up.then_some(name)));
-        let host_pending = roster.pending_drain(&request.name, &self.state().placement);
+            Vec::from_iter(placer.observations().into_iter().filter_map(|(name, it)| it.up.then_some(name)));
+        let host_pending = placer.pending_drain(&request.name, &self.state().placement);
         let change = async move {
             // Two drains at once could each count on the other's node.
             let busy = |_| Error::Unavailable("another node is being changed".into());
-            let _turn = around.node_changes.try_lock().map_err(busy)?;
-            let (registry, name) = (&around.registry, &request.name);
+            let _turn = context.node_changes.try_lock().map_err(busy)?;
+            let (registry, name) = (&context.registry, &request.name);
             match request.role {
                 NodeRole::Host => {
                     let spare = require_another_host(registry, name, &up);
@@ -65,13 +65,13 @@ impl Leader {
                     take(registry, &events, &request, step.await).await
                 }
                 NodeRole::LogServer => {
-                    let (spare, pending) = (require_quorum(&around, name), around.logs.census(Some(name)));
+                    let (spare, pending) = (require_quorum(&context, name), context.logs.census(Some(name)));
                     let step = next_step::<LogServerRecord>(registry, &request, spare, pending);
                     take(registry, &events, &request, step.await).await
                 }
             }
         };
-        self.around.env.spawn(change.map(|pending| responder.finish(pending))).detach();
+        self.context.env.spawn(change.map(|pending| responder.finish(pending))).detach();
     }
 
     pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, reply }: Checked) {
@@ -91,23 +91,23 @@ impl Leader {
                 Err(error) => !error.is_refusal(),
             };
         self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| may_go_on))));
-        if self.around.env.is_shielded() {
-            self.journal.allow_reserve(Urgency::Administration);
+        if self.context.env.is_secure() {
+            self.journal.allow_reserve(SpaceClass::Administration);
         }
     }
 
     pub(super) fn get_drain(&mut self, Inbound { request, responder, .. }: Inbound<GetDrain>) {
-        let (around, GetDrain { role, name }) = (self.around.clone(), request);
-        let host_pending = self.hosts.roster.pending_drain(&name, &self.state().placement);
-        let env = around.env.clone();
+        let (context, GetDrain { role, name }) = (self.context.clone(), request);
+        let host_pending = self.hosts.placer.pending_drain(&name, &self.state().placement);
+        let env = context.env.clone();
         let look = async move {
-            let registry = &around.registry;
+            let registry = &context.registry;
             match role {
                 NodeRole::Host => {
                     require_draining::<HostRecord>(registry, role, &name).await.and(Ok(host_pending))
                 }
                 NodeRole::LogServer => {
-                    let pending = around.logs.census(Some(&name)).await?;
+                    let pending = context.logs.census(Some(&name)).await?;
                     require_draining::<LogServerRecord>(registry, role, &name).await.and(Ok(pending))
                 }
             }
@@ -117,14 +117,14 @@ impl Leader {
     }
 
     pub(super) fn rotate_key(&mut self, Inbound { request, responder, .. }: Inbound<RotateKey>) {
-        let change = Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(&self.around.env)));
+        let change = Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(&self.context.env)));
         let outcome = self
             .require_log_for_administrator()
             .and_then(|()| self.once(request.request_id, Subject::VoucherKey, |_| Ok(Some(change))));
-        let (Ok(()), Some(tokens)) = (&outcome, self.around.tokens.clone()) else {
+        let (Ok(()), Some(tokens)) = (&outcome, self.context.tokens.clone()) else {
             return self.journal.answer(responder, outcome.map(|()| Vec::new()));
         };
-        let (env, oldest) = (self.around.env.clone(), self.state().placement.master_keys.oldest());
+        let (env, oldest) = (self.context.env.clone(), self.state().placement.master_keys.oldest());
         let tell_hosts = async move {
             tokens.gossip().retire_master_keys(oldest);
             // Without the registry, the hosts that it last named will do: no other has been told the keys.
@@ -135,8 +135,8 @@ impl Leader {
     }
 
     pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {
-        let (around, placement) = (self.around.clone(), &self.state().placement);
-        let mut pending = self.hosts.roster.pending(placement);
+        let (context, placement) = (self.context.clone(), &self.state().placement);
+        let mut pending = self.hosts.placer.pending(placement);
         if let Some(salvage) = &self.salvage {
             pending.insert(
                 0,
@@ -158,11 +158,11 @@ impl Leader {
         );
         let survey = async move {
             let controllers =
-                if wanted > 1 { 1 + around.standbys.count_ready(&around.peers).await } else { 1 };
+                if wanted > 1 { 1 + context.standbys.count_ready(&context.peers).await } else { 1 };
             if controllers < wanted {
                 pending.push(format!("{wanted} controllers, of which {controllers} are here"));
             }
-            let servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
+            let servers: Vec<_> = survey_log_servers(&context).await?.collect().await;
             for LogServerStatus { name, room, .. } in servers.into_iter().filter(|server| !server.draining) {
                 let verdict = sick.get(&Component::LogServer(name.clone()));
                 pending.extend(match room {
@@ -170,10 +170,10 @@ impl Leader {
                     Some(_) => verdict.map(|verdict| format!("log server {name}, which is sick: {verdict}")),
                 });
             }
-            pending.extend(around.logs.census(None).await?);
+            pending.extend(context.logs.census(None).await?);
             Ok(pending)
         };
-        self.around.env.spawn(survey.map(|pending| responder.finish(pending))).detach();
+        self.context.env.spawn(survey.map(|pending| responder.finish(pending))).detach();
     }
 }
 
@@ -249,11 +249,11 @@ async fn require_another_host(registry: &Registry, leaving: &NodeName, up: &[Nod
     Err(Error::Invalid(format!("no other host could take over from {leaving}; start or undrain one first")))
 }
 
-async fn require_quorum(around: &Surroundings, leaving: &NodeName) -> Result<()> {
-    let servers: Vec<_> = survey_log_servers(around).await?.collect().await;
+async fn require_quorum(context: &ControllerContext, leaving: &NodeName) -> Result<()> {
+    let servers: Vec<_> = survey_log_servers(context).await?.collect().await;
     let others = servers.iter().filter(|it| it.name != *leaving && !it.draining && it.room.is_some());
     let machines = BTreeSet::from_iter(others.map(|server| &server.machine)).len();
-    let quorum = around.settings.log.copies / 2 + 1;
+    let quorum = context.settings.log.copies / 2 + 1;
     if machines >= quorum {
         return Ok(());
     }

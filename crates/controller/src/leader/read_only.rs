@@ -66,12 +66,12 @@ impl Leader {
             return;
         }
         tracing::error!("the cluster can only be read from now on: {}", salvage.evidence);
-        self.around.env.count("logs_out_of_step");
-        let registry = self.around.registry.clone();
-        self.couriers.note_salvage(&salvage);
+        self.context.env.count("logs_out_of_step");
+        let registry = self.context.registry.clone();
+        self.order_senders.note_salvage(&salvage);
         self.salvage = Some(salvage.clone());
         // What they wait for may be logged, and yet never be carried out.
         self.drop_callers();
-        self.around.env.spawn(async move { salvage.declare(&registry).await }).detach();
+        self.context.env.spawn(async move { salvage.declare(&registry).await }).detach();
     }
 }

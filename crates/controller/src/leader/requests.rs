@@ -21,7 +21,7 @@ pub type RequestRates = BTreeMap<ClientName, Instant>;
 impl Leader {
     pub(super) fn new_request_id(&mut self, call: Inbound<NewRequestId>) {
         self.propose(Record::NewRequestId { memory_bytes: self.bounds().limits.request_bytes });
-        let id = RequestId { number: self.state().requests.last(), nonce: self.around.env.random() };
+        let id = RequestId { number: self.state().requests.last(), nonce: self.context.env.random() };
         self.journal.answer(call.responder, Ok(id));
     }
 
@@ -41,7 +41,7 @@ impl Leader {
         self.charge_request(codec::encoded_bytes(&(id, &subject, &outcome)));
         let admitted = self.state().requests.admit(self.own(id), subject, effect);
         if matches!(admitted, Err(Error::Superseded)) {
-            self.around.env.count("request_superseded");
+            self.context.env.count("request_superseded");
         }
         self.enact(admitted.map(Some)).and(outcome)
     }
@@ -89,7 +89,7 @@ impl Leader {
             _ => return Ok(()),
         };
         let Some(Err(Error::Forgotten(_))) = self.state().requests.outcome(id) else { return Ok(()) };
-        self.around.env.count("request_forgotten_while_waiting");
+        self.context.env.count("request_forgotten_while_waiting");
         Err(Error::Interrupted("the request has waited for longer than its outcome is kept".into()))
     }
 

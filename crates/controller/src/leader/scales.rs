@@ -27,7 +27,7 @@ impl Leader {
     pub(super) fn require_room_for_successors(&self, stream: StreamId, successors: &[Site]) -> Result<()> {
         let (ranges, containers): (Vec<_>, Vec<_>) = successors.iter().copied().unzip();
         self.state().require_room_to_scale(stream, &ranges, &self.bounds())?;
-        self.state().queues.require_room(Some(stream), containers, &self.around.settings.limits)
+        self.state().queues.require_room(Some(stream), containers, &self.context.settings.limits)
     }
 
     pub(super) fn resume_scales(&mut self) {
@@ -40,7 +40,7 @@ impl Leader {
         if let Some(seals) = self.state().streams.get(id).ok().and_then(Stream::admit_seals)
             && self.salvage.is_none()
         {
-            self.around.env.count("scale_sealing");
+            self.context.env.count("scale_sealing");
             self.propose(seals);
         }
     }

@@ -12,16 +12,16 @@ const FOLLOWED_AFTER: Duration = Duration::from_millis(25);
 const MOST_AT_ONCE: usize = 6;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Sortie(u64);
+pub struct InFlightCall(u64);
 
 #[derive(Default)]
-pub struct Sorties {
-    latest: Sortie,
+pub struct InFlightCalls {
+    latest: InFlightCall,
     /// Each with the time at which it left.
-    out: BTreeMap<Sortie, (Instant, Task)>,
+    out: BTreeMap<InFlightCall, (Instant, Task)>,
 }
 
-impl Sorties {
+impl InFlightCalls {
     pub fn is_empty(&self) -> bool {
         self.out.is_empty()
     }
@@ -36,7 +36,7 @@ impl Sorties {
         self.out.last_key_value().map_or(now, |(_, (left, _))| *left + FOLLOWED_AFTER)
     }
 
-    pub fn begin<F>(&mut self, env: &Env, now: Instant, call: impl FnOnce(Sortie) -> F)
+    pub fn begin<F>(&mut self, env: &Env, now: Instant, call: impl FnOnce(InFlightCall) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -48,7 +48,7 @@ impl Sorties {
     }
 
     /// Gives the time at which it left.
-    pub fn end(&mut self, sortie: Sortie) -> Instant {
-        self.out.remove(&sortie).expect("a call is answered once").0
+    pub fn end(&mut self, call_in_flight: InFlightCall) -> Instant {
+        self.out.remove(&call_in_flight).expect("a call is answered once").0
     }
 }

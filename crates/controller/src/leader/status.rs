@@ -7,18 +7,18 @@ use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{GetStatus, HostStatus, LogServerStatus, LogStatus, Status};
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::Survey;
+use anabranch_wire::calls::log_server::GetReplicaStatus;
 use anabranch_wire::rpc::Inbound;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 
 use super::backlog::SURVEY_BYTES;
-use super::{Leader, Surroundings};
+use super::{ControllerContext, Leader};
 use crate::policy::Observation;
 
 impl Leader {
     pub(super) fn get_status(&mut self, mut call: Inbound<GetStatus>) {
-        let (around, observations) = (self.around.clone(), self.hosts.roster.observations());
+        let (context, observations) = (self.context.clone(), self.hosts.placer.observations());
         let reports_bytes: usize = observations.values().map(|it| codec::encoded_bytes(&it.containers)).sum();
         call.responder.charge_more(SURVEY_BYTES + reports_bytes);
         let open_transactions = self.state().transactions.unfinished() as u64;
@@ -27,38 +27,38 @@ impl Leader {
         let sick = self.state().placement.sick.clone();
         let read_only = self.salvage.as_ref().map(|salvage| salvage.evidence.clone());
         let status = async move {
-            let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
+            let mut log_servers: Vec<_> = survey_log_servers(&context).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-            let mut hosts = list_hosts(&around, observations).await?;
+            let mut hosts = list_hosts(&context, observations).await?;
             hosts.iter_mut().for_each(|it| it.verdict = sick.get(&Component::Host(it.name.clone())).copied());
             log_servers
                 .iter_mut()
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
-                logs: list_logs(&around).await?,
-                commits: around.env.vitals().latencies(Timing::Commit),
-                merges: around.env.vitals().latencies(Timing::Merge),
+                logs: list_logs(&context).await?,
+                commits: context.env.metrics().latencies(Timing::Commit),
+                merges: context.env.metrics().latencies(Timing::Merge),
                 merge_delay,
                 hosts,
-                leader_lacks_registry: around.logs.lacks_registry(),
-                leader: around.name,
-                verdict_on_predecessor: around.verdict_on_predecessor,
+                leader_lacks_registry: context.logs.lacks_registry(),
+                leader: context.name,
+                verdict_on_predecessor: context.verdict_on_predecessor,
                 read_only,
                 log_servers,
                 open_transactions,
             })
         };
-        self.around.env.spawn(status.map(|status| call.responder.finish(status))).detach();
+        self.context.env.spawn(status.map(|status| call.responder.finish(status))).detach();
     }
 }
 
-/// Every host in the registry. The roster's copies of the records will not do, since it hears of a drain, an undrain or
+/// Every host in the registry. The placer's copies of the records will not do, since it hears of a drain, an undrain or
 /// a removal only after that has been answered.
 async fn list_hosts(
-    around: &Surroundings,
+    context: &ControllerContext,
     mut observations: BTreeMap<NodeName, Observation>,
 ) -> Result<Vec<HostStatus>> {
-    let hosts = around.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
+    let hosts = context.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
         let HostRecord { name, machine, address, draining, .. } = stored.value;
         let Observation { up, containers, acknowledgements } = observations.remove(&name).unwrap_or_default();
         HostStatus { name, machine, address, up, draining, verdict: None, containers, acknowledgements }
@@ -68,12 +68,12 @@ async fn list_hosts(
 
 /// Every log server in the registry, as each answers or fails to.
 pub async fn survey_log_servers(
-    around: &Surroundings,
+    context: &ControllerContext,
 ) -> Result<impl Stream<Item = LogServerStatus> + use<>> {
-    let servers = around.registry.list::<LogServerRecord>().await?.entries.into_iter();
+    let servers = context.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
         let LogServerRecord { name, machine, address, identity, draining, .. } = stored.value;
-        let survey = around.peers.get(&address).call(&Survey::of(LogId::Controller));
+        let survey = context.peers.get(&address).call(&GetReplicaStatus::of(LogId::Controller));
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);
@@ -83,9 +83,9 @@ pub async fn survey_log_servers(
     Ok(surveys.collect::<FuturesUnordered<_>>())
 }
 
-async fn list_logs(around: &Surroundings) -> Result<Vec<LogStatus>> {
+async fn list_logs(context: &ControllerContext) -> Result<Vec<LogStatus>> {
     let mut logs = Vec::new();
-    for (key, stored) in around.registry.list::<LogRecord>().await?.entries {
+    for (key, stored) in context.registry.list::<LogRecord>().await?.entries {
         let LogRecord { owner, ledgers, .. } = stored.value;
         let members = ledgers.last().into_iter().flat_map(|ledger| &ledger.members);
         let servers = members.map(|member| member.server.clone()).collect();

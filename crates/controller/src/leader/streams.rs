@@ -78,13 +78,13 @@ impl Leader {
     }
 
     fn admit_create(&mut self, request: &CreateStream) -> Result<Record> {
-        let ranges = self.state().streams.admit_create(request, &self.around.settings.limits)?;
+        let ranges = self.state().streams.admit_create(request, &self.context.settings.limits)?;
         self.state().require_room_to_create(request, &self.bounds())?;
         let sites = self.hosts.spread.place(&ranges, &[], &self.containers_for_new_segments())?;
         self.state().queues.require_room(
             None,
             sites.iter().map(|site| site.1),
-            &self.around.settings.limits,
+            &self.context.settings.limits,
         )?;
         Ok(Record::CreateStream(request.clone().into(), sites, self.bounds().client()))
     }
@@ -107,7 +107,7 @@ impl Leader {
         {
             Ok(Some(map)) => self.journal.when_durable(call.responder.prepare(Ok(&map))),
             Ok(None) => {
-                let until = self.now + self.around.settings.map_wait;
+                let until = self.now + self.context.settings.map_wait;
                 self.waits.maps.entry(stream).or_default().push_back((until, call));
             }
             Err(error) => self.journal.answer(call.responder, Err(error)),
@@ -121,7 +121,7 @@ impl Leader {
             return self.waits.hold(id, ControlCall::Scale(call));
         }
         let planned = self.once_on_stream(request_id, id, Some(StreamPart::Segments), |leader| {
-            let ranges = leader.state().streams.get(id)?.successors(plan, &leader.around.settings.limits)?;
+            let ranges = leader.state().streams.get(id)?.successors(plan, &leader.context.settings.limits)?;
             leader.admit_scale(id, Some(request_id), &ranges)
         });
         let undone = |_| Error::Undone("the scale".into());
@@ -162,7 +162,7 @@ impl Leader {
         let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
             let streams = &leader.state().streams;
             streams.get(stream)?.require_settings(replaces)?;
-            streams.admit_configure(stream, settings, &leader.around.settings.limits)
+            streams.admit_configure(stream, settings, &leader.context.settings.limits)
         });
         self.journal.answer(responder, result);
     }

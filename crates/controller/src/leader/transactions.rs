@@ -55,7 +55,7 @@ impl Leader {
         let record = self.state().admit_receipt(txn, receipt, voucher, &self.bounds())?;
         match record {
             Some(Record::Abort(_, reason)) => {
-                self.around.env.count("receipt_refused");
+                self.context.env.count("receipt_refused");
                 self.propose_any(record);
                 Err(Error::Aborted { txn, reason })
             }

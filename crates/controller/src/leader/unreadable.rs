@@ -44,8 +44,8 @@ impl Leader {
         if outcome.is_err() {
             return self.journal.answer(responder, outcome);
         }
-        let send = |(container, pieces)| self.couriers.send_unnumbered(container, Order::GiveUp(pieces));
-        let (sent, env) = (join_all(pieces.into_iter().map(send)), self.around.env.clone());
+        let send = |(container, pieces)| self.order_senders.send_unnumbered(container, Order::GiveUp(pieces));
+        let (sent, env) = (join_all(pieces.into_iter().map(send)), self.context.env.clone());
         let silent = Error::Interrupted("a container has not confirmed that it gives the pieces up".into());
         let timer = env.clone();
         let answer =
@@ -56,7 +56,7 @@ impl Leader {
     /// It names only what the status shows, so that the transaction's sound pieces are never at risk.
     fn unreadable_pieces(&self, txn: TxnId) -> Result<BTreeMap<ContainerId, Vec<(PieceId, Offset)>>> {
         let mut pieces: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for report in self.hosts.roster.observations().into_values().flat_map(|host| host.containers) {
+        for report in self.hosts.placer.observations().into_values().flat_map(|host| host.containers) {
             for it in report.unreadable.iter().filter(|it| it.txn == txn) {
                 pieces.entry(report.container).or_default().push((it.piece, it.from));
             }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
 
-use super::{Leader, Surroundings};
+use super::{ControllerContext, Leader};
 use crate::policy::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 use crate::state::{Placement, PlacementChange, Record};
 
@@ -14,8 +14,8 @@ impl Leader {
     /// A link that is overdue cannot wait for the next tick, but all the links are gone through only once in a time slice.
     pub(super) fn record_links(&mut self, observer: Component, links: &[LinkReport]) {
         let overdue = self.hosts.health.record(observer, links, self.now);
-        if overdue >= self.around.settings.silence_timeout(0) / SUSPICIONS_PER_TIMEOUT
-            && self.now >= self.hosts.judged + self.around.settings.time_slice
+        if overdue >= self.context.settings.silence_timeout(0) / SUSPICIONS_PER_TIMEOUT
+            && self.now >= self.hosts.judged + self.context.settings.time_slice
         {
             self.judge_health();
             self.place_containers();
@@ -24,15 +24,15 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let Surroundings { settings, logs, handover, .. } = &self.around;
+        let ControllerContext { settings, logs, handover, .. } = &self.context;
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
-        let timeout = settings.silence_timeout(hosts.roster.largest_snapshot_bytes());
+        let timeout = settings.silence_timeout(hosts.placer.largest_snapshot_bytes());
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
 
         let owners = placement.seats.values().map(|seat| &seat.host);
-        let in_use = owners.filter(|host| hosts.roster.is_in_touch(host) && !hosts.lacks_an_owner);
-        let to_vacate = handover.update(in_use.cloned().collect(), |at| now < at + 2 * settings.patience);
+        let in_use = owners.filter(|host| hosts.placer.is_in_touch(host) && !hosts.lacks_an_owner);
+        let to_vacate = handover.update(in_use.cloned().collect(), |at| now < at + 2 * settings.rpc_timeout);
         let to_vacate = Vec::from_iter(to_vacate.into_iter().map(Component::Host));
 
         let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
@@ -53,29 +53,32 @@ impl Leader {
                 );
             } else if votes.are_in_favour()
                 && hosts.quarantine.record_well(node, now)
-                && !matches!(node, Component::Host(host) if hosts.flights.is_undecided(host, now))
+                && !matches!(node, Component::Host(host) if hosts.hot_containers.is_undecided(host, now))
             {
                 changes.push((node.clone(), None));
             }
         }
 
-        let accused = if hosts.roster.caution.grace(now).is_zero() { evidence.accused() } else { Vec::new() };
-        hosts.roster.suspects =
+        let accused = if hosts.placer.damping.grace(now).is_zero() { evidence.accused() } else { Vec::new() };
+        hosts.placer.suspects =
             accused.iter().copied().filter(|it| evidence.is_suspect(it)).cloned().collect();
         let is_doubted = |node: &&Component| !evidence.votes(node).are_in_favour();
-        hosts.roster.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
-        hosts.roster.without_storage =
+        hosts.placer.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
+        hosts.placer.without_storage =
             accused.iter().copied().filter(|it| evidence.waits_for_storage(it)).cloned().collect();
-        hosts.roster.lost_log_servers =
+        hosts.placer.lost_log_servers =
             accused.iter().map(|&it| (it.clone(), evidence.lost_log_servers(it))).collect();
-        hosts.roster.shortage_grace = hosts.health.shortage_grace();
+        hosts.placer.shortage_grace = hosts.health.shortage_grace();
         for node in accused.into_iter().filter(|node| !placement.sick.contains_key(node)) {
             let is_allowed =
                 |it: &Verdict| may_be_sick(node, *it, placement, &verdicts, settings.max_sick_hosts);
             let is_to_blame = |verdict: &Verdict| match (verdict, node) {
-                (Verdict::Slow { .. }, Component::Host(host)) => {
-                    hosts.flights.blames_host(host, &placement.served_by(host), is_allowed(verdict), now)
-                }
+                (Verdict::Slow { .. }, Component::Host(host)) => hosts.hot_containers.blames_host(
+                    host,
+                    &placement.served_by(host),
+                    is_allowed(verdict),
+                    now,
+                ),
                 _ => true,
             };
             if let Some(verdict) = evidence.verdict(node).filter(is_to_blame).filter(is_allowed) {
@@ -103,14 +106,14 @@ impl Leader {
             Some(verdict) => tracing::warn!("{node} is sick: {verdict}"),
             None => tracing::info!("{node} is well again"),
         }
-        self.around.env.count(match (verdict, &node) {
+        self.context.env.count(match (verdict, &node) {
             (None, _) => "verdict_lifted",
             (Some(_), Component::LogServer(_)) => "log_server_found_sick",
             (Some(_), _) => "host_found_sick",
         });
         self.propose(Record::Placement(PlacementChange::Verdict(node, verdict)));
         // This leader's own log may need that before the record can be durable.
-        self.around.logs.avoid(self.state().placement.sick_log_servers());
+        self.context.logs.avoid(self.state().placement.sick_log_servers());
     }
 }
 

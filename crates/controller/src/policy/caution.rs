@@ -17,14 +17,14 @@ const STEP: Duration = Duration::from_secs(1);
 const MOST_STEPS: usize = 15;
 
 #[derive(Default)]
-pub struct Caution {
+pub struct FlapDamping {
     /// Each host's process as last heard from, and when it was declared down, if it has been since.
     hosts: BTreeMap<NodeName, (BootId, Option<Instant>)>,
     /// The latest about each host. One that flaps says nothing of the others.
     mistakes: BTreeMap<NodeName, Instant>,
 }
 
-impl Caution {
+impl FlapDamping {
     pub fn note_verdict(&mut self, host: &NodeName, now: Instant) {
         self.hosts.entry(host.clone()).and_modify(|(_, verdict)| *verdict = Some(now));
     }

@@ -8,7 +8,7 @@ use anabranch_model::{ContainerId, NodeName};
 /// Two hosts in a row may be slow by chance.
 const MOST_HOSTS_LEFT: usize = 2;
 
-pub struct Flights {
+pub struct HotContainers {
     memory: Duration,
     left: BTreeMap<ContainerId, Flight>,
 }
@@ -22,7 +22,7 @@ struct Flight {
     left_at: Instant,
 }
 
-impl Flights {
+impl HotContainers {
     pub fn new(memory: Duration) -> Self {
         Self { memory, left: BTreeMap::new() }
     }

@@ -17,18 +17,18 @@ use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 
 use self::colocation::Stay;
 use self::moves::Outage;
-use super::Spread;
-use super::caution::Caution;
+use super::SegmentPlacer;
+use super::caution::FlapDamping;
 use crate::Settings;
-use crate::state::{Placement, PlacementChange, Seat};
+use crate::state::{ContainerAssignment, Placement, PlacementChange};
 
 const WITNESSES: usize = 3;
 const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
 /// An answer counts for one part in this many of a host's usual time.
 const ANSWERS_AVERAGED: u32 = 32;
 
-pub struct Roster {
-    pub caution: Caution,
+pub struct ContainerPlacer {
+    pub damping: FlapDamping,
     /// The nodes that may soon be found silent.
     pub suspects: BTreeSet<Component>,
     /// Those, and the others that most observers have something against. They are given containers last.
@@ -114,11 +114,11 @@ impl Contact {
     }
 }
 
-impl Roster {
+impl ContainerPlacer {
     pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
-        let (caution, suspects, doubted, contacts, outages) = Default::default();
+        let (damping, suspects, doubted, contacts, outages) = Default::default();
         Self {
-            caution,
+            damping,
             suspects,
             doubted,
             without_storage: BTreeSet::new(),
@@ -167,7 +167,7 @@ impl Roster {
 
     pub fn forget(&mut self, host: &NodeName) {
         self.contacts.remove(host);
-        self.caution.forget(host);
+        self.damping.forget(host);
     }
 
     /// Gives `true` if anything but load has changed.
@@ -182,7 +182,7 @@ impl Roster {
         (contact.containers, contact.reported_at) = (containers, now);
         contact.link = match contact.link {
             Link::Untried => Link::Sound { since: now, witness_from: now },
-            Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.patience },
+            Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.rpc_timeout },
             sound @ Link::Sound { .. } => sound,
         };
         !unchanged
@@ -231,7 +231,7 @@ impl Roster {
     pub fn note_answer_time(&mut self, host: &NodeName, took: Duration) {
         if let Some(Contact { answer_time, .. }) = self.contacts.get_mut(host) {
             // A longer wait is a takeover's, and no fault of the host that ended it.
-            let took = took.min(self.settings.patience / 4);
+            let took = took.min(self.settings.rpc_timeout / 4);
             *answer_time =
                 Some((answer_time.unwrap_or(took) * (ANSWERS_AVERAGED - 1) + took) / ANSWERS_AVERAGED);
         }
@@ -252,16 +252,16 @@ impl Roster {
 
     /// Who could condemn a host that has not answered since `asked`, by answering now.
     pub fn witnesses(&self, host: &NodeName, asked: Instant, now: Instant) -> Vec<&HostRecord> {
-        let grace = self.caution.grace(now);
+        let grace = self.damping.grace(now);
         let link = self.contacts.get(host).map(|it| it.link);
         // Its chance to answer came while this controller stood by, and heard the others.
         let has_had_its_chance = matches!(link, Some(Link::Untried)) && self.unheard_before.contains(host);
         let asked = if has_had_its_chance { now } else { asked };
         let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
-            Link::Untried => has_had_its_chance || now - self.began >= self.settings.patience,
+            Link::Untried => has_had_its_chance || now - self.began >= self.settings.rpc_timeout,
             Link::Sound { .. } => false,
             // A shortage of CPU may silence a host, but closes no connection.
-            Link::Broken if contact.broke_at >= contact.reported_at + self.settings.patience => {
+            Link::Broken if contact.broke_at >= contact.reported_at + self.settings.rpc_timeout => {
                 now >= contact.broke_at + grace.max(self.shortage_grace)
             }
             Link::Broken => now >= contact.broke_at + grace,
@@ -287,7 +287,7 @@ impl Roster {
 
     /// Whether there are hosts, and none has answered although all have had time to.
     pub fn is_isolated(&self, now: Instant) -> bool {
-        !self.contacts.is_empty() && !self.is_reachable() && now >= self.began + self.settings.patience
+        !self.contacts.is_empty() && !self.is_reachable() && now >= self.began + self.settings.rpc_timeout
     }
 
     pub fn largest_snapshot_bytes(&self) -> u64 {
@@ -338,12 +338,12 @@ impl Roster {
         absent.map(|host| format!("host {host} to answer")).chain(seats).collect()
     }
 
-    fn pending_takeover(&self, container: ContainerId, seat: &Seat) -> Option<String> {
+    fn pending_takeover(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<String> {
         let phase = self.phase(container, seat).unwrap_or(Phase::TakingOver(None));
         (phase != Phase::Serving).then(|| format!("{} to serve container {container} ({phase})", seat.host))
     }
 
-    fn pending_objects(&self, container: ContainerId, seat: &Seat) -> Option<String> {
+    fn pending_objects(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<String> {
         match &self.report_of(container, seat)?.object_check {
             ObjectCheck::UnderWay => Some(format!("container {container} to look for its objects")),
             ObjectCheck::NoneKnownMissing | ObjectCheck::Failing(_) => None,
@@ -351,11 +351,11 @@ impl Roster {
         }
     }
 
-    fn phase(&self, container: ContainerId, seat: &Seat) -> Option<Phase> {
+    fn phase(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<Phase> {
         self.report_of(container, seat).map(|it| it.phase.clone())
     }
 
-    fn report_of(&self, container: ContainerId, seat: &Seat) -> Option<&ContainerReport> {
+    fn report_of(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<&ContainerReport> {
         let reports = &self.contacts.get(&seat.host)?.containers;
         reports.iter().find(|it| (it.container, it.epoch) == (container, seat.epoch))
     }
@@ -364,7 +364,7 @@ impl Roster {
     pub fn next_change(
         &mut self,
         placement: &Placement,
-        spread: &Spread,
+        spread: &SegmentPlacer,
         now: Instant,
     ) -> Option<PlacementChange> {
         let colocations = self.colocations(placement, now);
@@ -406,7 +406,7 @@ impl Roster {
         Some(PlacementChange::Draining(changed.name.clone(), changed.draining))
     }
 
-    fn is_ready(&self, host: &NodeName, container: ContainerId, seat: &Seat) -> bool {
+    fn is_ready(&self, host: &NodeName, container: ContainerId, seat: &ContainerAssignment) -> bool {
         seat.successor.as_ref() == Some(host) && self.contacts[host].ready_for.contains(&container)
     }
 

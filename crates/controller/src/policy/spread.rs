@@ -14,7 +14,7 @@ use crate::state::{Site, Stream, Streams};
 const IDLE_BYTES_PER_S: f64 = 100e3;
 
 #[derive(Default)]
-pub struct Spread {
+pub struct SegmentPlacer {
     loads: BTreeMap<ContainerId, f64>,
 }
 
@@ -38,7 +38,7 @@ impl Containers {
 /// How many of one stream's segments each container that may be given more has.
 type Counts = BTreeMap<ContainerId, usize>;
 
-impl Spread {
+impl SegmentPlacer {
     pub fn measure(streams: &Streams, meter: &Meter) -> Self {
         let mut spread = Self::default();
         for segment in streams.iter().flat_map(|stream| &stream.latest.segments) {
@@ -76,7 +76,7 @@ impl Spread {
         Ok(ranges.iter().copied().zip(chosen).collect())
     }
 
-    /// Whether [`Spread::even_out`] may have something to do.
+    /// Whether [`SegmentPlacer::even_out`] may have something to do.
     pub fn is_uneven(&self, containers: &Containers) -> bool {
         !containers.lacking.is_empty() || self.loads.keys().any(|&it| containers.is_retired(it))
     }

@@ -44,7 +44,7 @@ pub use clock::{Clock, Uptime};
 pub use commit::Obstacle;
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
-pub use placement::{Placement, PlacementChange, Seat};
+pub use placement::{ContainerAssignment, Placement, PlacementChange};
 pub use queues::{Progress, Queue};
 pub use requests::{StreamPart, Subject};
 pub use scale::merge_cheapest;

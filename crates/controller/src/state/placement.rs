@@ -26,7 +26,7 @@ pub struct Placement {
     pub sick: BTreeMap<Component, Verdict>,
     /// Hosts that have left for good, and whose containers no new host has adopted.
     removed: BTreeSet<NodeName>,
-    pub seats: BTreeMap<ContainerId, Seat>,
+    pub seats: BTreeMap<ContainerId, ContainerAssignment>,
     /// The containers that have their part of every stream. One that is away when segments are made loses its place here.
     pub spread_over: Vec<ContainerId>,
     /// The first leader draws it, and an administrator can have it drawn again. It is here because hosts are told it with their containers.
@@ -38,7 +38,7 @@ pub struct Placement {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seat {
+pub struct ContainerAssignment {
     pub home: NodeName,
     pub host: NodeName,
     pub epoch: OwnerEpoch,
@@ -118,7 +118,7 @@ impl Placement {
 
     /// Whether a container is served by its preferred host, and that host is well.
     pub fn is_at_preferred_host(&self, container: ContainerId) -> bool {
-        self.seats.get(&container).is_some_and(|Seat { home, host, .. }| {
+        self.seats.get(&container).is_some_and(|ContainerAssignment { home, host, .. }| {
             host == home && self.hosts.contains_key(home) && self.verdict_on(home).is_none()
         })
     }
@@ -175,7 +175,7 @@ impl Placement {
                 orphans.take(lacking).for_each(|seat| seat.home = host.clone());
                 self.removed.retain(|former| self.seats.values().any(|seat| seat.home == *former));
                 for _ in self.homed_at(&host)..containers as usize {
-                    let seat = Seat {
+                    let seat = ContainerAssignment {
                         home: host.clone(),
                         host: host.clone(),
                         epoch: OwnerEpoch(1),

@@ -9,7 +9,7 @@ use std::slice;
 use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, StreamId, TxnId};
-use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
+use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied};
 use serde::{Deserialize, Serialize};
 
 use super::Streams;
@@ -194,7 +194,7 @@ impl Queues {
     pub fn admit_progress(
         &self,
         container: ContainerId,
-        answer: &Obeyed,
+        answer: &OrdersApplied,
         durable: OrderNumber,
         streams: &Streams,
     ) -> Option<Progress> {

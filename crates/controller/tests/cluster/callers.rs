@@ -38,7 +38,7 @@ impl Caller {
 
     /// As if it were a client of a host on that machine.
     pub fn through(self, host: &Node, leader: &Node) -> Self {
-        let settings = PeerSettings { cluster: None, patience: 10 * MINUTE };
+        let settings = PeerSettings { cluster: None, rpc_timeout: 10 * MINUTE };
         Self { peer: Peer::new(&host.env(), leader.address(PORT), settings), ..self }
     }
 

@@ -72,7 +72,7 @@ async fn serve(
             format!("{:?}", embedded::serve(env, embedded::MemoryStore::default().open(env), listener).await)
         }
         "store" => {
-            let shelf = file_store::MemoryShelf::default();
+            let shelf = file_store::MemoryBackend::default();
             format!("{:?}", file_store::serve(env, shelf, Default::default(), listener).await)
         }
         "log" => {
@@ -138,7 +138,7 @@ impl Cluster {
     /// For calls that the client library would not make, or would retry.
     pub fn peer(&self, node: &Node) -> Peer {
         let address: Address = node.address(PORT);
-        Peer::new(&self.world.env(), address, PeerSettings { cluster: None, patience: 600 * SECOND })
+        Peer::new(&self.world.env(), address, PeerSettings { cluster: None, rpc_timeout: 600 * SECOND })
     }
 
     pub fn cut(&self, node: &Node, others: &[&str]) {

@@ -10,7 +10,7 @@ use anabranch_wire::calls::control::{
     Abort, Advance, Begin, Commit, ConfigureStream, CreateStream, DeleteGroup, DeleteStream, DescribeStream,
     FreeClient, HandIn, ListTxns, NewRequestId, Receipt, RequestId, Scale, ScalePlan,
 };
-use anabranch_wire::calls::log_server::Urgency;
+use anabranch_wire::calls::log_server::SpaceClass;
 use futures::future::join_all;
 
 use crate::callers::{Caller, MINUTE};
@@ -156,7 +156,7 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         let logs = LogClient::new(&env, &registry, id, node, Default::default());
         let hog =
             Log::take_over(&logs, LogId::Container(ContainerId(99)), OwnerEpoch(1), &|_| ()).await.unwrap();
-        let append = || hog.append(vec![0].into(), vec![0; 64 << 10].into(), Urgency::Control);
+        let append = || hog.append(vec![0].into(), vec![0; 64 << 10].into(), SpaceClass::Control);
         while env.timeout(20 * SECOND, hog.acknowledgement(append())).await.is_some() {}
         while let Some(answer) = env.timeout(5 * SECOND, ann.begin()).await {
             answer.unwrap();
@@ -175,13 +175,13 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         // But no number of such calls takes the room that a takeover or a snapshot needs.
         let append =
             |bytes, urgency| hog.acknowledgement(hog.append(vec![0].into(), vec![0; bytes].into(), urgency));
-        while env.timeout(20 * SECOND, append(16 << 10, Urgency::Administration)).await.is_some() {}
+        while env.timeout(20 * SECOND, append(16 << 10, SpaceClass::Administration)).await.is_some() {}
         let mut answered = 0;
         while env.timeout(5 * SECOND, root.call(&ListTxns)).await.is_some() {
             answered += 1;
             assert!(answered < 1000, "an administrator may use all of the reserve");
         }
-        env.timeout(20 * SECOND, append(0, Urgency::Relief)).await.expect("there is room").unwrap();
+        env.timeout(20 * SECOND, append(0, SpaceClass::Relief)).await.expect("there is room").unwrap();
     });
 }
 

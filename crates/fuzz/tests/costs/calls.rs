@@ -21,7 +21,11 @@ async fn owner_of(gateway: &Gateway, stream: &Stream) -> Peer {
     let (container, routes) =
         (stream.known_map().segments[0].container, gateway.client.routes().await.unwrap());
     let (owner, _) = routes.hosts.into_iter().find(|(_, has)| has.contains(&container)).unwrap();
-    Peer::new(&gateway.deployment.world().env(), owner, PeerSettings { cluster: None, patience: 60 * SECOND })
+    Peer::new(
+        &gateway.deployment.world().env(),
+        owner,
+        PeerSettings { cluster: None, rpc_timeout: 60 * SECOND },
+    )
 }
 
 fn subscription(stream: &Stream, range: KeyRange) -> Subscribe {
@@ -156,7 +160,7 @@ fn a_reader_does_not_wait_for_each_of_another_streams_subscriptions() {
 fn a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_stream() {
     for is_relayed in [false, true] {
         World::run(0, async |world| {
-            world.set_shield(Credential::node());
+            world.set_tls(Credential::node());
             let gateway = Gateway::start(&world).await;
             let stream = fill(&gateway, 1, 0, b"").await;
             let mut writer = stream.writer();
@@ -169,9 +173,9 @@ fn a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_
             let connect = async |name: &str| {
                 let grants = vec![Grant { right: Right::Read, prefix: "s".into() }];
                 let token = gateway.client.create_token(Principal { client: name.parse().unwrap(), grants });
-                let env = world.node(name).env().with_shield(Some(Credential::bearer(&token.await.unwrap())));
+                let env = world.node(name).env().with_tls(Some(Credential::bearer(&token.await.unwrap())));
                 let host =
-                    Peer::new(&env, host.clone(), PeerSettings { cluster: None, patience: 60 * SECOND });
+                    Peer::new(&env, host.clone(), PeerSettings { cluster: None, rpc_timeout: 60 * SECOND });
                 host.call(&GetRoutes).await.map(|_| host).unwrap()
             };
             let (mallory, ann) = (connect("mallory").await, connect("ann").await);
@@ -193,14 +197,14 @@ fn a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_
 #[test]
 fn a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_streams() {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let gateway = Gateway::start_with(&world, Tuning { hosts: 1, ..Tuning::default() }).await;
         let hosts = gateway.deployment.host_addresses();
         // Stores 2,000 irregular numbers in each stream, and gives lookups that read all their pages.
         let prepare = async |client: &str, streams: u32| {
             let grants = vec![Grant { right: Right::Admin, prefix: client.into() }];
             let token = gateway.client.create_token(Principal { client: client.parse().unwrap(), grants });
-            let env = world.node(client).env().with_shield(Some(Credential::bearer(&token.await.unwrap())));
+            let env = world.node(client).env().with_tls(Some(Credential::bearer(&token.await.unwrap())));
             let own = Client::connect_with(&env, &hosts, Default::default()).await.unwrap();
             let mut lookups = Vec::new();
             for name in (0..streams).map(|number| format!("{client}-{number}")) {
@@ -222,7 +226,7 @@ fn a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_st
                 });
             }
             (
-                Peer::new(&env, hosts[0].clone(), PeerSettings { cluster: None, patience: 60 * SECOND }),
+                Peer::new(&env, hosts[0].clone(), PeerSettings { cluster: None, rpc_timeout: 60 * SECOND }),
                 lookups,
             )
         };
@@ -335,7 +339,7 @@ async fn cold_streams(world: &World) -> (Gateway, Stream, Stream) {
     writer.flush().await.unwrap();
     world.sleep(60 * SECOND).await;
     let env = world.env();
-    gateway.deployment.shelf.spoil_reads(move |read| env.sleep(STORAGE_LATENCY).map(|()| read).boxed());
+    gateway.deployment.backend.spoil_reads(move |read| env.sleep(STORAGE_LATENCY).map(|()| read).boxed());
     (gateway, stream, other)
 }
 

@@ -170,7 +170,7 @@ impl Directory {
 
     /// Whether the controller gave `permit` to this client, or for `None` to an administrator of the cluster.
     pub fn is_genuine(&self, permit: WritePermit, txn: TxnId, holder: Option<ClientId>) -> bool {
-        let key = self.host().map(|host| *host.surroundings.voucher_key.borrow());
+        let key = self.host().map(|host| *host.context.voucher_key.borrow());
         // Anyone knows the key that a host has until its first assignment.
         key.is_ok_and(|key| key != VoucherKey::default() && key.permit(txn, holder) == permit)
     }

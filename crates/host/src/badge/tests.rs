@@ -8,7 +8,7 @@ use anabranch_model::Address;
 use anabranch_registry::Location;
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::records::Salvage;
-use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
+use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryBackend};
 use anabranch_world::{Node, World};
 use futures::FutureExt;
 
@@ -40,13 +40,13 @@ impl Rig {
         });
     }
 
-    async fn start_store(&self, name: &str) -> MemoryShelf {
-        let (node, shelf) = (self.world.node(name), MemoryShelf::default());
-        let (listener, served) = (node.env().listen(&node.address(1)).await.unwrap(), shelf.clone());
+    async fn start_store(&self, name: &str) -> MemoryBackend {
+        let (node, tiering_queue) = (self.world.node(name), MemoryBackend::default());
+        let (listener, served) = (node.env().listen(&node.address(1)).await.unwrap(), tiering_queue.clone());
         node.start(async |env| {
             match file_store::serve(&env, served, Conditions::default(), listener).await {}
         });
-        shelf
+        tiering_queue
     }
 
     fn storage(&self, stores: [&str; 2]) -> Arc<FileStore> {
@@ -78,7 +78,7 @@ impl Rig {
         Badged::new(&env, Arc::new(FileStore::new(&env, &[self.world.node(store).address(1)])), CLUSTER)
     }
 
-    async fn start_copy(&self, of: &MemoryShelf, name: &str) {
+    async fn start_copy(&self, of: &MemoryBackend, name: &str) {
         self.start_store(name).await.swap_for(of.objects());
     }
 
@@ -104,12 +104,12 @@ impl Rig {
 #[test]
 fn a_first_host_that_must_try_again_leaves_one_badge() {
     Rig::run(async |rig| {
-        let (shelf, host) =
+        let (tiering_queue, host) =
             (rig.start_store("a").await, Badged::new(&rig.world.env(), rig.storage(["a", "b"]), CLUSTER));
         let start_late = rig.world.sleep(AGES / 2).then(|()| rig.start_store("b"));
         let (found, late_shelf) = futures::join!(rig.look(&host), start_late);
         assert_eq!(found, Some(Ok(())));
-        assert_eq!([shelf.objects().len(), late_shelf.objects().len()], [1, 1]);
+        assert_eq!([tiering_queue.objects().len(), late_shelf.objects().len()], [1, 1]);
     });
 }
 
@@ -142,7 +142,7 @@ fn a_place_that_is_down_holds_up_no_other() {
 #[test]
 fn other_storage_is_neither_read_nor_changed_and_is_found_out_though_part_of_it_is_down() {
     Rig::run(async |rig| {
-        let (name, shelf) = (&rig.found_cluster().await[1], rig.start_store("other").await);
+        let (name, tiering_queue) = (&rig.found_cluster().await[1], rig.start_store("other").await);
         let other = rig.storage(["down", "other"]);
         let host = Badged::new(&rig.world.env(), other.clone(), CLUSTER);
         other.put(&host.full_name(name), vec!["theirs".into()]).await.unwrap();
@@ -151,7 +151,7 @@ fn other_storage_is_neither_read_nor_changed_and_is_found_out_though_part_of_it_
         assert!(matches!(rig.look(&host).await, Some(Err(Error::Invalid(_)))));
         let changes = futures::future::join(host.put(name, vec!["ours".into()]), host.delete(name));
         assert_eq!(rig.world.env().timeout(AGES, changes).await, None);
-        assert_eq!(shelf.objects()[&host.full_name(name)], "theirs");
+        assert_eq!(tiering_queue.objects()[&host.full_name(name)], "theirs");
     });
 }
 
@@ -163,16 +163,16 @@ fn is_unavailable<T>(outcome: Result<T>) -> bool {
 fn storage_that_is_emptied_or_swapped_for_an_old_copy_is_unavailable_to_every_call_until_it_is_back() {
     for is_copy in [false, true] {
         Rig::run(async |rig| {
-            let (shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
-            let other = if is_copy { shelf.objects() } else { BTreeMap::new() };
+            let (tiering_queue, host) = (rig.start_store("a").await, rig.host("a", true).await);
+            let other = if is_copy { tiering_queue.objects() } else { BTreeMap::new() };
             rig.put(&host, "first").await.unwrap();
-            shelf.swap_for(other.clone());
+            tiering_queue.swap_for(other.clone());
             assert!(is_unavailable(rig.put(&host, "second").await));
             assert!(is_unavailable(host.get("first", 0..9).await));
             assert!(is_unavailable(host.list("").await));
             assert!(is_unavailable(host.delete("first").await));
             assert!(is_unavailable(host.read_badge().await));
-            assert_eq!(shelf.swap_back(), other);
+            assert_eq!(tiering_queue.swap_back(), other);
             rig.put(&host, "second").await.unwrap();
             assert_eq!(host.get("first", 0..9).await.unwrap(), "ours");
             assert!(matches!(host.get("third", 0..9).await, Err(Error::NotFound(_))));
@@ -183,8 +183,8 @@ fn storage_that_is_emptied_or_swapped_for_an_old_copy_is_unavailable_to_every_ca
 #[test]
 fn every_put_that_succeeds_is_in_the_storage_however_often_its_mount_goes_and_comes_back() {
     Rig::run(async |rig| {
-        let (shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
-        let (env, flapping) = (rig.world.env(), shelf.clone());
+        let (tiering_queue, host) = (rig.start_store("a").await, rig.host("a", true).await);
+        let (env, flapping) = (rig.world.env(), tiering_queue.clone());
         let _flaps = rig.world.env().spawn(async move {
             for is_away in [true, false].into_iter().cycle() {
                 if is_away {
@@ -198,7 +198,7 @@ fn every_put_that_succeeds_is_in_the_storage_however_often_its_mount_goes_and_co
         let mut stored = 0;
         for name in (0..1000).map(|number| format!("object-{number}")) {
             if host.put(&name, vec!["ours".into()]).await.is_ok() {
-                assert!(shelf.objects().contains_key(&host.full_name(&name)), "{name} went astray");
+                assert!(tiering_queue.objects().contains_key(&host.full_name(&name)), "{name} went astray");
                 stored += 1;
             }
         }
@@ -209,14 +209,14 @@ fn every_put_that_succeeds_is_in_the_storage_however_often_its_mount_goes_and_co
 #[test]
 fn no_read_or_listing_misses_an_object_however_often_the_mount_goes_and_comes_back() {
     Rig::run(async |rig| {
-        let (shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
+        let (tiering_queue, host) = (rig.start_store("a").await, rig.host("a", true).await);
         rig.put(&host, "first").await.unwrap();
         let env = rig.world.env();
         let _flaps = rig.world.env().spawn(async move {
             loop {
-                shelf.swap_for(BTreeMap::new());
+                tiering_queue.swap_for(BTreeMap::new());
                 env.sleep(Duration::from_micros(env.random() % 3000)).await;
-                shelf.swap_back();
+                tiering_queue.swap_back();
                 env.sleep(Duration::from_micros(env.random() % 3000)).await;
             }
         });
@@ -235,10 +235,10 @@ fn no_read_or_listing_misses_an_object_however_often_the_mount_goes_and_comes_ba
 #[test]
 fn a_copy_is_taken_only_if_nothing_has_been_put_since_it_was_made() {
     Rig::run(async |rig| {
-        let (shelf, first) = (rig.start_store("a").await, rig.host("a", true).await);
-        rig.start_copy(&shelf, "old").await;
+        let (tiering_queue, first) = (rig.start_store("a").await, rig.host("a", true).await);
+        rig.start_copy(&tiering_queue, "old").await;
         rig.put(&first, "first").await.unwrap();
-        rig.start_copy(&shelf, "new").await;
+        rig.start_copy(&tiering_queue, "new").await;
         assert!(matches!(rig.look(&rig.unstarted_host("old")).await, Some(Err(Error::Invalid(_)))));
 
         let moved = rig.host("new", true).await;
@@ -250,12 +250,12 @@ fn a_copy_is_taken_only_if_nothing_has_been_put_since_it_was_made() {
 #[test]
 fn a_copy_that_is_made_just_after_the_last_put_stays_good() {
     Rig::run(async |rig| {
-        let (shelf, first) = (rig.start_store("a").await, rig.host("a", true).await);
+        let (tiering_queue, first) = (rig.start_store("a").await, rig.host("a", true).await);
         for _ in 0..25 {
             first.put("first", vec!["ours".into()]).await.unwrap();
             rig.world.sleep(SECOND / 10).await;
         }
-        rig.start_copy(&shelf, "new").await;
+        rig.start_copy(&tiering_queue, "new").await;
         let moved = rig.host("new", true).await;
         rig.world.sleep(AGES).await;
         assert_eq!(moved.probe().await, Ok(()));
@@ -265,14 +265,14 @@ fn a_copy_that_is_made_just_after_the_last_put_stays_good() {
 #[test]
 fn a_host_that_hears_of_no_renewal_goes_on_and_few_badges_are_kept() {
     Rig::run(async |rig| {
-        let (shelf, renewer) = (rig.start_store("a").await, rig.host("a", true).await);
+        let (tiering_queue, renewer) = (rig.start_store("a").await, rig.host("a", true).await);
         let out_of_touch = rig.host("a", false).await;
         for _ in 0..3 * KEPT_BADGES {
             rig.put(&renewer, "first").await.unwrap();
         }
         rig.put(&out_of_touch, "second").await.unwrap();
         assert_eq!(out_of_touch.read_badge().await, Ok(()));
-        assert_eq!(shelf.objects().len() as u64, KEPT_BADGES + 2);
+        assert_eq!(tiering_queue.objects().len() as u64, KEPT_BADGES + 2);
     });
 }
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
 use super::object::{BLOCK_BYTES, blocks_of};
-use crate::state::{Located, ObjectNumber, Whereabouts};
+use crate::state::{DataLocation, Located, ObjectNumber};
 use crate::tuning::{FETCHED_SHARE, SPARE_BLOCKS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,17 +64,17 @@ impl Cache {
     /// Whether a read would have to wait for any entry, and for any block.
     pub fn lacks(&self, stream: StreamId, located: &[Located]) -> (bool, bool) {
         let lacking = located.iter().filter(|it| !self.holds(stream, it));
-        let in_log = lacking.map(|it| matches!(it.whereabouts, Whereabouts::Log { .. }));
+        let in_log = lacking.map(|it| matches!(it.location, DataLocation::Log { .. }));
         in_log.fold((false, false), |(entries, blocks), in_log| (entries || in_log, blocks || !in_log))
     }
 
     fn holds(&self, stream: StreamId, located: &Located) -> bool {
-        match located.whereabouts {
-            Whereabouts::Log { lsn, .. } => self.entry(lsn).is_some(),
-            Whereabouts::Object { object, at } => blocks_of(at, located.bytes).all(|(index, _)| {
+        match located.location {
+            DataLocation::Log { lsn, .. } => self.entry(lsn).is_some(),
+            DataLocation::Object { object, at } => blocks_of(at, located.bytes).all(|(index, _)| {
                 self.block(BlockId { stream, object, index }).is_some_and(|it| it.initialized())
             }),
-            Whereabouts::Page(_) | Whereabouts::LogPage(_) => false,
+            DataLocation::Page(_) | DataLocation::LogPage(_) => false,
         }
     }
 

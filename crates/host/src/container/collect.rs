@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Offset, Result, StreamId};
 
 use super::Container;
@@ -108,7 +108,9 @@ impl Collector<'_> {
     async fn list(&self) -> Result<Vec<(ObjectName, u64)>> {
         let container = self.container;
         let next_objects = |state: &State| {
-            BTreeMap::from_iter(state.shelves().iter().map(|(&stream, shelf)| (stream, shelf.next_object())))
+            BTreeMap::from_iter(
+                state.shelves().iter().map(|(&stream, tiering_queue)| (stream, tiering_queue.next_object())),
+            )
         };
         let before = container.inspect(next_objects);
         let listed = ObjectName::list(&*container.storage, container.id).await?;
@@ -124,7 +126,7 @@ impl Collector<'_> {
     /// Returns the last failure, having tried them all.
     async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
         if !names.is_empty() {
-            self.container.durably(Urgency::Control, |_| Ok(())).await?;
+            self.container.durably(SpaceClass::Control, |_| Ok(())).await?;
             let updates = &self.container.manifest_updates;
             updates.await_done(updates.ask()).await;
             self.container.claim.require_not_overtaken().await?;
@@ -156,8 +158,8 @@ impl Collector<'_> {
 
     fn is_garbage(&self, state: &State, unused: &ObjectSet, name: &ObjectName) -> bool {
         let own = self.container.epoch;
-        let Some(shelf) = state.shelves().get(&name.stream) else { return name.maker <= own };
-        match shelf.maker(name.number) == Some(name.maker) {
+        let Some(tiering_queue) = state.shelves().get(&name.stream) else { return name.maker <= own };
+        match tiering_queue.maker(name.number) == Some(name.maker) {
             true => unused.contains(&name.id()),
             // An upload of this owner's may be about to count. An earlier owner's never will.
             false => name.maker < own,
@@ -251,8 +253,9 @@ impl References {
     fn of_every_stream(state: &State) -> BTreeMap<StreamId, Self> {
         let shelves = state.shelves().iter();
         let none = |next| Self { oldest: next, next, of_detours: BTreeSet::new(), cut_pages: Vec::new() };
-        let mut all =
-            BTreeMap::from_iter(shelves.map(|(&stream, shelf)| (stream, none(shelf.next_object()))));
+        let mut all = BTreeMap::from_iter(
+            shelves.map(|(&stream, tiering_queue)| (stream, none(tiering_queue.next_object()))),
+        );
         for segment in state.segments_with_hidden() {
             all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
         }

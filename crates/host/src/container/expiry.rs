@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{CallerId, Timestamp};
 
 use super::Container;
@@ -21,7 +21,7 @@ pub(super) async fn expire_marks(container: Arc<Container>) {
         let (now, cutoff) = (env.now(), env.wall_clock() - settings.marks_for);
         for expiry in core.state().marks().anonymous.expiries(cutoff) {
             env.count("marks_expired");
-            core.propose(Record::Expire(expiry), Urgency::Control);
+            core.propose(Record::Expire(expiry), SpaceClass::Control);
         }
         // Stamps from the future never grow old, but their token falls silent, at the latest when it is revoked.
         let with_since = |(caller, appends)| {
@@ -31,10 +31,13 @@ pub(super) async fn expire_marks(container: Arc<Container>) {
         activity = core.state().marks().anonymous.activity().map(with_since).collect();
         for (&caller, _) in activity.iter().filter(|(_, (_, since))| now - *since >= settings.marks_for) {
             env.count("silent_token_expired");
-            core.propose(Record::Expire(Expiry { caller, through: Timestamp(u64::MAX) }), Urgency::Control);
+            core.propose(
+                Record::Expire(Expiry { caller, through: Timestamp(u64::MAX) }),
+                SpaceClass::Control,
+            );
         }
         if core.state().marks().can_compact(cutoff) {
-            core.propose(Record::CompactMarks { before: cutoff }, Urgency::Control);
+            core.propose(Record::CompactMarks { before: cutoff }, SpaceClass::Control);
         }
         container.work.notify_one();
     }

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 
-use crate::beat::Beat;
+use crate::beat::FlushTimer;
 
-pub(super) struct Gathering {
-    beat: Beat,
-    half_beat: Beat,
+pub(super) struct GroupCommit {
+    beat: FlushTimer,
+    half_beat: FlushTimer,
     last_ended: Instant,
     /// Of this batch, and of the last.
     calls: usize,
@@ -20,9 +20,9 @@ pub(super) struct Gathering {
     is_pressing: bool,
 }
 
-impl Gathering {
+impl GroupCommit {
     pub fn new(env: &Env, period: Duration) -> Self {
-        let [beat, half_beat] = [period, period / 2].map(|period| Beat::new(period, Duration::ZERO));
+        let [beat, half_beat] = [period, period / 2].map(|period| FlushTimer::new(period, Duration::ZERO));
         Self { beat, half_beat, last_ended: env.now(), calls: 0, last_calls: 0, is_pressing: false }
     }
 

@@ -4,7 +4,7 @@ use anabranch_ledger::Progress;
 use anabranch_model::{Error, Lsn, Result, StreamId};
 
 use super::Container;
-use crate::state::{Located, Record, Whereabouts};
+use crate::state::{DataLocation, Located, Record};
 
 impl Container {
     /// Pages out what is before `durable`, as far as the log has room. `planned` gives a stream's first entry that is in no
@@ -15,12 +15,13 @@ impl Container {
         for (stream, runs) in core.state().pageable_runs() {
             let (planned, mut items) = (planned(stream).min(durable), Vec::new());
             for mut rest in [Lsn(0)..planned, planned..durable] {
-                while let Some(shelf) = core.state().shelves().get(&stream)
-                    && let Some((entries, _)) = shelf.next_batch(rest.clone(), self.settings.object_bytes)
+                while let Some(tiering_queue) = core.state().shelves().get(&stream)
+                    && let Some((entries, _)) =
+                        tiering_queue.next_batch(rest.clone(), self.settings.object_bytes)
                 {
                     rest.start = entries.end;
                     let join = Record::JoinBacklog { stream, entries: entries.clone() };
-                    if shelf.can_join(&entries) && !core.propose_if_room(join, &[]) {
+                    if tiering_queue.can_join(&entries) && !core.propose_if_room(join, &[]) {
                         return;
                     }
                     items.push(entries);
@@ -38,13 +39,13 @@ impl Container {
 
     /// Replaces each page that is in the log by what it says.
     pub(super) async fn open_log_pages(&self, mut located: Vec<Located>) -> Result<Vec<Located>> {
-        if !located.iter().any(|it| matches!(it.whereabouts, Whereabouts::LogPage(_))) {
+        if !located.iter().any(|it| matches!(it.location, DataLocation::LogPage(_))) {
             return Ok(located);
         }
         let mut opened = Vec::new();
         located.reverse();
         while let Some(next) = located.pop() {
-            let Whereabouts::LogPage(page) = next.whereabouts else {
+            let DataLocation::LogPage(page) = next.location else {
                 opened.push(next);
                 continue;
             };

@@ -48,14 +48,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
+use anabranch_ledger::{Progress, Replicated, SpaceClass, Stopped};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::events::Source;
-use anabranch_wire::calls::orders::{ContainerReport, Obeyed, ObjectCheck, Phase};
+use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
@@ -68,28 +68,28 @@ use self::inventory::Inventory;
 pub(crate) use self::manifest::{Finding, look_for_objects};
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
-pub(crate) use self::turns::Turns;
+pub(crate) use self::turns::BulkScheduler;
 use crate::Settings;
 use crate::claim::Claim;
-use crate::rounds::Rounds;
+use crate::rounds::ReceiveBatcher;
 use crate::state::State;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
-use crate::verdicts::Verdicts;
+use crate::verdicts::StorageChecks;
 use crate::write::Pending;
 
 /// What a host gives each of its containers.
 #[derive(Clone)]
-pub(crate) struct Surroundings {
+pub(crate) struct ContainerContext {
     pub env: Env,
     pub settings: Arc<Settings>,
     pub registry: Registry,
     pub storage: Arc<dyn LongTerm>,
-    pub verdicts: Arc<Verdicts>,
+    pub verdicts: Arc<StorageChecks>,
     pub claim: Arc<Claim>,
     /// Each container's share, which changes with their number.
     pub cache_bytes: Arc<AtomicU64>,
-    pub turns: Arc<Turns>,
-    pub rounds: Arc<Rounds>,
+    pub turns: Arc<BulkScheduler>,
+    pub rounds: Arc<ReceiveBatcher>,
     pub voucher_key: watch::Sender<VoucherKey>,
     /// Has the host report to the controller now.
     pub report_due: Arc<Notify>,
@@ -106,12 +106,12 @@ pub(crate) struct Container {
     settings: Arc<Settings>,
     registry: Registry,
     storage: Arc<dyn LongTerm>,
-    verdicts: Arc<Verdicts>,
+    verdicts: Arc<StorageChecks>,
     claim: Arc<Claim>,
-    turns: Arc<Turns>,
+    turns: Arc<BulkScheduler>,
     /// Its own, since it must keep up however many readers are behind.
-    tiering_turns: Turns,
-    rounds: Arc<Rounds>,
+    tiering_turns: BulkScheduler,
+    rounds: Arc<ReceiveBatcher>,
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
@@ -123,7 +123,7 @@ pub(crate) struct Container {
     /// The holders that did not answer the last pull from them.
     pub silent_holders: Mutex<BTreeSet<ContainerId>>,
     /// An answer to orders that has been durable.
-    obeyed: Mutex<Option<Obeyed>>,
+    obeyed: Mutex<Option<OrdersApplied>>,
     report_due: Arc<Notify>,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
@@ -152,8 +152,8 @@ pub(crate) struct Container {
 }
 
 impl Container {
-    pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
-        let Surroundings {
+    pub fn new(id: ContainerId, machine: Replicated<State>, context: ContainerContext) -> Self {
+        let ContainerContext {
             env,
             settings,
             registry,
@@ -166,7 +166,7 @@ impl Container {
             voucher_key,
             report_due,
             quotas,
-        } = surroundings;
+        } = context;
         let is_read_only = machine.log().salvage().is_some();
         let object_check = match is_read_only || !collect::has_objects(machine.state()) {
             true => ObjectCheck::NoneKnownMissing,
@@ -202,7 +202,7 @@ impl Container {
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Arc::new(Semaphore::new(BLOCK_FETCHES)),
             cold_readers: Default::default(),
-            tiering_turns: Turns::new(&env),
+            tiering_turns: BulkScheduler::new(&env),
             env,
             settings,
             registry,
@@ -304,7 +304,7 @@ impl Container {
     /// Runs `act` now, and gives its result once all that it saw and did is durable under this owner.
     fn durably<T, Act: FnOnce(&mut Core) -> Result<T>>(
         &self,
-        urgency: Urgency,
+        urgency: SpaceClass,
         act: Act,
     ) -> impl Future<Output = Result<T>> + use<T, Act> {
         let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(urgency))));
@@ -330,7 +330,12 @@ impl Container {
             container: self.id,
             epoch: self.epoch,
             phase: if core.lacks_quorum() { Phase::WithoutQuorum } else { Phase::Serving },
-            backlog_bytes: core.state().shelves().values().map(crate::state::Shelf::backlog_bytes).sum(),
+            backlog_bytes: core
+                .state()
+                .shelves()
+                .values()
+                .map(crate::state::TieringQueue::backlog_bytes)
+                .sum(),
             snapshot_bytes: core.state_bytes(),
             throttled: core.is_throttled(),
             appended: core.appended(),

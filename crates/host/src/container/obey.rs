@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{OrderNumber, Result, SegmentId};
-use anabranch_wire::calls::orders::{Obey, Obeyed, Order};
+use anabranch_wire::calls::orders::{ApplyOrders, Order, OrdersApplied};
 use futures::{FutureExt, TryFutureExt, future};
 
 use super::Container;
@@ -16,7 +16,7 @@ impl Container {
     ///
     /// An answer that has been durable once is true for good, and is given again without the log. Otherwise the
     /// controller's questions about a pull that waits for room would use up the log's reserve.
-    pub fn obey(self: &Arc<Self>, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
+    pub fn obey(self: &Arc<Self>, obey: ApplyOrders) -> impl Future<Output = Result<OrdersApplied>> + use<> {
         let results = obey.orders.is_empty().then(|| self.inspect(State::results));
         if let Some(results) = results.filter(|results| self.obeyed.lock().as_ref() == Some(results)) {
             return future::ok(results).left_future();
@@ -29,20 +29,20 @@ impl Container {
 
     /// An order may go through all that the container holds, and a host that is silent for a second is replaced. So
     /// the call ends when its time is up, and its answer says how far it got.
-    fn accept(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
+    fn accept(&self, obey: ApplyOrders) -> impl Future<Output = Result<OrdersApplied>> + use<> {
         let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
-        let is_unnumbered = self.is_read_only && obey.first == Obey::UNNUMBERED;
+        let is_unnumbered = self.is_read_only && obey.first == ApplyOrders::UNNUMBERED;
         self.merges_accepted.notify_one();
         // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
         let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
         let is_urgent = obey.is_urgent || accepted.map(|(order, _)| order).any(Order::frees_room);
-        self.durably(if is_urgent { Urgency::Relief } else { Urgency::Control }, move |core| {
+        self.durably(if is_urgent { SpaceClass::Relief } else { SpaceClass::Control }, move |core| {
             if let (true, [Order::GiveUp(pieces)]) = (is_unnumbered, &obey.orders[..]) {
-                core.propose(Record::GiveUp(pieces.clone()), Urgency::Control);
+                core.propose(Record::GiveUp(pieces.clone()), SpaceClass::Control);
                 return Ok(core.state().results());
             }
             if core.state().keeps_results_of(&obey.logged) {
-                core.propose(Record::Logged(obey.logged), Urgency::Control);
+                core.propose(Record::Logged(obey.logged), SpaceClass::Control);
             }
             let mut events = Vec::new();
             for (order, number) in obey.orders.into_iter().zip(obey.first.0..) {
@@ -87,7 +87,8 @@ fn carry_out(core: &mut Core, order: Order) {
     };
     let (seals, scans) = (matches!(order, Order::Seal { .. }), matches!(order, Order::FreeClient(_)));
     let frees_room = order.frees_room();
-    let lsn = core.propose(Record::Order(order), if frees_room { Urgency::Relief } else { Urgency::Control });
+    let lsn =
+        core.propose(Record::Order(order), if frees_room { SpaceClass::Relief } else { SpaceClass::Control });
     if scans {
         core.note_scan();
     }

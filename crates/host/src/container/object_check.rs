@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::StorageVerdict;
@@ -53,8 +53,8 @@ pub(super) async fn check_objects(container: Arc<Container>) {
             Ok(()) = swaps.changed() => drop(container.may_put.send_replace(false)),
         }
         // A later owner may have collected the object. This one finds out that there is one only by writing to its log.
-        let barrier = container.durably(Urgency::Control, |_| Ok(()));
-        container.env.timeout(container.settings.patience, barrier).await;
+        let barrier = container.durably(SpaceClass::Control, |_| Ok(()));
+        container.env.timeout(container.settings.rpc_timeout, barrier).await;
     }
 }
 

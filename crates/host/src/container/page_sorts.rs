@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Result, StreamId, WriterName, codec};
 
 use super::core::Core;
@@ -41,7 +41,7 @@ impl Container {
         let holder_in = |core: &Core| core.state().marks().named.holder(key);
         let plan = |core: &mut Core| Ok(core.state().plan_sort(key).zip(holder_in(core)));
         // Only what is durable can be read.
-        let Some((mut sort, holder @ (client, _))) = self.durably(Urgency::Data, plan).await? else {
+        let Some((mut sort, holder @ (client, _))) = self.durably(SpaceClass::Data, plan).await? else {
             return Ok(());
         };
         let require_same =
@@ -73,7 +73,7 @@ impl Container {
                     sort.note_written(&page, start, body.len() as u32);
                     written += 1;
                     if written % SORTED_PAGES_IN_FLIGHT == 0 {
-                        self.durably(Urgency::Data, |_| Ok(())).await?;
+                        self.durably(SpaceClass::Data, |_| Ok(())).await?;
                     }
                 }
                 SortStep::Finish(pages) => break pages,
@@ -81,9 +81,9 @@ impl Container {
         };
         let finish = |core: &mut Core| {
             require_same(core)
-                .map(|()| core.propose(Record::PagesSorted { stream, name, pages }, Urgency::Data))
+                .map(|()| core.propose(Record::PagesSorted { stream, name, pages }, SpaceClass::Data))
         };
-        self.durably(Urgency::Data, finish).await?;
+        self.durably(SpaceClass::Data, finish).await?;
         self.env.count("number_pages_sorted");
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Offset, Result};
 use anabranch_wire::calls::events::{Pull, Pulled, ShadowRange};
 use bytes::Bytes;
@@ -80,7 +80,7 @@ impl Container {
             is_needed && (is_missing || error.is_refusal())
         };
         is_lost(&self.core.lock())
-            && self.durably(Urgency::Control, |core| Ok(is_lost(core))).await == Ok(true)
+            && self.durably(SpaceClass::Control, |core| Ok(is_lost(core))).await == Ok(true)
     }
 }
 

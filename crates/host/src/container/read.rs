@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{
     ClientId, CommitNumber, Error, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec,
 };
@@ -17,7 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Container;
 use super::cache::BlockId;
 use super::object::{BLOCK_BYTES, ObjectName, blocks_of};
-use crate::state::{Located, ObjectNumber, Page, PageRef, State, Whereabouts, locate_in};
+use crate::state::{DataLocation, Located, ObjectNumber, Page, PageRef, State, locate_in};
 use crate::tuning::MAX_READ_AHEAD_BYTES;
 
 #[derive(Clone, Copy, Debug)]
@@ -105,7 +105,7 @@ impl Container {
                 }
                 // A later owner may have collected an object whose record never became durable.
                 if error.is_refusal() {
-                    self.durably(Urgency::Control, |_| Ok(())).await?;
+                    self.durably(SpaceClass::Control, |_| Ok(())).await?;
                 }
                 return Err(error);
             }
@@ -132,7 +132,7 @@ impl Container {
                 let mut found = Vec::new();
                 run.locate(&(range.start.0..range.end.0), Offset(0), None, &mut found);
                 // Between a merge and the next sweep, a late append makes another shadow of the same name.
-                if let Some(Located { whereabouts: Whereabouts::Log { lsn, .. }, .. }) = found.last()
+                if let Some(Located { location: DataLocation::Log { lsn, .. }, .. }) = found.last()
                     && *lsn >= core.durable()
                 {
                     self.env.count("shadow_made_again");
@@ -157,7 +157,7 @@ impl Container {
         if self.prefetch(*stream, &located, turn.as_ref()) && !ahead.is_empty() {
             self.env.spawn(self.clone().read_ahead(origin, ahead)).detach();
         }
-        for Located { mut offset, bytes, commit, whereabouts } in located {
+        for Located { mut offset, bytes, commit, location } in located {
             let first = offset;
             let mut add = |bytes: Bytes| {
                 // While this read waits, a small part must not keep a whole block or entry in memory.
@@ -167,15 +167,15 @@ impl Container {
                 offset += bytes.len() as u64;
                 chunks.push(Chunk { offset: start, commit, bytes, leads_extent: start == first });
             };
-            match whereabouts {
-                Whereabouts::Log { lsn, at } => {
+            match location {
+                DataLocation::Log { lsn, at } => {
                     drop(turn.take());
                     add(self.entry_body(lsn).await?.slice(at as usize..(at + bytes) as usize))
                 }
-                Whereabouts::Object { object, at } => {
+                DataLocation::Object { object, at } => {
                     self.read_object(*stream, object, at, bytes, add).await?
                 }
-                Whereabouts::Page(_) | Whereabouts::LogPage(_) => unreachable!("pages have been opened"),
+                DataLocation::Page(_) | DataLocation::LogPage(_) => unreachable!("pages have been opened"),
             }
         }
         Ok(())
@@ -207,7 +207,7 @@ impl Container {
     fn prefetch(self: &Arc<Self>, stream: StreamId, located: &[Located], turn: Option<&ColdTurn>) -> bool {
         let mut missed = false;
         for located in located {
-            let Whereabouts::Object { object, at } = located.whereabouts else { continue };
+            let DataLocation::Object { object, at } = located.location else { continue };
             for (index, _) in blocks_of(at, located.bytes) {
                 let (id, mut cache) = (BlockId { stream, object, index }, self.cache.lock());
                 if cache.block(id).is_none() {
@@ -228,8 +228,8 @@ impl Container {
     /// Replaces each page by what it says. It stops short at one that is damaged or missing, unless nothing comes before it.
     async fn open_pages(&self, stream: StreamId, mut located: Vec<Located>) -> Result<Vec<Located>> {
         let mut index = 0;
-        while let Some(&Located { offset, bytes, whereabouts, .. }) = located.get(index) {
-            if let Whereabouts::Page(page) = whereabouts {
+        while let Some(&Located { offset, bytes, location, .. }) = located.get(index) {
+            if let DataLocation::Page(page) = location {
                 match self.page(stream, page).await {
                     Ok(items) => {
                         let mut inner = Vec::new();
@@ -287,7 +287,7 @@ impl Container {
         stream: StreamId,
         number: ObjectNumber,
     ) -> Result<ObjectName> {
-        let maker = state.shelves().get(&stream).and_then(|shelf| shelf.maker(number));
+        let maker = state.shelves().get(&stream).and_then(|tiering_queue| tiering_queue.maker(number));
         let maker = maker.ok_or_else(|| Error::NotFound(format!("stream {stream}")))?;
         Ok(ObjectName { container: self.id, stream, number, maker })
     }

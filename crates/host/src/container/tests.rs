@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::Room;
+use anabranch_ledger::LogSpace;
 use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId, StreamId};
 use bytes::{Bytes, BytesMut};
 
@@ -69,7 +69,7 @@ fn a_block_that_is_flipped_short_or_misplaced_is_damage() {
 fn throttled(drain_bytes_per_ms: u64) -> (u64, u64) {
     #[expect(clippy::disallowed_methods, reason = "only differences from it are used")]
     let start = Instant::now();
-    let mut room = Room { free_bytes: 1_000_000_000, total_bytes: 1_000_000_000, ..Room::default() };
+    let mut room = LogSpace { free_bytes: 1_000_000_000, total_bytes: 1_000_000_000, ..LogSpace::default() };
     let (mut throttle, mut last_second_bytes, mut least_bytes) = (Throttle::new(start), 0, u64::MAX);
     for ms in 0..60_000 {
         throttle.update(start + Duration::from_millis(ms), room, 0.0, [Some(10_000), None]);
@@ -103,7 +103,7 @@ fn room_that_snapshots_hold_slows_no_writer_and_writes_still_stop_with_as_much_t
     #[expect(clippy::disallowed_methods, reason = "no time passes")]
     let now = Instant::now();
     let rate = |free_bytes, snapshot_bytes| {
-        let room = Room { free_bytes, total_bytes: 64_000, snapshot_bytes, ..Room::default() };
+        let room = LogSpace { free_bytes, total_bytes: 64_000, snapshot_bytes, ..LogSpace::default() };
         let mut throttle = Throttle::new(now);
         throttle.update(now, room, 0.0, [None, None]);
         throttle.bytes_per_s()

@@ -15,7 +15,7 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::Room;
+use anabranch_ledger::LogSpace;
 
 use super::admission::Class;
 use crate::tuning::{
@@ -40,7 +40,7 @@ impl Throttle {
     }
 
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
-    pub fn update(&mut self, now: Instant, room: Room, index_use: f64, wanted: Wanted) -> bool {
+    pub fn update(&mut self, now: Instant, room: LogSpace, index_use: f64, wanted: Wanted) -> bool {
         let rate = allowed_rate(room, index_use);
         match rate {
             // Limiting begins with full savings. A sender that waited before an answer had told it why would make a detour.
@@ -103,7 +103,7 @@ impl Throttle {
 }
 
 /// In bytes a second, or `None` if there is no limit.
-fn allowed_rate(room: Room, index_use: f64) -> Option<f64> {
+fn allowed_rate(room: LogSpace, index_use: f64) -> Option<f64> {
     let (free_bytes, total_bytes) = (room.free_bytes as f64, (room.total_bytes as f64).max(1.0));
     let index_free = 1.0 - index_use;
     if (free_bytes / total_bytes).min(index_free) < STOPPED_BELOW {

@@ -23,7 +23,7 @@ use super::core::Core;
 use super::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
 use super::uploads::Uploads;
 use crate::Settings;
-use crate::state::{Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered, Whereabouts};
+use crate::state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MANIFEST_PATIENCE, MOST_EARLINESS, POLL_INTERVAL,
     SMALLEST_OBJECT_SHARE, SPOT_CHECK_LASTS,
@@ -202,12 +202,12 @@ fn due(
     let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
     let index_is_crowded = is_index_crowded(state, settings);
     cursors.retain(|stream, _| state.shelves().contains_key(stream));
-    state.shelves().iter().filter_map(move |(&stream, shelf)| {
+    state.shelves().iter().filter_map(move |(&stream, tiering_queue)| {
         let cursor = cursors
             .entry(stream)
-            .or_insert_with(|| Cursor::at((Lsn(0), shelf.next_object()), &container.env));
+            .or_insert_with(|| Cursor::at((Lsn(0), tiering_queue.next_object()), &container.env));
         let held = core.bypass.waiting(stream, now);
-        let logged = shelf.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes);
+        let logged = tiering_queue.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes);
         let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
             let is_old = now
                 >= *cursor.waiting_since.get_or_insert(now)
@@ -295,8 +295,8 @@ async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft:
             container.tiering_turns.wait(std::mem::take(&mut bytes_since_turn)).await;
         }
     };
-    let place = |copy: &Located| match copy.whereabouts {
-        Whereabouts::Log { lsn, at } => (lsn, at),
+    let place = |copy: &Located| match copy.location {
+        DataLocation::Log { lsn, at } => (lsn, at),
         _ => unreachable!("what is tiered is in the log, and its pages have been opened"),
     };
     let mut copies = container.open_log_pages(plan.copies.clone()).await?;

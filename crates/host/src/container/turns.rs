@@ -11,13 +11,13 @@ use tokio::sync::Mutex;
 use super::reader_lines::ReaderLines;
 use crate::tuning::{LEAST_BULK_BYTES_PER_S, LONGEST_TURN_BYTES, STEP_BYTES};
 
-pub(crate) struct Turns {
+pub(crate) struct BulkScheduler {
     env: Env,
     left_bytes: Mutex<u64>,
     readers: ReaderLines,
 }
 
-impl Turns {
+impl BulkScheduler {
     pub fn new(env: &Env) -> Self {
         Self { env: env.clone(), left_bytes: Mutex::new(0), readers: ReaderLines::default() }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Offset, Resource, Result, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
@@ -107,7 +107,7 @@ impl Container {
             let stream = core.state().segment(segment)?.stream;
             let limit = core.limits().of(client, Resource::NamedWriters);
             if core.state().marks().named.validate(client, (stream, name), change, limit)? {
-                core.propose(Record::ChangeWriter { client, stream, name, change }, Urgency::Data);
+                core.propose(Record::ChangeWriter { client, stream, name, change }, SpaceClass::Data);
             }
             let named = &core.state().marks().named;
             let counter = match change {
@@ -125,6 +125,6 @@ impl Container {
         if self.is_read_only {
             return Err(Salvage::refusal());
         }
-        self.durably(Urgency::Data, |core| core.require_room_for_data().map(|()| act(core))).await?
+        self.durably(SpaceClass::Data, |core| core.require_room_for_data().map(|()| act(core))).await?
     }
 }

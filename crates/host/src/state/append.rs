@@ -24,7 +24,7 @@ use crate::access::unchecked;
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;
 
-pub(crate) struct Verdict {
+pub(crate) struct AppendDecision {
     /// `None` if the append is not stored.
     pub record: Option<Record>,
     /// True once the record, or else a barrier, is durable.
@@ -58,12 +58,12 @@ impl State {
         events: &[u8],
         limits: &Limits,
         saw: impl FnMut(KeyHash),
-    ) -> Result<Verdict> {
+    ) -> Result<AppendDecision> {
         let (id, (_, keys)) = (append.segment, self.destination(append)?);
         let verdict = match append.source {
             Source::Pulled { piece, from, to } => {
                 let record = self.is_pulled_to(piece, from).then_some(Record::Pulled { piece, through: to });
-                let verdict = Verdict { record, outcome: shadow_outcome(to, false) };
+                let verdict = AppendDecision { record, outcome: shadow_outcome(to, false) };
                 if events == LOSS_MARKER {
                     return Ok(verdict);
                 }
@@ -111,12 +111,12 @@ impl State {
         event_count: u64,
         (within, at): (ObjectNumber, u32),
         limits: &Limits,
-    ) -> Option<Verdict> {
+    ) -> Option<AppendDecision> {
         if let Source::Pulled { piece, from, to } = append.source {
             let run = self.run_pulled_to(piece, from).filter(|run| run.logged.is_empty())?;
             let extent = Extent { start: run.length, bytes: append.bytes, within, at };
             let record = Record::PulledIntoObject { piece, through: to, extent };
-            return Some(Verdict { record: Some(record), outcome: shadow_outcome(to, false) });
+            return Some(AppendDecision { record: Some(record), outcome: shadow_outcome(to, false) });
         }
         self.destination(append).ok()?;
         if let Source::Writer(sequenced) = &append.source {
@@ -125,7 +125,7 @@ impl State {
                 .ok()?;
             let Some(Record::Append { segment, mark }) = verdict.record else { return None };
             let record = Record::AppendInObject { segment, mark, object: within, at, bytes: append.bytes };
-            return Some(Verdict { record: Some(record), outcome: verdict.outcome });
+            return Some(AppendDecision { record: Some(record), outcome: verdict.outcome });
         }
         let (shadow, offset) = append.shadow()?;
         self.require_room_for_shadow(append, limits).ok()?;
@@ -135,7 +135,9 @@ impl State {
             Record::Detour { keys, .. } => Record::DetourInObject { shadow, client, keys, extent },
             _ => Record::Bypassed { shadow, client, extent },
         });
-        self.shadow(shadow).is_none_or(|run| run.logged.is_empty()).then_some(Verdict { record, ..verdict })
+        self.shadow(shadow)
+            .is_none_or(|run| run.logged.is_empty())
+            .then_some(AppendDecision { record, ..verdict })
     }
 
     /// `count_events` checks the events, and is called only if they are to be stored.
@@ -146,14 +148,14 @@ impl State {
         append: &Sequenced,
         limits: &Limits,
         count_events: impl FnOnce() -> Result<u64>,
-    ) -> Result<Verdict> {
+    ) -> Result<AppendDecision> {
         let segment = self.segment(id)?;
         let (named, stream, sealed) = (&self.marks.named, segment.stream, segment.is_sealed());
         let counter = match self.outcome_unless_stored((stream, id), sealed, caller, append)? {
             Outcome::Mark(mark) if !sealed && (append.previous..append.first).contains(&mark.sequence) => {
                 mark.counter
             }
-            outcome => return Ok(Verdict { record: None, outcome }),
+            outcome => return Ok(AppendDecision { record: None, outcome }),
         };
         let mut displaces_others = false;
         if let WriterId::Named(name, _) = append.writer {
@@ -170,7 +172,7 @@ impl State {
         let record = Record::Append { segment: id, mark };
         let counter = counter.map(|before| Counter { stored: before.stored + events, ..before });
         let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter });
-        Ok(Verdict { record: Some(record), outcome })
+        Ok(AppendDecision { record: Some(record), outcome })
     }
 
     pub(super) fn outcome_unless_stored(
@@ -218,22 +220,22 @@ impl State {
         Ok(Outcome::Mark(Mark { sequence: mark.max(append.acknowledged), sealed, stored: false, counter }))
     }
 
-    fn judge_shadow(&self, append: &Append) -> Verdict {
+    fn judge_shadow(&self, append: &Append) -> AppendDecision {
         let (shadow, offset) = append.shadow().expect("it is a shadow's append");
         if self.open_transactions.has_ended(shadow.txn) {
-            return Verdict { record: None, outcome: Outcome::Ended };
+            return AppendDecision { record: None, outcome: Outcome::Ended };
         }
         let length = Offset(self.shadow(shadow).map_or(0, |run| run.length));
         let sealed = self.segments.get(&shadow.origin).is_some_and(SegmentState::is_sealed);
         if length != offset {
-            return Verdict { record: None, outcome: shadow_outcome(length, sealed) };
+            return AppendDecision { record: None, outcome: shadow_outcome(length, sealed) };
         }
         let client = append.caller.client;
         let record = match append.source {
             Source::Detour { keys, .. } if length == Offset(0) => Record::Detour { shadow, client, keys },
             _ => Record::Shadow { shadow, client },
         };
-        Verdict { record: Some(record), outcome: shadow_outcome(length + append.bytes.into(), sealed) }
+        AppendDecision { record: Some(record), outcome: shadow_outcome(length + append.bytes.into(), sealed) }
     }
 
     pub(super) fn append(&mut self, id: SegmentId, mark: &MarkUpdate, body: BodyPlace) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anabranch_model::{CommitNumber, Offset};
 use serde::{Deserialize, Serialize};
 
-use super::{Located, ObjectNumber, Whereabouts};
+use super::{DataLocation, Located, ObjectNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Archived {
@@ -70,13 +70,13 @@ pub(crate) fn locate_in(archive: &[Archived], range: &Range<Offset>, found: &mut
     let first = archive.partition_point(|item| item.end() <= range.start);
     found.extend(archive[first..].iter().take_while(|item| item.start < range.end).map(|item| {
         let (offset, end) = (item.start.max(range.start), item.end().min(range.end));
-        let (commit, whereabouts) = match item.holder {
+        let (commit, location) = match item.holder {
             Holder::Events { object, at, commit } => {
-                (commit, Whereabouts::Object { object, at: u64::from(at) + (offset - item.start) })
+                (commit, DataLocation::Object { object, at: u64::from(at) + (offset - item.start) })
             }
-            Holder::Page(page) => (None, Whereabouts::Page(page)),
+            Holder::Page(page) => (None, DataLocation::Page(page)),
         };
-        Located { offset, bytes: end - offset, commit, whereabouts }
+        Located { offset, bytes: end - offset, commit, location }
     }));
 }
 

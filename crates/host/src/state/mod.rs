@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::{BodyPlace, Machine};
+use anabranch_ledger::{BodyPlace, StateMachine};
 use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{
     ClientId, Error, KeyRange, Lsn, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId,
@@ -34,7 +34,7 @@ use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::append::Verdict;
+pub(crate) use self::append::AppendDecision;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
 pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};
@@ -42,10 +42,10 @@ use self::marks::{MarkUpdate, Marks};
 use self::merges::{Pull, Step};
 use self::number_pages::is_hidden;
 pub(crate) use self::number_pages::visible_stream;
+pub(crate) use self::run::{DataLocation, Located, ObjectNumber};
 use self::run::{Extent, RunId, Runs};
-pub(crate) use self::run::{Located, ObjectNumber, Whereabouts};
 pub(crate) use self::segment::SegmentState;
-pub(crate) use self::shelf::Shelf;
+pub(crate) use self::shelf::TieringQueue;
 pub(crate) use self::tiering::{Plan, Tiered};
 
 /// Detours are tiered and throttled as if they were all of this stream, which does not exist. So their holder need not
@@ -68,7 +68,7 @@ pub(crate) struct State {
     detour_keys: BTreeMap<ShadowKey, KeyRange>,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
-    shelves: BTreeMap<StreamId, Shelf>,
+    shelves: BTreeMap<StreamId, TieringQueue>,
     marks: Marks,
     /// Every order up to this one has been accepted.
     obeyed: OrderNumber,
@@ -210,7 +210,7 @@ pub(crate) enum Record {
     },
 }
 
-impl Machine for State {
+impl StateMachine for State {
     const VERSION: u8 = CONTAINER_LOG.version;
     type Record = Record;
 
@@ -299,7 +299,7 @@ impl State {
         self.stream_names.get(&stream) == Some(name)
     }
 
-    pub fn shelves(&self) -> &BTreeMap<StreamId, Shelf> {
+    pub fn shelves(&self) -> &BTreeMap<StreamId, TieringQueue> {
         &self.shelves
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_model::{OrderNumber, SegmentId, StreamId};
-use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
+use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied};
 
 use super::number_pages::hidden_stream;
 use super::{SegmentState, ShadowKey, State, Step};
@@ -19,9 +19,9 @@ impl State {
         self.lengths.iter().any(|(order, ..)| orders.binary_search(order).is_ok())
     }
 
-    pub fn results(&self) -> Obeyed {
+    pub fn results(&self) -> OrdersApplied {
         let waiting = BTreeSet::from_iter(self.steps.keys().map(|&(_, order)| order));
-        Obeyed {
+        OrdersApplied {
             through: self.obeyed,
             waiting: Vec::from_iter(waiting),
             lengths: self.lengths.iter().copied().collect(),

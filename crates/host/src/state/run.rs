@@ -28,11 +28,11 @@ pub(crate) struct Located {
     pub offset: Offset,
     pub bytes: u64,
     pub commit: Option<CommitNumber>,
-    pub whereabouts: Whereabouts,
+    pub location: DataLocation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Whereabouts {
+pub(crate) enum DataLocation {
     Log {
         lsn: Lsn,
         at: u64,
@@ -86,8 +86,8 @@ impl Run {
         found: &mut Vec<Located>,
     ) {
         found.extend(clip(&self.tiered, range).map(|(start, bytes, extent)| {
-            let whereabouts = Whereabouts::Object { object: extent.within, at: extent.place_of(start) };
-            Located { offset: base + start, bytes, commit, whereabouts }
+            let location = DataLocation::Object { object: extent.within, at: extent.place_of(start) };
+            Located { offset: base + start, bytes, commit, location }
         }));
         found.extend(locate_logged(&self.logged, range, |start| base + start, commit));
     }
@@ -112,13 +112,13 @@ pub(super) fn locate_logged(
     commit: Option<CommitNumber>,
 ) -> impl Iterator<Item = Located> {
     clip(extents, range).map(move |(start, bytes, extent)| {
-        let whereabouts = match extent.within {
-            InLog::Events(lsn) => Whereabouts::Log { lsn, at: extent.place_of(start) },
+        let location = match extent.within {
+            InLog::Events(lsn) => DataLocation::Log { lsn, at: extent.place_of(start) },
             InLog::Page { lsn, bytes, .. } => {
-                Whereabouts::LogPage(LogPage { lsn, at: extent.at, bytes, start })
+                DataLocation::LogPage(LogPage { lsn, at: extent.at, bytes, start })
             }
         };
-        Located { offset: offset_of(start), bytes, commit, whereabouts }
+        Located { offset: offset_of(start), bytes, commit, location }
     })
 }
 

@@ -14,7 +14,7 @@ use super::ObjectNumber;
 use crate::tuning::MOST_SHADOWS_PER_OBJECT;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Shelf {
+pub(crate) struct TieringQueue {
     /// The entries with bytes of this stream that are not tiered. Dropped shadows still count.
     backlog: VecDeque<Logged>,
     backlog_bytes: u64,
@@ -39,7 +39,7 @@ impl Logged {
     }
 }
 
-impl Shelf {
+impl TieringQueue {
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog_bytes
     }
@@ -127,11 +127,11 @@ mod tests {
     #[test]
     fn many_small_shadows_fill_an_object_but_as_many_small_appends_do_not() {
         let batch = |are_shadows| {
-            let mut shelf = Shelf::default();
+            let mut tiering_queue = TieringQueue::default();
             for lsn in (0..10_000).map(Lsn) {
-                shelf.note_logged(BodyPlace { lsn, offset: 0, bytes: 1 }, are_shadows);
+                tiering_queue.note_logged(BodyPlace { lsn, offset: 0, bytes: 1 }, are_shadows);
             }
-            shelf.next_batch(Lsn(0)..Lsn(10_000), 1 << 20)
+            tiering_queue.next_batch(Lsn(0)..Lsn(10_000), 1 << 20)
         };
         assert_eq!(batch(true), Some((Lsn(0)..Lsn(MOST_SHADOWS_PER_OBJECT.into()), 1 << 20)));
         assert_eq!(batch(false), Some((Lsn(0)..Lsn(10_000), 10_000)));

@@ -133,10 +133,10 @@ impl State {
     }
 
     pub(super) fn note_tiered(&mut self, tiered: &Tiered) {
-        let Some(shelf) = self.shelves.get_mut(&tiered.stream) else { return };
-        shelf.note_tiered(tiered.before);
+        let Some(tiering_queue) = self.shelves.get_mut(&tiered.stream) else { return };
+        tiering_queue.note_tiered(tiered.before);
         let Some((object, maker)) = tiered.object else { return };
-        shelf.add_object(object, maker);
+        tiering_queue.add_object(object, maker);
 
         let mut at = 0;
         for (run, range) in &tiered.runs {
@@ -156,6 +156,6 @@ impl State {
 
     /// The oldest entry whose body is still needed.
     pub fn oldest_body(&self) -> Option<Lsn> {
-        self.shelves.values().filter_map(super::Shelf::oldest_entry).min()
+        self.shelves.values().filter_map(super::TieringQueue::oldest_entry).min()
     }
 }

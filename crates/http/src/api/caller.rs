@@ -86,7 +86,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         };
         assert_eq!(
             settings.credentials.is_some(),
-            gateway.env.is_shielded(),
+            gateway.env.is_secure(),
             "no one gets the node's own rights"
         );
         let client =

@@ -43,7 +43,7 @@ struct Gateway {
 
 /// `host` is where this host takes clients.
 pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
-    let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
+    let quotas = env.is_secure().then(|| QuotaStore::follow(env, registry.clone()));
     let registry = registry.clone();
     let cluster = async move { registry.cluster().await }.boxed().shared();
     // It is asked for now, since requests must be served while the registry is away.

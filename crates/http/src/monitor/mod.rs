@@ -5,7 +5,7 @@ mod exposition;
 
 use std::sync::Arc;
 
-use anabranch_platform::{Checkup, Env, Metric, Timing};
+use anabranch_platform::{Env, HealthReport, Metric, Timing};
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -70,7 +70,7 @@ pub fn routes(env: &Env, lookout: Option<Arc<Lookout>>) -> Router {
 
 /// For a role that is ready once it listens, and whose metrics name nothing, so that they need no token.
 pub fn plain_routes(env: &Env) -> Router {
-    env.vitals().examine_with(|| Some(Checkup::default()));
+    env.metrics().examine_with(|| Some(HealthReport::default()));
     checks().route("/metrics", get(metrics)).with_state(Monitor { env: env.clone(), lookout: None })
 }
 
@@ -82,22 +82,22 @@ fn checks() -> Router<Monitor> {
 }
 
 async fn readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
-    match monitor.env.vitals().examine().obstacles.as_slice() {
+    match monitor.env.metrics().examine().obstacles.as_slice() {
         [] => (StatusCode::OK, "ready\n".into()),
         obstacles => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", obstacles.join("; "))),
     }
 }
 
 async fn metrics(State(Monitor { env, lookout }): State<Monitor>) -> impl IntoResponse {
-    let (checkup, mut counts) = (env.vitals().examine(), env.vitals().counts());
-    let leads = checkup.readings.iter().any(|it| it.metric == Metric::LEADING && it.value == 1);
+    let (health_report, mut counts) = (env.metrics().examine(), env.metrics().counts());
+    let leads = health_report.readings.iter().any(|it| it.metric == Metric::LEADING && it.value == 1);
     let mut exposition = Exposition::default();
-    exposition.extend([READY.is(checkup.obstacles.is_empty())]);
-    exposition.extend(checkup.readings);
+    exposition.extend([READY.is(health_report.obstacles.is_empty())]);
+    exposition.extend(health_report.readings);
     ALARMING.into_iter().for_each(|event| *counts.entry(event).or_default() += 0);
     exposition.extend(counts.into_iter().map(|(event, count)| OCCURRENCES.is(count).of("what", event)));
     for (timing, metric) in TIMINGS {
-        exposition.add_histogram(metric, &env.vitals().latencies(timing));
+        exposition.add_histogram(metric, &env.metrics().latencies(timing));
     }
     if let Some(lookout) = lookout.filter(|_| leads)
         && let Ok(view) = lookout.view().await

@@ -83,7 +83,8 @@ impl Lookout {
 
     async fn ask<C: Call>(&self, request: C) -> Result<C::Reply> {
         let connect = async || {
-            let settings = PeerSettings { cluster: Some(self.registry.cluster().await?), patience: PATIENCE };
+            let settings =
+                PeerSettings { cluster: Some(self.registry.cluster().await?), rpc_timeout: PATIENCE };
             Ok::<_, Error>(Peers::new(&self.env, settings))
         };
         let ask = async move {

@@ -1,7 +1,7 @@
 use anabranch_model::{BootId, LedgerNumber, Lineage};
 use anabranch_wire::calls::log_server::Identity;
 
-use super::Standing::{Believable, Damaged, Doubtful, Unrestarted};
+use super::ReplicaTrust::{Believable, Damaged, Doubtful, Unrestarted};
 use super::*;
 
 const BOUND: Identity = Identity { boot: BootId(1), lineage: Lineage(1) };
@@ -16,8 +16,8 @@ fn ledger(copies: usize, members: usize) -> Ledger {
 }
 
 /// The first members give these answers, and the rest none.
-fn evidence<'a>(ledger: &'a Ledger, answers: &[(Standing, u64)]) -> Evidence<'a> {
-    let mut evidence = Evidence::new(ledger, Lsn(0));
+fn evidence<'a>(ledger: &'a Ledger, answers: &[(ReplicaTrust, u64)]) -> FenceReplies<'a> {
+    let mut evidence = FenceReplies::new(ledger, Lsn(0));
     for (number, &(standing, end)) in answers.iter().enumerate() {
         let identity = match standing {
             Unrestarted => BOUND,
@@ -41,7 +41,7 @@ fn evidence<'a>(ledger: &'a Ledger, answers: &[(Standing, u64)]) -> Evidence<'a>
 }
 
 /// Where a ledger ends, at once and after the wait.
-fn ends(copies: usize, members: usize, answers: &[(Standing, u64)]) -> [Option<u64>; 2] {
+fn ends(copies: usize, members: usize, answers: &[(ReplicaTrust, u64)]) -> [Option<u64>; 2] {
     let ledger = ledger(copies, members);
     [false, true].map(|believe| evidence(&ledger, answers).unsettled(believe).map(|entries| entries.end.0))
 }
@@ -104,7 +104,7 @@ fn a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for() {
 }
 
 /// Where a ledger of three ends, with no wait, once the members in `lost` are declared so and have been asked.
-fn end_without(lost: &[usize], answers: &[(Standing, u64)]) -> Option<u64> {
+fn end_without(lost: &[usize], answers: &[(ReplicaTrust, u64)]) -> Option<u64> {
     let ledger = ledger(3, 3);
     let mut evidence = evidence(&ledger, answers);
     evidence.set_declared_lost(lost.iter().map(|number| name(*number)).collect());

@@ -11,7 +11,7 @@ fn servers(words: &str) -> Vec<Candidate> {
             identity: Identity { boot: BootId(1), lineage: Lineage(1) },
         },
         machine: word[..1].parse().unwrap(),
-        room: Room {
+        room: LogSpace {
             free_bytes: if word.ends_with('#') { 0 } else { 100 },
             total_bytes: 100,
             budget_bytes: 200,

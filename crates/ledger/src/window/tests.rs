@@ -3,7 +3,7 @@ use anabranch_wire::calls::log_server::Identity;
 
 use super::*;
 
-const ROOMY: Room = Room {
+const ROOMY: LogSpace = LogSpace {
     free_bytes: 1 << 30,
     total_bytes: 1 << 30,
     budget_bytes: 1 << 31,
@@ -11,7 +11,7 @@ const ROOMY: Room = Room {
     control_bytes: 1 << 30,
     snapshot_bytes: 0,
 };
-const FULL: Room = Room { free_bytes: 0, ..ROOMY };
+const FULL: LogSpace = LogSpace { free_bytes: 0, ..ROOMY };
 const OLD: LedgerNumber = LedgerNumber(1);
 const NEW: LedgerNumber = LedgerNumber(2);
 
@@ -28,7 +28,7 @@ fn name(server: char) -> NodeName {
 
 fn window_of(entries: usize, max_lag_bytes: u64) -> Window {
     let mut window = Window::new(&ledger(OLD, Lsn(0), "abc"), vec![ROOMY; 3], max_lag_bytes);
-    (0..entries).for_each(|_| _ = window.append(Bytes::new(), Bytes::new(), Urgency::Data));
+    (0..entries).for_each(|_| _ = window.append(Bytes::new(), Bytes::new(), SpaceClass::Data));
     window
 }
 
@@ -71,11 +71,11 @@ fn a_slow_third_copy_is_left_behind_before_it_exhausts_memory() {
 #[test]
 fn an_unacknowledged_entry_is_as_urgent_as_any_behind_it() {
     let window = &mut window_of(2, u64::MAX);
-    window.append(Bytes::new(), Bytes::new(), Urgency::Relief);
-    window.append(Bytes::new(), Bytes::new(), Urgency::Data);
+    window.append(Bytes::new(), Bytes::new(), SpaceClass::Relief);
+    window.append(Bytes::new(), Bytes::new(), SpaceClass::Data);
     store(window, OLD, "ab", 0);
     let urgencies = [0, 1, 2, 3].map(|lsn| window.entry(Lsn(lsn)).unwrap().1);
-    assert_eq!(urgencies, [Urgency::Data, Urgency::Relief, Urgency::Relief, Urgency::Data]);
+    assert_eq!(urgencies, [SpaceClass::Data, SpaceClass::Relief, SpaceClass::Relief, SpaceClass::Data]);
 }
 
 #[test]
@@ -83,24 +83,25 @@ fn a_member_that_lags_may_use_the_reserve_once_relief_needs_it_for_a_quorum() {
     let window = &mut window_of(1, u64::MAX);
     store(window, OLD, "ab", 0);
     window.follower(OLD, &name('b')).unwrap().set_health(Health::OutOfTouch);
-    assert_eq!(window.entry(Lsn(0)).unwrap().1, Urgency::Data);
-    window.append(Bytes::new(), Bytes::new(), Urgency::Relief);
-    assert_eq!(window.entry(Lsn(0)).unwrap().1, Urgency::Relief);
+    assert_eq!(window.entry(Lsn(0)).unwrap().1, SpaceClass::Data);
+    window.append(Bytes::new(), Bytes::new(), SpaceClass::Relief);
+    assert_eq!(window.entry(Lsn(0)).unwrap().1, SpaceClass::Relief);
 }
 
 #[test]
 fn a_new_owner_of_a_full_log_has_no_room_for_data_that_would_sink_into_the_reserve() {
-    let allowance = |rooms: [Room; 3]| Window::new(&ledger(OLD, Lsn(0), "abc"), rooms.into(), 0).allowance(0);
+    let allowance =
+        |rooms: [LogSpace; 3]| Window::new(&ledger(OLD, Lsn(0), "abc"), rooms.into(), 0).allowance(0);
     assert!(allowance([ROOMY, ROOMY, ROOMY]).is_some());
     assert_eq!(allowance([FULL, ROOMY, ROOMY]), None);
 }
 
 #[test]
 fn all_the_data_that_is_allowed_could_be_stored_twice() {
-    let room = Room { free_bytes: 100_000, total_bytes: 150_000, ..ROOMY };
+    let room = LogSpace { free_bytes: 100_000, total_bytes: 150_000, ..ROOMY };
     for unsent_bytes in (0..room.free_bytes).step_by(1000) {
         let mut window = Window::new(&ledger(OLD, Lsn(0), "abc"), vec![room; 3], 0);
-        window.append(Bytes::new(), vec![0; 5000].into(), Urgency::Data);
+        window.append(Bytes::new(), vec![0; 5000].into(), SpaceClass::Data);
         let allowed = window.allowance(unsent_bytes);
         assert!(allowed.is_none_or(|bytes| 2 * (5000 + unsent_bytes + bytes) <= room.free_bytes));
         assert!(allowed.is_some() || unsent_bytes > 10_000);

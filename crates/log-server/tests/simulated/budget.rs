@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anabranch_model::{LedgerNumber, Lsn};
-use anabranch_wire::calls::log_server::{Entry, LogStart, Stored, Survey, Urgency};
+use anabranch_wire::calls::log_server::{Entry, GetReplicaStatus, LogStart, SpaceClass, Stored};
 
 use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, with_server};
 
-const CONTROL: Pen = Pen { urgency: Urgency::Control, ..PEN };
-const RELIEF: Pen = Pen { urgency: Urgency::Relief, ..PEN };
+const CONTROL: Pen = Pen { urgency: SpaceClass::Control, ..PEN };
+const RELIEF: Pen = Pen { urgency: SpaceClass::Relief, ..PEN };
 
 #[test]
 fn each_urgency_goes_deeper_into_the_reserve_and_truncation_frees_it_all() {
@@ -46,7 +46,7 @@ fn room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve() {
         let snapshot_bytes = BUDGET_BYTES / 5;
         rig.append(PEN, 0).await;
         let usual = rig.survey(PEN, 0).await.room;
-        let survey = Survey { snapshot_bytes, ..Survey::of(PEN.log) };
+        let survey = GetReplicaStatus { snapshot_bytes, ..GetReplicaStatus::of(PEN.log) };
         assert_eq!(
             rig.peer.call(&survey).await.unwrap().room.total_bytes,
             usual.total_bytes - snapshot_bytes
@@ -67,7 +67,12 @@ fn copies_that_a_roll_has_left_behind_take_no_room_once_the_owner_says_so() {
         let once_bytes = rig.survey(PEN, 0).await.room.free_bytes;
         rig.store(rolled, 5..60).await;
         let later_ledgers = vec![LogStart { ledger: rolled.ledger, lsn: rolled.first }];
-        let room = rig.peer.call(&Survey { later_ledgers, ..Survey::of(PEN.log) }).await.unwrap().room;
+        let room = rig
+            .peer
+            .call(&GetReplicaStatus { later_ledgers, ..GetReplicaStatus::of(PEN.log) })
+            .await
+            .unwrap()
+            .room;
         assert!(room.free_bytes + 2 * FILE_BYTES >= once_bytes, "{room:?} of {once_bytes}");
 
         let end = rig.fill(rolled, 60).await;
@@ -85,7 +90,7 @@ fn a_copy_that_is_left_behind_on_its_way_to_the_disk_is_never_held() {
         rig.disk.stall(true);
         let late = rig.append(PEN, 1);
         let later_ledgers = vec![LogStart { ledger: LedgerNumber(2), lsn: Lsn(1) }];
-        rig.peer.call(&Survey { later_ledgers, ..Survey::of(PEN.log) }).await.unwrap();
+        rig.peer.call(&GetReplicaStatus { later_ledgers, ..GetReplicaStatus::of(PEN.log) }).await.unwrap();
         rig.disk.stall(false);
         late.await;
         assert_eq!(rig.read(PEN, 0..2).await, PEN.entries(0..1));
@@ -163,7 +168,8 @@ fn the_smaller_its_snapshot_the_fewer_files_a_quiet_log_may_keep_alive() {
             rig.settings.budget_bytes = 200 * FILE_BYTES;
             assert!(rig.power_cycle().await);
             let start = LogStart { ledger: QUIET.ledger, lsn: Lsn(0) };
-            let (survey, mut round) = (Survey { start, snapshot_bytes, ..Survey::of(QUIET.log) }, 0);
+            let (survey, mut round) =
+                (GetReplicaStatus { start, snapshot_bytes, ..GetReplicaStatus::of(QUIET.log) }, 0);
             while rig.peer.call(&survey).await.unwrap().pinned_before.is_none() {
                 rig.store(QUIET, round..round + 1).await;
                 rig.store(PEN, round * 7..(round + 1) * 7).await;
@@ -183,7 +189,7 @@ fn whoever_pins_the_oldest_files_of_a_filling_server_is_asked_to_truncate() {
         rig.store(PEN, 0..50).await;
         assert_eq!(rig.survey(QUIET, 0).await.pinned_before, None);
         let end = rig.fill(PEN, 50).await;
-        rig.store(Pen { urgency: Urgency::Relief, ..QUIET }, 1..2).await;
+        rig.store(Pen { urgency: SpaceClass::Relief, ..QUIET }, 1..2).await;
         assert_eq!(rig.survey(QUIET, 0).await.pinned_before, Some(Lsn(1)));
         assert_eq!(rig.survey(QUIET, 1).await.pinned_before, None);
         let asked = rig.survey(PEN, 0).await.pinned_before.unwrap();

@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::{ContainerId, LedgerNumber, LogId, Lsn, OwnerEpoch};
-use anabranch_wire::calls::log_server::{Entry, LogStart, Stored, Survey, Urgency};
+use anabranch_wire::calls::log_server::{Entry, GetReplicaStatus, LogStart, SpaceClass, Stored};
 use fastrand::Rng;
 use futures::FutureExt;
 
 use crate::rig::{FILE_BYTES, PEN, Pen, Rig, with_server};
 
 const ROUNDS: u64 = 12;
-const CONTROLLER: Pen = Pen { log: LogId::Controller, urgency: Urgency::Relief, ..PEN };
+const CONTROLLER: Pen = Pen { log: LogId::Controller, urgency: SpaceClass::Relief, ..PEN };
 
 /// One ledger, as its owner knows it.
 struct Model {
@@ -46,7 +46,7 @@ impl Model {
         self.promised.retain(|&lsn, _| lsn >= start);
         rig.record_start(self.pen, start).await;
         let start = LogStart { ledger: self.pen.ledger, lsn: Lsn(start) };
-        rig.peer.call(&Survey { start, ..Survey::of(self.pen.log) }).await.ok();
+        rig.peer.call(&GetReplicaStatus { start, ..GetReplicaStatus::of(self.pen.log) }).await.ok();
     }
 }
 
@@ -65,7 +65,7 @@ impl Run {
         let take_over = async {
             loop {
                 let is_stored = controller.append(rig, others_rng.usize(..9000)).await;
-                let room = rig.peer.call(&Survey::of(LogId::Controller)).await.map(|it| it.room);
+                let room = rig.peer.call(&GetReplicaStatus::of(LogId::Controller)).await.map(|it| it.room);
                 if !is_stored || (room.is_ok_and(|it| it.control_bytes == 0) && others_rng.u8(..4) == 0) {
                     let first = controller.promised.keys().next().copied().unwrap_or(controller.next);
                     controller.truncate(rig, controller.next.min(first + others_rng.u64(1..6))).await;
@@ -91,7 +91,10 @@ impl Run {
                         open.promised.retain(|&lsn, _| lsn < first.0);
                         ledgers.push(Model::new(pen));
                         let later_ledgers = vec![LogStart { ledger, lsn: first }];
-                        rig.peer.call(&Survey { later_ledgers, ..Survey::of(pen.log) }).await.ok();
+                        rig.peer
+                            .call(&GetReplicaStatus { later_ledgers, ..GetReplicaStatus::of(pen.log) })
+                            .await
+                            .ok();
                     }
                     3..40 => {
                         let most_bytes =

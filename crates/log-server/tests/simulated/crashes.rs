@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::{LedgerNumber, Lsn};
-use anabranch_wire::calls::log_server::{Entry, Stored, Urgency};
+use anabranch_wire::calls::log_server::{Entry, SpaceClass, Stored};
 use fastrand::Rng;
 use futures::FutureExt;
 
@@ -35,7 +35,7 @@ impl Run<'_> {
         let mut replies = Vec::new();
         for pen in [PEN, QUIET] {
             let first = Lsn(round * 100);
-            let pen = Pen { ledger: LedgerNumber(round), first, urgency: Urgency::Relief, ..pen };
+            let pen = Pen { ledger: LedgerNumber(round), first, urgency: SpaceClass::Relief, ..pen };
             self.ledgers.push(Model { pen, sent: BTreeMap::new(), promised: BTreeSet::new() });
         }
         for _ in 0..self.rng.usize(..30) {

@@ -9,7 +9,8 @@ use anabranch_model::{BootId, ContainerId, Error, LedgerNumber, LogId, Lsn, Owne
 use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord, Owner};
 use anabranch_registry::{Location, Registry, embedded};
 use anabranch_wire::calls::log_server::{
-    Append, Entry, Fence, Holdings, Identity, LogStart, Parts, Read, Stored, Survey, Tail, Urgency, WriteBack,
+    Append, Entry, Fence, GetReplicaStatus, Identity, LogStart, Parts, Read, ReplicaStatus, SpaceClass,
+    Stored, Tail, WriteBack,
 };
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Node, SimulatedDisk, World};
@@ -28,7 +29,7 @@ pub struct Pen {
     pub owner: OwnerEpoch,
     pub ledger: LedgerNumber,
     pub first: Lsn,
-    pub urgency: Urgency,
+    pub urgency: SpaceClass,
     pub body_bytes: usize,
 }
 
@@ -37,7 +38,7 @@ pub const PEN: Pen = Pen {
     owner: OwnerEpoch(1),
     ledger: LedgerNumber(1),
     first: Lsn(0),
-    urgency: Urgency::Data,
+    urgency: SpaceClass::Data,
     body_bytes: 1500,
 };
 pub const QUIET: Pen = Pen { log: LogId::Controller, body_bytes: 10, ..PEN };
@@ -97,7 +98,7 @@ impl Rig {
             least_files: 4,
             ..Settings::new(name.parse().unwrap(), name.parse().unwrap(), node.address(PORT), BUDGET_BYTES)
         };
-        let patient = PeerSettings { cluster: None, patience: Duration::from_secs(5) };
+        let patient = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(5) };
         Self {
             peer: Peer::new(&world.env(), node.address(PORT), patient),
             world: world.clone(),
@@ -242,9 +243,9 @@ impl Rig {
         self.read_parts(pen, lsns, Parts::Whole, u32::MAX).await
     }
 
-    pub async fn survey(&self, pen: Pen, start: u64) -> Holdings {
+    pub async fn survey(&self, pen: Pen, start: u64) -> ReplicaStatus {
         let start = LogStart { ledger: pen.ledger, lsn: Lsn(start) };
-        self.peer.call(&Survey { start, ..Survey::of(pen.log) }).await.unwrap()
+        self.peer.call(&GetReplicaStatus { start, ..GetReplicaStatus::of(pen.log) }).await.unwrap()
     }
 
     /// Tells the registry that the log starts at this entry of the pen's ledger.
@@ -265,7 +266,7 @@ impl Rig {
         registry.swap(&pen.log, revision, &record).await.unwrap();
     }
 
-    pub async fn truncate(&self, pen: Pen, start: u64) -> Holdings {
+    pub async fn truncate(&self, pen: Pen, start: u64) -> ReplicaStatus {
         self.record_start(pen, start).await;
         self.survey(pen, start).await
     }

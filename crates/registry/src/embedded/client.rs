@@ -14,9 +14,9 @@ use futures::stream::{self, BoxStream};
 use crate::backend::check_size;
 use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A registry whose disk hangs still sends heartbeats, so patience alone would wait for ever.
+/// A registry whose disk hangs still sends heartbeats, so timeout alone would wait for ever.
 const WRITE_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Client {
@@ -26,7 +26,7 @@ pub struct Client {
 
 impl Client {
     pub fn new(env: &Env, address: Address) -> Self {
-        let settings = PeerSettings { cluster: None, patience: PATIENCE };
+        let settings = PeerSettings { cluster: None, rpc_timeout: RPC_TIMEOUT };
         Self { env: env.clone(), peer: Peer::new(env, address, settings) }
     }
 }

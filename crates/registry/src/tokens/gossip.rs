@@ -24,7 +24,7 @@ use crate::records::HostRecord;
 use crate::{Registry, Revision};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(2);
+const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TOKENS_PER_CALL: usize = 65_536;
 /// How many hosts are asked to try those that this node cannot reach.
 const GO_BETWEENS: usize = 3;
@@ -196,7 +196,7 @@ impl Gossip {
         let mut shared = link.peer.lock();
         let peer = shared.upgrade().unwrap_or_else(|| {
             // The boot implies the cluster.
-            let settings = PeerSettings { cluster: None, patience: PATIENCE };
+            let settings = PeerSettings { cluster: None, rpc_timeout: RPC_TIMEOUT };
             let peer = Peer::new(&self.env, link.host.address.clone(), settings);
             Arc::new(peer.expect_boot(link.host.boot).call_as(own).clone())
         });

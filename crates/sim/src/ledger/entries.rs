@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anabranch_ledger::{Entry, Log, Parts, Stopped, Urgency};
+use anabranch_ledger::{Entry, Log, Parts, SpaceClass, Stopped};
 use anabranch_model::Lsn;
 use bytes::{Buf, Bytes};
 
@@ -63,7 +63,7 @@ async fn write(owner: &Owner, log: &Log) -> Infallible {
             let place = owner.contest.history.lock().proposed(owner.epoch, item);
             // The item is there twice, so that one is whole on the disk wherever the journal splits the entry.
             let head = Bytes::from([item, body_bytes as u64, item].map(u64::to_be_bytes).concat());
-            let urgency = if rng.one_in(20) { Urgency::Control } else { Urgency::Data };
+            let urgency = if rng.one_in(20) { SpaceClass::Control } else { SpaceClass::Data };
             assert_eq!(log.append(head, filling(item, body_bytes).into(), urgency), Lsn(place));
             owner.check_memory(log);
         }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 
-use anabranch_ledger::{BodyPlace, Log, Machine, Parts, Preload, Replicated, Stopped, Urgency};
+use anabranch_ledger::{BodyPlace, Log, Parts, Preload, Replicated, SpaceClass, StateMachine, Stopped};
 use anabranch_model::Lsn;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ pub struct Link {
     padding: Vec<u8>,
 }
 
-impl Machine for Chain {
+impl StateMachine for Chain {
     const VERSION: u8 = 1;
     type Record = Link;
 
@@ -139,7 +139,7 @@ impl Load<'_> {
         for _ in 0..self.owner.burst(&mut self.rng) {
             if let Some(limit_bytes) = self.chain.allowance().filter(|_| self.chain.log().is_ready()) {
                 let body_bytes = self.owner.body_bytes(&mut self.rng).min(limit_bytes as usize);
-                self.propose(false, body_bytes, Urgency::Data);
+                self.propose(false, body_bytes, SpaceClass::Data);
             }
         }
         let is_releasing = self.chain.state().released > self.durably_released;
@@ -147,12 +147,12 @@ impl Load<'_> {
         let is_asked =
             self.chain.log().progress().pinned_before.is_some_and(|lsn| lsn > self.durably_released);
         if !is_releasing && (has_bodies || is_asked) && self.owner.lets_go(self.chain.log(), &mut self.rng) {
-            self.propose(true, 0, Urgency::Relief);
+            self.propose(true, 0, SpaceClass::Relief);
         }
         self.chain.flush();
     }
 
-    fn propose(&mut self, releases: bool, body_bytes: usize, urgency: Urgency) {
+    fn propose(&mut self, releases: bool, body_bytes: usize, urgency: SpaceClass) {
         let nonce = self.rng.u64(..);
         let link = Link { nonce, releases, padding: filling(nonce, self.rng.up_to(300, 8) as usize) };
         let lsn = self.chain.propose_with(link, &filling(nonce, body_bytes), urgency);

@@ -111,7 +111,7 @@ pub(crate) fn draw_settings(shape: &Shape, rng: &mut Rng) -> LogSettings {
     LogSettings {
         copies: shape.copies,
         believe_after: shape.believe_after,
-        patience: Duration::from_millis(rng.pick(&[250, 1000])),
+        rpc_timeout: Duration::from_millis(rng.pick(&[250, 1000])),
         upkeep_interval: Duration::from_millis(rng.pick(&[250, 1000])),
         repair_after: Duration::from_millis(rng.pick(&[0, 1000, 5000])),
         max_lag_bytes: rng.pick(&[4 << 10, 32 << 10, 1 << 20]),

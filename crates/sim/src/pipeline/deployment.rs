@@ -8,7 +8,7 @@ use anabranch_client::Client;
 use anabranch_ledger::Node;
 use anabranch_model::Address;
 use anabranch_platform::{Env, Listener};
-use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
+use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryBackend};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_world::World;
 use bytes::Bytes;
@@ -32,7 +32,7 @@ pub struct Deployment {
     pub cluster: Arc<Cluster>,
     pub tuning: Tuning,
     pub controllers: Vec<Arc<Process>>,
-    pub shelf: MemoryShelf,
+    pub backend: MemoryBackend,
     hosts: Mutex<Vec<Arc<Process>>>,
     file_stores: Vec<Address>,
     storage: FileStore,
@@ -44,8 +44,8 @@ impl Deployment {
     pub async fn start(world: &World, tuning: Tuning) -> Arc<Self> {
         tracing::info!(?tuning);
         let cluster = Cluster::start(world, tuning.shape.clone()).await;
-        let (shelf, storage_conditions) = (MemoryShelf::default(), Arc::default());
-        let add = |number| add_file_store(&cluster, number, &shelf, &storage_conditions);
+        let (backend, storage_conditions) = (MemoryBackend::default(), Arc::default());
+        let add = |number| add_file_store(&cluster, number, &backend, &storage_conditions);
         let file_stores: Vec<_> = (0..tuning.file_stores).map(add).collect();
         let deployment = Arc::new(Self {
             controllers: (0..CONTROLLERS).map(|number| add_controller(&cluster, number, &tuning)).collect(),
@@ -54,7 +54,7 @@ impl Deployment {
             hosts: Mutex::default(),
             cluster,
             tuning,
-            shelf,
+            backend,
             storage_conditions,
         });
         (0..deployment.tuning.hosts).for_each(|_| deployment.add_host());
@@ -71,7 +71,7 @@ impl Deployment {
 
     /// All that containers have in long-term storage.
     pub fn objects(&self) -> BTreeMap<String, Bytes> {
-        self.shelf.objects().into_iter().filter(|(name, _)| !name.contains("/badges/")).collect()
+        self.backend.objects().into_iter().filter(|(name, _)| !name.contains("/badges/")).collect()
     }
 
     pub fn host_addresses(&self) -> Vec<Address> {
@@ -86,13 +86,13 @@ impl Deployment {
         let name = format!("host-{}", self.hosts().len());
         let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
-        let shelf = self.shelf.clone();
+        let backend = self.backend.clone();
         let host = self.cluster.add(&name, move |env, registry| {
             let (node, settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
             let world = world.clone();
             // A storm loses the mount only once, so a host that starts after its return has no excuse.
-            let has_returned = world.count(VANISHED_MOUNT) > 0 && !shelf.is_swapped();
+            let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();
             async move {
                 let listener = listen(&env, &node.address).await;
                 let Err(error) =
@@ -119,7 +119,7 @@ impl Deployment {
     /// A token with every right, if the cluster is secure.
     pub(super) async fn credential_for(&self, client: &str, rng: &mut Rng) -> Option<Credential> {
         let (env, hosts) = (self.world().env(), self.host_addresses());
-        let token = env.is_shielded().then(|| draw_secret(rng))?;
+        let token = env.is_secure().then(|| draw_secret(rng))?;
         self.finish("creating a token", create_token(&env, &hosts, &token, client)).await;
         Some(Credential::bearer(&token))
     }
@@ -192,15 +192,15 @@ fn add_controller(cluster: &Cluster, number: usize, tuning: &Tuning) -> Arc<Proc
 fn add_file_store(
     cluster: &Cluster,
     number: usize,
-    shelf: &MemoryShelf,
+    backend: &MemoryBackend,
     conditions: &Arc<Mutex<Conditions>>,
 ) -> Address {
-    let (name, shelf, conditions) = (format!("files-{number}"), shelf.clone(), conditions.clone());
+    let (name, backend, conditions) = (format!("files-{number}"), backend.clone(), conditions.clone());
     let address = identify(cluster, &name).address;
     let listens_at = address.clone();
     cluster.add(&name, move |env, _| {
-        let (address, shelf, conditions) = (listens_at.clone(), shelf.clone(), *conditions.lock());
-        async move { match file_store::serve(&env, shelf, conditions, listen(&env, &address).await).await {} }
+        let (address, backend, conditions) = (listens_at.clone(), backend.clone(), *conditions.lock());
+        async move { match file_store::serve(&env, backend, conditions, listen(&env, &address).await).await {} }
     });
     address
 }

@@ -30,7 +30,7 @@ pub const REDELIVERY: Scenario = Scenario {
 async fn run(world: World) {
     let mut rng = world.rng();
     if rng.one_in(3) {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
     }
     let redelivery = Redelivery::install(&world);
     let trial = Trial::start(&world, true, &mut rng).await;

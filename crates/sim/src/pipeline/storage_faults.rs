@@ -20,8 +20,8 @@ pub(super) async fn mislead(deployment: &Deployment, within: Duration, mut rng: 
 }
 
 pub(super) fn put_right(deployment: &Deployment) {
-    deployment.shelf.mend_reads();
-    let astray = Vec::from_iter(deployment.shelf.swap_back().into_keys());
+    deployment.backend.mend_reads();
+    let astray = Vec::from_iter(deployment.backend.swap_back().into_keys());
     assert!(astray.is_empty(), "{astray:?} were put under the bare mount point");
 }
 
@@ -36,7 +36,7 @@ async fn spoil_reads(deployment: &Deployment, mut rng: Rng) {
         world.sleep(Duration::from_millis(rng.up_to(2000, 4))).await;
         let (env, odds, mut chance) = (world.env(), rng.pick(&[1, 2, 10]), rng.fork());
         let delay = Duration::from_millis(rng.pick(&[0, 500, 2000, 2000]));
-        deployment.shelf.spoil_reads(move |read| {
+        deployment.backend.spoil_reads(move |read| {
             // A single byte is a look for the badge, whose contents do not count.
             if read.len() <= 1 {
                 return ready(read).boxed();
@@ -50,7 +50,7 @@ async fn spoil_reads(deployment: &Deployment, mut rng: Rng) {
             env.sleep(delay).map(|()| bytes.into()).boxed()
         });
         world.sleep(Duration::from_millis(rng.up_to(8000, 3))).await;
-        deployment.shelf.mend_reads();
+        deployment.backend.mend_reads();
     }
 }
 
@@ -61,7 +61,7 @@ async fn lose_mount(deployment: &Deployment, within: Duration, mut rng: Rng) {
     // The first host to start defines the storage, so a cluster that has no badge yet would take the empty folder.
     if rng.one_in(3) && world.count("object_tiered") > 0 {
         world.env().count(VANISHED_MOUNT);
-        deployment.shelf.swap_for(BTreeMap::new());
+        deployment.backend.swap_for(BTreeMap::new());
         world.sleep(rng.span(Duration::from_secs(20))).await;
         put_right(deployment);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anabranch_model::{
     Address, ClusterId, Grant, Principal, Result, Right, Secret, Segment, Sequence, Timestamp, WriterId,
 };
-use anabranch_platform::{Env, MailboxFor};
+use anabranch_platform::{DatagramRole, Env};
 use anabranch_wire::calls::events::{Append, GetRoutes, GetTicket, Routes, Sequenced, Source};
 use anabranch_wire::calls::tokens::CreateToken;
 use anabranch_wire::datagram::{Datagram, DatagramId, MAX_DATAGRAM_BYTES};
@@ -47,7 +47,7 @@ impl TicketHolder {
         let create =
             CreateToken { hash: token.hash(), principal: Principal { client: client.parse()?, grants } };
         Peer::new(&world.env(), home.clone(), SETTINGS).call(&create).await?;
-        let env = world.node(client).env().with_shield(Some(Credential::bearer(&token)));
+        let env = world.node(client).env().with_tls(Some(Credential::bearer(&token)));
         let (session, routes) = Default::default();
         let mut holder = Self { token, env, session, routes, cluster: deployment.cluster.id, home };
         holder.renew().await?;
@@ -103,13 +103,13 @@ impl TicketHolder {
     /// Sends a packet from a port that has not been used, and returns what comes back. That is never larger.
     pub async fn send(&self, host: &Address, packet: &[u8]) -> Option<Vec<u8>> {
         let host = self.env.resolve(host).await.expect("the host exists");
-        let mailbox = self.env.open_mailbox(MailboxFor::Calling(host)).expect("some port is free");
-        mailbox.send(host, packet);
+        let udp = self.env.open_datagram_socket(DatagramRole::Calling(host)).expect("some port is free");
+        udp.send(host, packet);
         self.env.sleep(ANSWERED_WITHIN).await;
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let (bytes, _) = mailbox.take(&mut buffer)?;
+        let (bytes, _) = udp.take(&mut buffer)?;
         assert!(bytes <= packet.len(), "{} bytes were answered with {bytes}", packet.len());
-        assert_eq!(mailbox.take(&mut []), None, "one packet was answered twice");
+        assert_eq!(udp.take(&mut []), None, "one packet was answered twice");
         Some(buffer[..bytes].to_vec())
     }
 

@@ -8,7 +8,7 @@ use anabranch_wire::calls::tokens::CreateToken;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use fastrand::Rng;
 
-pub const SETTINGS: PeerSettings = PeerSettings { cluster: None, patience: Duration::from_secs(1) };
+pub const SETTINGS: PeerSettings = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(1) };
 
 pub fn draw_secret(rng: &mut Rng) -> Secret {
     Secret(std::array::from_fn(|_| rng.u8(1..)))

@@ -61,7 +61,7 @@ fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
         containers: rng.pick(&[1, 1, 2]),
         memory_bytes: rng.pick(&[32 << 10, 256 << 10, 64 << 20]),
         log: log.clone(),
-        patience: millis(rng, &[500, 1000]),
+        rpc_timeout: millis(rng, &[500, 1000]),
         gather: millis(rng, &[0, 4, 30]),
         relay_gather: millis(rng, &[0, 1, 20]),
         bulk_window_bytes: log.max_unacknowledged_bytes / rng.pick(&[1, 8]),
@@ -79,9 +79,9 @@ fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
 
 fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Settings {
     let settings = anabranch_controller::Settings {
-        patience: millis(rng, &[400, 800]),
+        rpc_timeout: millis(rng, &[400, 800]),
         report_interval: millis(rng, &[200, 500]),
-        takeover_patience: millis(rng, &[3000, 5000]),
+        takeover_timeout: millis(rng, &[3000, 5000]),
         settle_time: millis(rng, &[300, 5000]),
         retire_time: millis(rng, &[500, 120_000]),
         sweep_interval: millis(rng, &[100, 1000]),

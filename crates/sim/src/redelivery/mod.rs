@@ -65,7 +65,7 @@ impl Redelivery {
         let (sender, copies) = mpsc::unbounded_channel();
         let chooser = Arc::new(Mutex::new(Chooser::new(world.rng(), sender)));
         let (shared, credential_bytes) =
-            (chooser.clone(), if world.env().is_shielded() { Credential::BYTES } else { 0 });
+            (chooser.clone(), if world.env().is_secure() { Credential::BYTES } else { 0 });
         world.tap_connections(move |caller, server| {
             (caller != World::SCENARIO_NODE)
                 .then(|| Box::new(Tap::new(&shared, caller, server, credential_bytes)) as _)
@@ -144,7 +144,7 @@ async fn deliver(cluster: &Cluster, copy: &CopiedCall, rng: &mut Rng) {
 }
 
 async fn call(world: &World, server: &Node, copy: &CopiedCall) -> std::io::Result<()> {
-    let (env, name) = (world.env().with_shield(Some(Credential::NONE)), name_of(copy.method));
+    let (env, name) = (world.env().with_tls(Some(Credential::NONE)), name_of(copy.method));
     let mut socket = env.connect(&address_of(server)).await?;
     tracing::debug!(call = name, %server, "delivering a copy");
     socket.writer.write_all(&copy.bytes).await?;

@@ -8,7 +8,7 @@ use anabranch_client::{Retention, StreamSettings};
 use anabranch_model::KeyHash;
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
-use anabranch_storage::file_store::{Conditions, Draft, Shelf};
+use anabranch_storage::file_store::{Conditions, Draft, ObjectBackend};
 use anabranch_wire::calls::orders::ObjectCheck;
 use anabranch_world::World;
 use bytes::Bytes;
@@ -35,13 +35,13 @@ async fn write_and_tier(rig: &Rig) {
 
 async fn restart_hosts_without(rig: &Rig, objects: &[(String, Bytes)]) {
     rig.deployment.hosts().iter().for_each(|host| host.lose_power());
-    objects.iter().for_each(|(name, _)| rig.deployment.shelf.lose(name));
+    objects.iter().for_each(|(name, _)| rig.deployment.backend.lose(name));
     rig.world.sleep(10 * SECOND).await;
     rig.deployment.hosts().iter().for_each(|host| host.start());
 }
 
 async fn put(rig: &Rig, name: &str, object: &[u8]) {
-    let mut draft = rig.deployment.shelf.begin(name, 0).await.unwrap();
+    let mut draft = rig.deployment.backend.begin(name, 0).await.unwrap();
     draft.push(object);
     draft.publish().await.unwrap();
 }
@@ -105,7 +105,7 @@ async fn require_refused_until_restored(rig: &Rig, (name, object): &(String, Byt
 fn nothing_is_put_into_an_old_copy_that_is_swapped_in_under_a_running_host() {
     World::run(0, async |world| {
         let (rig, objects) = start(&world).await;
-        rig.deployment.shelf.lose(&objects[2].0);
+        rig.deployment.backend.lose(&objects[2].0);
         require_refused_until_restored(&rig, &objects[2]).await;
     });
 }
@@ -122,7 +122,7 @@ fn nothing_is_put_into_an_unfinished_copy_that_is_swapped_in_under_a_running_hos
             write_and_tier(&rig).await;
         }
         let last_by_name = rig.deployment.objects().pop_last().unwrap();
-        rig.deployment.shelf.lose(&last_by_name.0);
+        rig.deployment.backend.lose(&last_by_name.0);
         require_refused_until_restored(&rig, &last_by_name).await;
     });
 }
@@ -131,7 +131,7 @@ fn nothing_is_put_into_an_unfinished_copy_that_is_swapped_in_under_a_running_hos
 fn an_idle_host_soon_names_what_an_old_copy_that_was_swapped_in_lacks() {
     World::run(0, async |world| {
         let (rig, objects) = start(&world).await;
-        rig.deployment.shelf.lose(&objects[2].0);
+        rig.deployment.backend.lose(&objects[2].0);
         world.sleep(10 * SECOND).await;
         require_named_as_missing(&rig, &objects[2].0).await;
     });
@@ -143,7 +143,7 @@ fn any_object_that_goes_from_under_a_running_host_stops_tiering_from_the_first_r
         World::run(0, async |world| {
             let (rig, objects) = start(&world).await;
             world.sleep(20 * SECOND).await;
-            rig.deployment.shelf.lose(&objects[0].0);
+            rig.deployment.backend.lose(&objects[0].0);
             if is_read {
                 let mut reader = rig.stream.reader(Default::default()).await.unwrap();
                 assert!(
@@ -182,7 +182,7 @@ fn nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_
     World::run(0, async |world| {
         let (rig, objects) = start(&world).await;
         world.sleep(20 * SECOND).await;
-        rig.deployment.shelf.lose(&objects[0].0);
+        rig.deployment.backend.lose(&objects[0].0);
         require_refused_until_restored(&rig, &objects[0]).await;
     });
 }
@@ -197,7 +197,7 @@ fn nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_so
         }
         rig.deployment.set_storage(Conditions::default()).await;
         let oldest = rig.deployment.objects().pop_first().unwrap();
-        rig.deployment.shelf.lose(&oldest.0);
+        rig.deployment.backend.lose(&oldest.0);
         require_refused_until_restored(&rig, &oldest).await;
     });
 }
@@ -238,7 +238,7 @@ fn nothing_is_put_into_a_copy_that_lacks_the_object_of_a_host_that_stays_away_af
         let others =
             Vec::from_iter(rig.deployment.hosts().iter().filter(|it| it.name() != owner.name()).cloned());
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
-        rig.deployment.shelf.lose(&name);
+        rig.deployment.backend.lose(&name);
         world.sleep(10 * SECOND).await;
         others.iter().for_each(|host| host.start());
         assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks {name}");
@@ -260,7 +260,7 @@ fn a_running_host_stops_for_another_hosts_missing_object_also_after_that_host_ha
  {
     World::run(0, async |world| {
         let (rig, owner, (name, object), key) = start_three(&world, tiering_soon()).await;
-        rig.deployment.shelf.lose(&name);
+        rig.deployment.backend.lose(&name);
         world.sleep(10 * SECOND).await;
         assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks {name}");
         owner.lose_power();
@@ -276,11 +276,11 @@ fn is_tiered_beside_a_container_without_its_log(lacks_its_object: bool) -> bool 
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
         let controller = &mut tuning.controller;
-        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        (controller.takeover_timeout, controller.max_sick_hosts) = (AGES, 0);
         let (rig, owner, object, key) = start_three(&world, tuning).await;
         rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
         if lacks_its_object {
-            rig.deployment.shelf.lose(&object.0);
+            rig.deployment.backend.lose(&object.0);
         }
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
         rig.deployment.hosts().iter().for_each(|host| host.start());
@@ -368,9 +368,9 @@ fn others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_tak
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
         let controller = &mut tuning.controller;
-        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        (controller.takeover_timeout, controller.max_sick_hosts) = (AGES, 0);
         let (rig, owner, (name, object), key) = start_three(&world, tuning).await;
-        rig.deployment.shelf.lose(&name);
+        rig.deployment.backend.lose(&name);
         world.sleep(10 * SECOND).await;
         rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
@@ -386,7 +386,7 @@ fn others_go_on_once_the_stream_of_a_missing_object_is_deleted() {
     World::run(0, async |world| {
         let (rig, _, (name, _), _) = start_three(&world, tiering_soon()).await;
         let other = rig.client.create_stream("other", 8, Default::default()).await.unwrap();
-        rig.deployment.shelf.lose(&name);
+        rig.deployment.backend.lose(&name);
         world.sleep(10 * SECOND).await;
         for key in 0..40 {
             other.writer().write(format!("{key}"), "data").await.unwrap().await.unwrap();
@@ -417,21 +417,21 @@ fn nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swap
         let (rig, (name, object), keys) = start_with_many_objects(&world).await;
         let slow = Conditions { latency: SECOND / 4, ..Conditions::default() };
         rig.deployment.set_storage(slow).await;
-        let (shelf, mut writer) = (&rig.deployment.shelf, rig.stream.writer());
+        let (backend, mut writer) = (&rig.deployment.backend, rig.stream.writer());
         for round in 0..24 {
             let key = keys[round as usize % 2];
             rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
             rig.await_tiering().await;
             rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
             world.sleep(SECOND / 2 + round / 2 * SECOND / 10).await;
-            let mut copy = shelf.objects();
+            let mut copy = backend.objects();
             match round % 3 {
                 0 => drop(copy.insert(name.clone(), object.slice(..object.len() - 1))),
                 _ => drop(copy.remove(&name)),
             }
-            shelf.swap_for(copy.clone());
+            backend.swap_for(copy.clone());
             world.sleep(20 * SECOND).await;
-            let mut new = shelf.swap_back().into_keys().filter(|it| !copy.contains_key(it));
+            let mut new = backend.swap_back().into_keys().filter(|it| !copy.contains_key(it));
             assert_eq!(
                 new.find(|it| !it.contains("/badges/")),
                 None,
@@ -447,17 +447,17 @@ fn nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swap
 fn swap_before_an_object_is_listed(listed_after: Duration) {
     World::run(0, async |world| {
         let (rig, owner, _, key) = start_three(&world, tiering_soon()).await;
-        let (shelf, segment, mut writer) =
-            (&rig.deployment.shelf, rig.segments().await[0], rig.stream.writer());
+        let (backend, segment, mut writer) =
+            (&rig.deployment.backend, rig.segments().await[0], rig.stream.writer());
         let own_key = (0..KEYS).find(|key| segment.range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
         world.sleep(20 * SECOND).await;
-        let (copy, before) = (shelf.objects(), rig.deployment.objects());
+        let (copy, before) = (backend.objects(), rig.deployment.objects());
         rig.deployment.finish("a write", rig.send(&mut writer, own_key..own_key + 1, 10).await).await;
         world.cut(&owner.node, &world.node("registry"));
         while rig.deployment.objects() == before {
             world.sleep(SECOND / 100).await;
         }
-        shelf.swap_for(copy);
+        backend.swap_for(copy);
         rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
         // They would move the container, and its next owner would put the object again.
         rig.deployment.controllers.iter().for_each(|it| it.node.pause());
@@ -469,9 +469,9 @@ fn swap_before_an_object_is_listed(listed_after: Duration) {
 
         // The original is discarded if the copy has been added to, and otherwise the copy is.
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
-        let copy = shelf.swap_back();
+        let copy = backend.swap_back();
         if copy.keys().any(|it| !it.contains("/badges/") && !before.contains_key(it)) {
-            shelf.swap_for(copy);
+            backend.swap_for(copy);
         }
         rig.deployment.hosts().iter().for_each(|host| host.start());
         await_whole(&rig).await;
@@ -494,9 +494,9 @@ fn an_object_that_is_listed_long_after_a_copy_without_it_was_swapped_in_does_not
 fn a_copy_that_is_swapped_in_is_used_as_soon_as_it_is_whole() {
     World::run(0, async |world| {
         let (rig, (name, object), _) = start_with_many_objects(&world).await;
-        let mut copy = rig.deployment.shelf.objects();
+        let mut copy = rig.deployment.backend.objects();
         copy.remove(&name);
-        rig.deployment.shelf.swap_for(copy);
+        rig.deployment.backend.swap_for(copy);
         world.sleep(5 * SECOND).await;
         require_named_as_missing(&rig, &name).await;
         put(&rig, &name, &object).await;
@@ -519,7 +519,7 @@ fn others_go_on_beside_a_container_that_lost_the_registry_before_its_objects_exp
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
         let controller = &mut tuning.controller;
-        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        (controller.takeover_timeout, controller.max_sick_hosts) = (AGES, 0);
         let (rig, owner, _, key) = start_three(&world, tuning).await;
         rig.deployment.hosts().iter().for_each(|host| world.cut(&host.node, &world.node("registry")));
         let settings =
@@ -542,7 +542,7 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_wi
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
         let controller = &mut tuning.controller;
-        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        (controller.takeover_timeout, controller.max_sick_hosts) = (AGES, 0);
         // The index has room for 4,000 appends.
         tuning.host.memory_bytes = 4000 * 512;
         let (rig, owner, _, key) = start_three(&world, tuning).await;
@@ -560,7 +560,7 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_wi
 
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
         let later = rig.deployment.objects().into_keys().filter(|name| !before.contains_key(name));
-        later.for_each(|name| rig.deployment.shelf.lose(&name));
+        later.for_each(|name| rig.deployment.backend.lose(&name));
         world.heal();
         rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| host.start());
@@ -580,7 +580,7 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_th
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
         let controller = &mut tuning.controller;
-        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        (controller.takeover_timeout, controller.max_sick_hosts) = (AGES, 0);
         let (rig, owner, _, key) = start_three(&world, tuning).await;
         let (segment, before) = (rig.segments().await[0], rig.deployment.objects());
         let own_key = (0..KEYS).find(|key| segment.range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
@@ -590,7 +590,7 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_th
 
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
         let later = rig.deployment.objects().into_keys().filter(|name| !before.contains_key(name));
-        later.for_each(|name| rig.deployment.shelf.lose(&name));
+        later.for_each(|name| rig.deployment.backend.lose(&name));
         world.heal();
         rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| host.start());
@@ -642,7 +642,7 @@ fn nothing_is_put_into_a_copy_that_lacks_an_object_behind_a_partly_truncated_pag
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
         let controller = &mut tuning.controller;
-        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        (controller.takeover_timeout, controller.max_sick_hosts) = (AGES, 0);
         let (rig, (name, object)) = start_with_a_cut_page(&world, tuning).await;
         let other = rig.client.create_stream("other", 8, Default::default()).await.unwrap();
         rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;

@@ -15,14 +15,14 @@ use crate::rig::{Rig, SECOND};
 /// A token is revoked, and a minute later its holder calls the host that it has called before.
 fn is_honoured(is_cut_from_registry: bool) -> bool {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let rig = Rig::start(&world, Tuning::default(), 1).await;
         let grants = vec![Grant { right: Right::Admin, prefix: "payments".into() }];
         let principal = Principal { client: "thief".parse().unwrap(), grants };
         let token = rig.client.create_token(principal).await.unwrap();
-        let env = world.env().with_shield(Some(Credential::bearer(&token)));
+        let env = world.env().with_tls(Some(Credential::bearer(&token)));
         let addresses = rig.deployment.host_addresses();
-        let host = Peer::new(&env, addresses[0].clone(), PeerSettings { cluster: None, patience: SECOND });
+        let host = Peer::new(&env, addresses[0].clone(), PeerSettings { cluster: None, rpc_timeout: SECOND });
         let request = OpenStream { name: "payments".parse().unwrap() };
         host.call(&request).await.unwrap();
 
@@ -62,12 +62,12 @@ fn principal() -> Principal {
 
 fn run(test: impl AsyncFnOnce(&Scene)) {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let rig = Rig::start(&world, Tuning { hosts: 3, ..Tuning::default() }, 1).await;
         let token = rig.client.create_token(principal()).await.unwrap();
         let (env, hosts) =
-            (world.env().with_shield(Some(Credential::bearer(&token))), rig.deployment.host_addresses());
-        let settings = PeerSettings { cluster: None, patience: SECOND };
+            (world.env().with_tls(Some(Credential::bearer(&token))), rig.deployment.host_addresses());
+        let settings = PeerSettings { cluster: None, rpc_timeout: SECOND };
         let thief = Peer::new(&env, hosts[0].clone(), settings);
         thief.call(&GetRoutes).await.unwrap();
         let administrator = Peer::new(&world.env(), hosts[1].clone(), settings);
@@ -150,7 +150,7 @@ fn a_good_token_connects_and_appends_while_the_registry_is_down_for_all() {
         let (world, hosts) = (&scene.rig.world, scene.rig.deployment.host_addresses());
         world.node("registry").pause();
         world.sleep(600 * SECOND).await;
-        let env = world.env().with_shield(Some(Credential::bearer(&scene.token)));
+        let env = world.env().with_tls(Some(Credential::bearer(&scene.token)));
         let client = Client::connect_with(&env, &hosts, Default::default()).await.unwrap();
         let mut writer = client.stream("payments").await.unwrap().writer();
         writer.write("card", "payment").await.unwrap().await.unwrap();

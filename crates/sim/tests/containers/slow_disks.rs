@@ -23,8 +23,11 @@ fn a_query_is_answered_within_the_usual_deadline_while_events_queue_for_slow_dis
         let rig = Rig::start(&world, tuning, 6).await;
         world.set_conditions(Default::default());
         for server in &rig.deployment.cluster.log_servers {
-            let peer =
-                Peer::new(&env, server.node.address(7400), PeerSettings { cluster: None, patience: SECOND });
+            let peer = Peer::new(
+                &env,
+                server.node.address(7400),
+                PeerSettings { cluster: None, rpc_timeout: SECOND },
+            );
             peer.call(&LimitWrites { bytes_per_second: Some(1 << 20) }).await.unwrap();
         }
         let mut writers = Vec::new();

@@ -105,7 +105,7 @@ fn require_work_after(usual_seeds: u64, may_be_secure: bool, strike: impl AsyncF
     let run = |seed| {
         World::run(seed, async |world| {
             if may_be_secure && seed % 2 == 1 {
-                world.set_shield(Credential::node());
+                world.set_tls(Credential::node());
             }
             let rig = start(&world, sized(world.rng().usize(2..=5), 3)).await;
             let faults = strike(&rig).await;

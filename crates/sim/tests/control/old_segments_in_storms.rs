@@ -48,7 +48,7 @@ impl Scene {
         let settings = Settings { write_deadline, call_deadline, datagrams, ..Settings::default() };
         let env = self.rig.world.node(node).env();
         let env = if self.token.is_some() {
-            env.with_shield(self.token.as_ref().map(Credential::bearer))
+            env.with_tls(self.token.as_ref().map(Credential::bearer))
         } else {
             env
         };
@@ -222,7 +222,7 @@ async fn set_the_scene(world: &World, rng: &mut Rng) -> (Scene, Stream) {
     let retention = Retention { age: Some(Duration::ZERO), bytes: None };
     rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
     let mut token = None;
-    if world.env().is_shielded() {
+    if world.env().is_secure() {
         let grants =
             [Right::Read, Right::Write].map(|right| Grant { right, prefix: "payments".into() }).into();
         token = Some(
@@ -284,7 +284,7 @@ fn no_event_is_lost_repeated_or_reordered_while_segments_are_forgotten_in_storms
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         World::run(seed, async |world| {
             if seed >= 10 && seed % 2 == 0 {
-                world.set_shield(Credential::node());
+                world.set_tls(Credential::node());
             }
             run(&world).await;
             world.counts().into_iter().for_each(|(event, count)| *counts.entry(event).or_default() += count);

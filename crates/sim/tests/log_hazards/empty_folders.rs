@@ -1,6 +1,6 @@
 //! Log servers start on empty folders, while their disks are intact elsewhere.
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_world::World;
 use bytes::Bytes;
 
@@ -21,7 +21,7 @@ fn an_owner_that_is_still_running_acknowledges_nothing_onto_empty_folders() {
                 server.node.disk().wipe();
                 server.start();
             }
-            let lsn = log.append(Bytes::new(), "meanwhile".into(), Urgency::Data);
+            let lsn = log.append(Bytes::new(), "meanwhile".into(), SpaceClass::Data);
             assert!(world.env().timeout(60 * SECOND, log.acknowledgement(lsn)).await.is_none());
 
             for (server, disk) in servers.iter().zip(&disks) {

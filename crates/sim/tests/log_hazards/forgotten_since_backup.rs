@@ -47,7 +47,7 @@ async fn salvage(stream: &Stream, segments: &[Segment]) -> Result<u32> {
 fn restore_after_forgetting(is_secure: bool) {
     World::run(0, async |world| {
         if is_secure {
-            world.set_shield(Credential::node());
+            world.set_tls(Credential::node());
         }
         let (mut tuning, memory) = (Tuning::default(), 120 * SECOND);
         tuning.controller.segment_memory.usual = memory;
@@ -85,7 +85,7 @@ fn restore_after_forgetting(is_secure: bool) {
 
         // Rights go by the name, so the right to one stream must not list another.
         let host = deployment.host_addresses().remove(0);
-        let host = Peer::new(&world.env(), host, PeerSettings { cluster: None, patience: SECOND });
+        let host = Peer::new(&world.env(), host, PeerSettings { cluster: None, rpc_timeout: SECOND });
         let (container, stream, name) = (segments[0].container, rig.stream.id(), "other".parse().unwrap());
         let request = ListSegments { relayed: false, container, stream, name, after: None };
         assert_eq!(host.call(&request).await, Ok(Vec::new()));

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use anabranch_ledger::{BodyPlace, Log, LogSettings, Machine, Replicated, Urgency};
+use anabranch_ledger::{BodyPlace, Log, LogSettings, Replicated, SpaceClass, StateMachine};
 use anabranch_model::{ContainerId, LogId, OwnerEpoch};
 use anabranch_registry::Location;
 use anabranch_registry::records::Salvage;
@@ -139,7 +139,7 @@ fn a_takeover_that_was_overtaken_does_not_end_on_a_stale_registry() {
                 world.heal();
             };
             if let (Ok(log), ()) = futures::join!(takeover, overtake) {
-                let lsn = log.append(Bytes::new(), "on the stale registry".into(), Urgency::Data);
+                let lsn = log.append(Bytes::new(), "on the stale registry".into(), SpaceClass::Data);
                 let fork = world.env().timeout(30 * SECOND, log.acknowledgement(lsn)).await;
                 assert_ne!(fork, Some(Ok(())), "a second entry was acknowledged under the same number");
             }
@@ -288,7 +288,7 @@ fn a_log_does_not_begin_again_with_five_copies_if_it_began_with_three() {
 #[derive(Default, Serialize, Deserialize)]
 struct Count(u32);
 
-impl Machine for Count {
+impl StateMachine for Count {
     const VERSION: u8 = 1;
     type Record = ();
 
@@ -308,7 +308,7 @@ fn a_log_that_had_three_copies_is_salvaged_whole_with_five() {
             let log = scene.own(&scene.client_with("owner", "owner", settings).await, 1).await;
             let mut machine = Replicated::<Count>::recover(log, &drop).await.unwrap();
             let count = async |machine: &mut Replicated<Count>| {
-                let lsn = machine.propose_with((), &vec![0; 500_000], Urgency::Data);
+                let lsn = machine.propose_with((), &vec![0; 500_000], SpaceClass::Data);
                 machine.flush();
                 machine.log().acknowledgement(lsn).await.unwrap();
                 world.sleep(SECOND).await;

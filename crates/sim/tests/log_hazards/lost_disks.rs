@@ -1,6 +1,6 @@
 //! Only an operator gives up what a log server had.
 
-use anabranch_ledger::{LogClient, Urgency};
+use anabranch_ledger::{LogClient, SpaceClass};
 use anabranch_model::{Error, LogId, Result};
 use anabranch_registry::Location;
 use anabranch_world::World;
@@ -209,7 +209,7 @@ fn declaring_a_minority_lost_that_is_only_cut_off_with_the_old_owner_loses_nothi
 
         let log = scene.own(&successor, 2).await;
         assert_eq!(contents(&log).await, ["one"]);
-        let late = old.append(Bytes::new(), "two".into(), Urgency::Data);
+        let late = old.append(Bytes::new(), "two".into(), SpaceClass::Data);
         let acknowledged = world.env().timeout(60 * SECOND, old.acknowledgement(late)).await;
         assert!(!matches!(acknowledged, Some(Ok(_))), "the old owner has acknowledged an entry");
     });

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, Parts, Urgency};
+use anabranch_ledger::{Log, LogClient, Parts, SpaceClass};
 use anabranch_model::Lsn;
 use anabranch_registry::embedded::MemoryStore;
 use anabranch_sim::Chance;
@@ -38,7 +38,7 @@ impl Storm {
     async fn append(&mut self) {
         let (world, body) = (&self.scene.world, Bytes::from(format!("{:?}", self.scene.world.elapsed())));
         if let Some(log) = &self.log {
-            let lsn = log.append(Bytes::new(), body.clone(), Urgency::Data);
+            let lsn = log.append(Bytes::new(), body.clone(), SpaceClass::Data);
             if let Some(Ok(())) = world.env().timeout(STEP, log.acknowledgement(lsn)).await {
                 assert!(self.acknowledged.insert(lsn, body).is_none(), "entry {lsn} was acknowledged twice");
             }

@@ -1,6 +1,6 @@
 //! A copy of the registry runs beside the original. It names the original's log servers, as they were before a restart.
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Node, Urgency};
+use anabranch_ledger::{Log, LogClient, LogSettings, Node, SpaceClass};
 use anabranch_registry::Location;
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_world::World;
@@ -20,7 +20,7 @@ async fn start_copy(Scene { world, cluster }: &Scene, name: &str, backup: Memory
 }
 
 async fn require_unfenced(log: &Log) {
-    let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
+    let lsn = log.append(Bytes::new(), Bytes::new(), SpaceClass::Data);
     assert_eq!(log.acknowledgement(lsn).await, Ok(()), "the copy has stopped the original");
 }
 
@@ -157,7 +157,7 @@ fn a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back() 
         let copy = start_copy(&scene, "copy", scene.cluster.registry_store.copy()).await;
         let store = async |epoch| {
             let log = scene.take_over(&copy, epoch, 10 * SECOND).await.ok()?;
-            let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
+            let lsn = log.append(Bytes::new(), Bytes::new(), SpaceClass::Data);
             world.env().timeout(30 * SECOND, log.acknowledgement(lsn)).await?.ok()
         };
         assert_eq!(store(1).await, None);

@@ -12,7 +12,7 @@ use anabranch_registry::records::StorageClaim;
 use anabranch_registry::{Location, Registry, Tokens};
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Deployment;
-use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
+use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryBackend};
 use anabranch_wire::calls::events::GetRoutes;
 use anabranch_wire::calls::orders::ObjectCheck;
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -47,7 +47,7 @@ fn snapshots(rig: &Rig) -> Snapshots {
     Snapshots {
         registry: cluster.registry_store.copy(),
         disks: cluster.log_servers.iter().map(|server| server.node.disk().copy()).collect(),
-        objects: rig.deployment.shelf.objects(),
+        objects: rig.deployment.backend.objects(),
     }
 }
 
@@ -133,13 +133,13 @@ impl<'a> Copy<'a> {
     }
 
     fn start_own_storage(&self) -> Vec<Address> {
-        let shelf = MemoryShelf::default();
-        shelf.swap_for(self.snapshots.objects.clone());
+        let backend = MemoryBackend::default();
+        backend.swap_for(self.snapshots.objects.clone());
         let start = |number| {
-            let shelf = shelf.clone();
+            let backend = backend.clone();
             self.start(&format!("files-{number}"), async move |env, node, _| {
                 let listener = env.listen(&node.address).await.unwrap();
-                match file_store::serve(&env, shelf, Default::default(), listener).await {}
+                match file_store::serve(&env, backend, Default::default(), listener).await {}
             })
         };
         (0..self.rig.deployment.tuning.file_stores).map(start).collect()
@@ -241,7 +241,7 @@ fn a_copys_controller_does_not_take_over_the_originals_log() {
 #[test]
 fn a_token_that_is_revoked_in_a_copy_still_works_in_the_original() {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let rig = original(&world).await;
         let principal = Principal { client: "alice".parse().unwrap(), grants: Vec::new() };
         let token = rig.client.create_token(principal).await.unwrap();
@@ -254,9 +254,9 @@ fn a_token_that_is_revoked_in_a_copy_still_works_in_the_original() {
         copy.start_host(copy.start_own_storage());
         copy.start_log_servers_and_controller().await;
         world.sleep(30 * SECOND).await;
-        let env = world.env().with_shield(Some(Credential::bearer(&token)));
+        let env = world.env().with_tls(Some(Credential::bearer(&token)));
         for host in rig.deployment.host_addresses() {
-            let host = Peer::new(&env, host, PeerSettings { cluster: None, patience: SECOND });
+            let host = Peer::new(&env, host, PeerSettings { cluster: None, rpc_timeout: SECOND });
             assert_eq!(host.call(&GetRoutes).await.err(), None, "the copy has revoked the original's token");
         }
     });
@@ -269,7 +269,7 @@ fn a_copys_routes_never_lead_to_the_originals_hosts() {
         let rig = original(&world).await;
         let copy = Copy::start_registry(&rig, snapshots(&rig));
         let own = copy.start_host(copy.start_own_storage());
-        let host = Peer::new(&world.env(), own.clone(), PeerSettings { cluster: None, patience: SECOND });
+        let host = Peer::new(&world.env(), own.clone(), PeerSettings { cluster: None, rpc_timeout: SECOND });
         let watch = async {
             let mut seen = BTreeSet::new();
             for _ in 0..600 {
@@ -366,7 +366,7 @@ fn a_host_takes_no_routes_from_a_copys_host_that_has_been_given_its_neighbours_a
         }
         world.sleep(30 * SECOND).await;
         let leads_to_the_copy = async |host: Address| {
-            let host = Peer::new(&world.env(), host, PeerSettings { cluster: None, patience: SECOND });
+            let host = Peer::new(&world.env(), host, PeerSettings { cluster: None, rpc_timeout: SECOND });
             host.call(&GetRoutes).await.unwrap().hosts.iter().any(|(address, _)| *address == copys_own)
         };
         assert!(leads_to_the_copy(gone.node.address(PORT)).await, "the copy does not work");
@@ -747,7 +747,7 @@ fn a_cluster_does_not_begin_again_on_a_backup_from_before_any_log_began_while_it
         let rig = Rig::on(&world, deployment, 3).await;
         write(&rig).await;
         world.sleep(2 * SECOND).await;
-        assert!(rig.deployment.shelf.objects().keys().any(|name| name.contains("receipt")));
+        assert!(rig.deployment.backend.objects().keys().any(|name| name.contains("receipt")));
 
         rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
         let host = Copy::start_registry(&rig, backup).take_the_originals_place().await;

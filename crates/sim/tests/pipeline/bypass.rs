@@ -155,7 +155,7 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
         let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
         let (txn, participant) = (rig.begin_filled(AGES, 0).await.id(), Participant(0));
         let address = rig.deployment.host_addresses().swap_remove(0);
-        let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
+        let host = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: AGES });
         let event = Event::encode(&mut BytesMut::new(), b"key", b"", env.wall_clock()).unwrap();
         let body = [event.encoded().clone()];
         let source = Source::Shadow { txn, participant, offset: Offset(0), permit: Default::default() };

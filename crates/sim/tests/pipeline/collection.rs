@@ -7,7 +7,7 @@ use anabranch_model::codec;
 use anabranch_registry::Location;
 use anabranch_registry::records::{ObjectManifest, StorageSpares};
 use anabranch_sim::pipeline::Tuning;
-use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
+use anabranch_storage::file_store::{Draft, MemoryBackend, ObjectBackend};
 use anabranch_wire::calls::file_store::Conditions;
 use anabranch_world::World;
 use bytes::Bytes;
@@ -30,9 +30,9 @@ async fn make_objects(rig: &Rig, count: usize, filler_bytes: usize) {
     }
 }
 
-async fn store(shelf: &MemoryShelf, objects: &BTreeMap<String, Bytes>) {
+async fn store(backend: &MemoryBackend, objects: &BTreeMap<String, Bytes>) {
     for (name, bytes) in objects {
-        let mut draft = shelf.begin(name, bytes.len() as u64).await.unwrap();
+        let mut draft = backend.begin(name, bytes.len() as u64).await.unwrap();
         draft.push(bytes);
         draft.publish().await.unwrap();
     }
@@ -99,14 +99,14 @@ fn a_second_cluster_on_the_same_storage_neither_deletes_nor_overwrites_the_first
         let rig = start(&world).await;
         make_objects(&rig, 3, 100).await;
         assert!(rig.deployment.objects().len() >= 3);
-        rig.deployment.shelf.objects()
+        rig.deployment.backend.objects()
     });
     World::run(1, async |world| {
         let rig = start(&world).await;
-        let shelf = &rig.deployment.shelf;
-        store(shelf, &theirs).await;
+        let backend = &rig.deployment.backend;
+        store(backend, &theirs).await;
         let harmed = || {
-            let now = shelf.objects();
+            let now = backend.objects();
             Vec::from_iter(theirs.keys().filter(|name| now.get(*name) != theirs.get(*name)))
         };
         make_objects(&rig, 3, 200).await;
@@ -140,7 +140,7 @@ fn an_unreadable_index_page_is_reported_and_keeps_only_what_it_may_refer_to() {
         };
         let intact = objects_of(rig.stream.id());
         assert_eq!(objects_of(other.id()).len(), 1);
-        intact.keys().for_each(|name| rig.deployment.shelf.damage(name, |bytes| bytes[0] ^= 1));
+        intact.keys().for_each(|name| rig.deployment.backend.damage(name, |bytes| bytes[0] ^= 1));
         // So that no page is in a cache.
         rig.deployment.hosts()[0].crash();
         rig.deployment.hosts()[0].start();
@@ -155,7 +155,8 @@ fn an_unreadable_index_page_is_reported_and_keeps_only_what_it_may_refer_to() {
         assert!(world.count("index_page_unreadable") > 0);
 
         let kept = objects_of(rig.stream.id());
-        store(&rig.deployment.shelf, &kept.keys().map(|it| (it.clone(), intact[it].clone())).collect()).await;
+        store(&rig.deployment.backend, &kept.keys().map(|it| (it.clone(), intact[it].clone())).collect())
+            .await;
         let is_freed =
             async || (objects_of(rig.stream.id()).len() < kept.len()).then_some(()).ok_or("".into());
         rig.deployment.require("collection once the page is restored", is_freed).await;
@@ -383,7 +384,7 @@ fn spares_that_have_been_used_are_replaced_once_the_storage_takes_puts_again() {
     World::run(0, async |world| {
         let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
         let spares =
-            || rig.deployment.shelf.objects().into_keys().filter(|it| it.contains("/spare-")).count();
+            || rig.deployment.backend.objects().into_keys().filter(|it| it.contains("/spare-")).count();
         assert_eq!(spares(), 1);
         rig.deployment.set_storage(Conditions::default()).await;
         world.sleep(60 * SECOND).await;

@@ -37,7 +37,7 @@ async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
         caller: CallerId::default(),
     };
     let address = rig.client.routes().await.unwrap().hosts.remove(0).0;
-    let host = Peer::new(&world.env(), address, PeerSettings { cluster: None, patience: AGES });
+    let host = Peer::new(&world.env(), address, PeerSettings { cluster: None, rpc_timeout: AGES });
     for appends in Vec::from_iter((0..SHADOWS).map(append)).chunks(MAX_CALL_ITEMS) {
         let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends: appends.to_vec() };
         let (written, _) = host.call_with(&write, &vec![event.clone(); appends.len()]).await.unwrap();

@@ -27,7 +27,7 @@ struct Scene {
 
 fn run(tuning: Tuning, test: impl AsyncFnOnce(&mut Scene)) {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let rig = Rig::start(&world, tuning, 1).await;
         rig.stream.writer().write("key", "opens the stream").await.unwrap().await.unwrap();
         let holder = TicketHolder::new(&rig.deployment, "ann", "pay").await.unwrap();

@@ -12,7 +12,7 @@ use anabranch_wire::calls::control::HostStatus;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, Outcome, Sequenced, Source, Write, WriterChange, Written,
 };
-use anabranch_wire::calls::orders::{Obey, Order, Piece};
+use anabranch_wire::calls::orders::{ApplyOrders, Order, Piece};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Node, World};
 use bytes::BytesMut;
@@ -85,7 +85,7 @@ async fn freeze_the_owner(world: World, unreachable: &[&str]) {
         rig.client.routes().await.unwrap().hosts.into_iter().find(|it| it.0 == address).unwrap();
     let map = rig.stream.map().await.unwrap();
     let segment = *map.segments.iter().find(|it| it.container == containers[0]).unwrap();
-    let loyal = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
+    let loyal = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: AGES });
     loyal
         .call(&Write { relayed: true, from_relay: false, leisure_ms: 0, appends: Vec::new() })
         .await
@@ -156,7 +156,7 @@ async fn freeze_and_cut_off_an_owner(world: &World, is_open: bool) -> (Rig, Segm
 }
 
 fn peer_of(world: &World, host: &Node) -> Peer {
-    Peer::new(&world.env(), host.address(7400), PeerSettings { cluster: None, patience: AGES })
+    Peer::new(&world.env(), host.address(7400), PeerSettings { cluster: None, rpc_timeout: AGES })
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
             pieces: vec![Piece { shadow, segment, holder: container, length: Offset(1) }],
         };
         // One of these is the next that it expects.
-        let obey = Obey {
+        let obey = ApplyOrders {
             container,
             epoch,
             first: OrderNumber(1),

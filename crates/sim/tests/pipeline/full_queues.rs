@@ -110,7 +110,7 @@ fn a_log_that_is_far_behind_turns_away_new_transactions_but_not_aborts() {
         tuning.controller.log.max_unacknowledged_bytes = 0;
         let rig = Rig::start(&world, tuning, 1).await;
         let txn = rig.begin_filled(AGES, 1).await.id();
-        let settings = PeerSettings { cluster: None, patience: AGES };
+        let settings = PeerSettings { cluster: None, rpc_timeout: AGES };
         let leader = Peer::new(&world.env(), rig.leader().await.node.address(7400), settings);
         let begin = |attempt| leader.call(&Begin { attempt, timeout: AGES, member: None, round: None });
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_client::{Client, ReadOptions, Settings, Stream, WriteCounts};
 use anabranch_model::{Address, ErrorKind, KeyHash, Result, Sequence};
-use anabranch_platform::{Env, MailboxFor};
+use anabranch_platform::{DatagramRole, Env};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::events::COUNTERS_PER_NAME;
 use anabranch_wire::datagram::{Datagram, DatagramId};
@@ -67,9 +67,9 @@ impl Terminal {
 /// A host forgets old datagrams only as new ones come.
 async fn keep_probing(env: Env, host: Address) {
     let host = env.resolve(&host).await.unwrap();
-    let mailbox = env.open_mailbox(MailboxFor::Calling(host)).unwrap();
+    let udp = env.open_datagram_socket(DatagramRole::Calling(host)).unwrap();
     loop {
-        mailbox.send(host, &Datagram::Probe(DatagramId(env.random())).encode(&[]).unwrap());
+        udp.send(host, &Datagram::Probe(DatagramId(env.random())).encode(&[]).unwrap());
         env.sleep(100 * MILLISECOND).await;
     }
 }

@@ -7,7 +7,7 @@ use anabranch_model::{Offset, OrderNumber, Participant, ShadowId};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::events::{Pull, Pulled, ShadowRange};
-use anabranch_wire::calls::orders::Obey;
+use anabranch_wire::calls::orders::ApplyOrders;
 use anabranch_world::World;
 
 use crate::raw::{Part, RawTransaction, call, peer_at};
@@ -50,8 +50,14 @@ fn a_container_keeps_no_results_of_later_cuts_for_as_long_as_a_pull_takes() {
             rig.deployment.finish("the neighbour's cut", neighbour.tail()).await;
         }
         let (epoch, logged) = Default::default();
-        let question =
-            Obey { container, epoch, first: OrderNumber(0), orders: Vec::new(), logged, is_urgent: false };
+        let question = ApplyOrders {
+            container,
+            epoch,
+            first: OrderNumber(0),
+            orders: Vec::new(),
+            logged,
+            is_urgent: false,
+        };
         let results = peer_at(&rig, &*rig.owner_of(container).await).call(&question).await.unwrap().lengths;
         assert!(results.len() <= 4, "{} results are kept", results.len());
 
@@ -87,7 +93,7 @@ fn more_unreadable_pieces_than_a_call_can_ask_for_hold_up_no_other_streams_pulls
         let mut transaction = rig.begin_filled(AGES, 100).await;
         rig.scale(600).await;
         rig.await_tiering().await;
-        rig.deployment.objects().keys().for_each(|name| rig.deployment.shelf.lose(name));
+        rig.deployment.objects().keys().for_each(|name| rig.deployment.backend.lose(name));
         rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
 
         let scaled = flushed_to(&rig, &neighbour).await;

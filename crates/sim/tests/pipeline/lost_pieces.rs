@@ -7,7 +7,7 @@ use anabranch_model::{
     Error, KeyHash, KeyRange, LOSS_MARKER, Offset, Participant, Position, Result, ShadowId, TxnId,
 };
 use anabranch_sim::pipeline::Tuning;
-use anabranch_storage::file_store::{Conditions, Draft, Shelf};
+use anabranch_storage::file_store::{Conditions, Draft, ObjectBackend};
 use anabranch_wire::calls::control::{GiveUpPieces, NewRequestId};
 use anabranch_wire::calls::events::{GetRoutes, Outcome, Pull, Pulled, ShadowRange, Write};
 use anabranch_wire::calls::orders::{OpenTransactions, Order, UnreadablePiece};
@@ -68,7 +68,7 @@ fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_source_was_damaged
         transaction.write(Part::first(all[0]), 20).await;
         rig.scale(12).await;
         rig.await_tiering().await;
-        rig.deployment.objects().keys().for_each(|name| rig.deployment.shelf.damage(name, |it| it[9] ^= 1));
+        rig.deployment.objects().keys().for_each(|name| rig.deployment.backend.damage(name, |it| it[9] ^= 1));
         rig.deployment.finish("a commit", transaction.commit()).await;
         give_up(&rig, transaction.txn).await;
         require_loss_only_in(&rig, all[0].range).await;
@@ -106,12 +106,12 @@ fn a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back() {
         let mut transaction = rig.begin_filled(AGES, KEYS).await;
         rig.scale(7).await;
         rig.await_tiering().await;
-        let (objects, shelf) = (rig.deployment.objects(), &rig.deployment.shelf);
-        objects.keys().for_each(|name| shelf.lose(name));
+        let (objects, backend) = (rig.deployment.objects(), &rig.deployment.backend);
+        objects.keys().for_each(|name| backend.lose(name));
         rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
         rig.require_waiting("a merge", rig.await_merges(transaction.id())).await;
         for (name, object) in objects {
-            let mut draft = shelf.begin(&name, 0).await.unwrap();
+            let mut draft = backend.begin(&name, 0).await.unwrap();
             draft.push(&object);
             draft.publish().await.unwrap();
         }
@@ -174,8 +174,8 @@ async fn commit_damaged(rig: &Rig) -> (TxnId, impl Fn() + use<>) {
     let mut transaction = rig.begin_filled(AGES, KEYS).await;
     rig.scale(7).await;
     rig.await_tiering().await;
-    let (objects, shelf) = (rig.deployment.objects(), rig.deployment.shelf.clone());
-    let flip = move || objects.keys().for_each(|name| shelf.damage(name, |it| it[9] ^= 1));
+    let (objects, backend) = (rig.deployment.objects(), rig.deployment.backend.clone());
+    let flip = move || objects.keys().for_each(|name| backend.damage(name, |it| it[9] ^= 1));
     flip();
     rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
     rig.require_waiting("a merge", rig.await_merges(transaction.id())).await;
@@ -227,7 +227,7 @@ fn a_piece_whose_object_is_gone_for_good_can_be_given_up() {
         transaction.write(Part::first(all[0]), 20).await;
         rig.scale(12).await;
         rig.await_tiering().await;
-        rig.deployment.objects().keys().for_each(|name| rig.deployment.shelf.lose(name));
+        rig.deployment.objects().keys().for_each(|name| rig.deployment.backend.lose(name));
         rig.deployment.finish("a commit", transaction.commit()).await;
         give_up(&rig, transaction.txn).await;
         require_loss_only_in(&rig, all[0].range).await;

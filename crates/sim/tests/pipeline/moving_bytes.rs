@@ -102,7 +102,8 @@ fn a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_los
         until(&rig, "the orphan's deletion", || world.count("object_deleted") > 0).await;
         owner.node.resume();
 
-        let loyal = Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+        let loyal =
+            Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, rpc_timeout: AGES });
         let (container, range, segment) = (segment.container, segment.range, segment.id);
         let request = Subscribe {
             relayed: true,

@@ -90,7 +90,7 @@ fn an_old_number_whose_page_is_damaged_is_refused_and_new_ones_are_stored() {
     World::run(0, async |world| {
         let rig = start(&world, 6).await;
         for name in rig.deployment.objects().keys() {
-            rig.deployment.shelf.damage(name, |bytes| bytes[0] ^= 1);
+            rig.deployment.backend.damage(name, |bytes| bytes[0] ^= 1);
         }
         let refused = write(&rig, "first", irregular(0..1)).await.unwrap_err();
         assert!(refused.is_refusal() && refused.to_string().contains("restore the object"), "{refused}");

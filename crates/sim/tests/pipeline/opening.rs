@@ -17,7 +17,7 @@ const KEYS: u32 = 100;
 /// A host that the controllers cannot reach gets no orders, and is not replaced.
 fn never_replacing_hosts() -> Tuning {
     let mut tuning = Tuning::default();
-    tuning.controller.patience = 100 * SECOND;
+    tuning.controller.rpc_timeout = 100 * SECOND;
     tuning
 }
 

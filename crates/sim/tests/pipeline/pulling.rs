@@ -6,7 +6,7 @@ use anabranch_client::{ScalePlan, TxnStatus};
 use anabranch_model::{MAX_PAYLOAD_BYTES, Offset, OrderNumber};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
-use anabranch_wire::calls::orders::Obey;
+use anabranch_wire::calls::orders::ApplyOrders;
 use anabranch_world::World;
 use futures::future::{join, try_join};
 
@@ -217,8 +217,14 @@ fn a_question_about_waiting_orders_is_answered_again_without_the_log() {
         let container = rig.segments().await[0].container;
         let owner = peer_at(&rig, &*rig.owner_of(container).await);
         let (epoch, logged) = Default::default();
-        let question =
-            Obey { container, epoch, first: OrderNumber(0), orders: Vec::new(), logged, is_urgent: false };
+        let question = ApplyOrders {
+            container,
+            epoch,
+            first: OrderNumber(0),
+            orders: Vec::new(),
+            logged,
+            is_urgent: false,
+        };
         let answer = rig.deployment.finish("a question", owner.call(&question)).await;
 
         let stall = |is_stalled| {

@@ -12,7 +12,7 @@ use anabranch_sim::Process;
 use anabranch_sim::pipeline::{Author, Draft};
 use anabranch_wire::calls::control::{Commit, Detour, Receipt};
 use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
-use anabranch_wire::calls::orders::{Obey, Obeyed, Order};
+use anabranch_wire::calls::orders::{ApplyOrders, Order, OrdersApplied};
 use anabranch_wire::rpc::{Call, Peer, PeerSettings};
 use anabranch_wire::voucher::Voucher;
 use bytes::{Bytes, BytesMut};
@@ -146,8 +146,8 @@ pub async fn call<C: Call>(rig: &Rig, request: &C) -> Result<C::Reply> {
 }
 
 /// Offers the container an order in the place of the controller's next one, as a bug might.
-pub async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<Obeyed> {
-    let obey = |first, orders| Obey {
+pub async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<OrdersApplied> {
+    let obey = |first, orders| ApplyOrders {
         container,
         epoch: Default::default(),
         first,
@@ -160,7 +160,7 @@ pub async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Res
 }
 
 pub fn peer_at(rig: &Rig, host: &Process) -> Peer {
-    Peer::new(&rig.world.env(), host.node.address(7400), PeerSettings { cluster: None, patience: AGES })
+    Peer::new(&rig.world.env(), host.node.address(7400), PeerSettings { cluster: None, rpc_timeout: AGES })
 }
 
 pub fn receipt_for(shadows: Vec<(SegmentId, Offset)>) -> Receipt {
@@ -181,5 +181,5 @@ pub fn keys_of(segment: Segment) -> impl Iterator<Item = u32> {
 fn any_host(rig: &Rig) -> Peer {
     let mut hosts = rig.deployment.host_addresses();
     let address = hosts.swap_remove(rig.world.rng().usize(..hosts.len()));
-    Peer::new(&rig.world.env(), address, PeerSettings { cluster: None, patience: SECOND })
+    Peer::new(&rig.world.env(), address, PeerSettings { cluster: None, rpc_timeout: SECOND })
 }

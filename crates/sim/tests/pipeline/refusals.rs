@@ -23,7 +23,7 @@ fn with_rig(segments: u32, test: impl AsyncFnOnce(Rig)) {
 /// For requests that the client would never make.
 fn any_host(rig: &Rig) -> Peer {
     let address = rig.deployment.host_addresses().swap_remove(0);
-    Peer::new(&rig.world.env(), address, PeerSettings { cluster: None, patience: SECOND })
+    Peer::new(&rig.world.env(), address, PeerSettings { cluster: None, rpc_timeout: SECOND })
 }
 
 fn aborted<T>(txn: TxnId, reason: AbortReason) -> Result<T> {

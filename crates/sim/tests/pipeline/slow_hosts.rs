@@ -153,7 +153,7 @@ impl Pipeline {
 
 /// The container stays where it is, as it would if no other host could reach its log servers either.
 fn never_moving_containers(mut tuning: Tuning) -> Tuning {
-    (tuning.controller.takeover_patience, tuning.controller.max_sick_hosts) = (AGES, 0);
+    (tuning.controller.takeover_timeout, tuning.controller.max_sick_hosts) = (AGES, 0);
     tuning
 }
 

@@ -112,7 +112,8 @@ impl Load {
     /// Until one leads, and has more waiting for its log than it may.
     async fn flood_controllers(&self) {
         let (env, deployment) = (self.rig.world.env(), &self.rig.deployment);
-        let peers = Peers::new(&env, PeerSettings { cluster: Some(deployment.cluster.id), patience: SECOND });
+        let peers =
+            Peers::new(&env, PeerSettings { cluster: Some(deployment.cluster.id), rpc_timeout: SECOND });
         let mut calls = FuturesUnordered::new();
         let flood = async {
             loop {
@@ -277,7 +278,7 @@ fn a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_ro
 #[test]
 fn an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover() {
     World::run(0, async |world| {
-        world.set_shield(Credential::node());
+        world.set_tls(Credential::node());
         let load = Load::start(&world, Tuning::default()).await;
         load.stop_storage().await;
         let (env, Rig { client, stream, .. }) = (world.env(), &*load.rig);

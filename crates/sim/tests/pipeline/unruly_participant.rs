@@ -34,7 +34,7 @@ impl Unruly {
             Event::encode(&mut BytesMut::new(), &key, &payload, env.wall_clock()).unwrap().encoded().clone()
         };
         let address = rig.deployment.host_addresses().swap_remove(0);
-        let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: SECOND });
+        let host = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: SECOND });
         Self { host, txn, events: (0..EVENTS as u32).map(encode).collect() }
     }
 

@@ -113,7 +113,7 @@ fn a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster
         let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
         let Segment { id: segment, container, .. } = other.map().await.unwrap().segments[0];
         let address = rig.deployment.host_addresses().swap_remove(0);
-        let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
+        let host = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: AGES });
         for (writer, stamp) in (0..).zip([u64::MAX, u64::MAX - 1000, u64::MAX / 2, u64::MAX].map(Timestamp)) {
             let event = Event::encode(&mut BytesMut::new(), b"", b"", stamp).unwrap().encoded().clone();
             let source = Source::Writer(Sequenced {

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Conditions;
 use crate::{Listing, LongTerm, VolumeId};
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const RPC_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Bounds what an instance holds for a host that has stopped reading its replies.
 const MAX_READS: usize = 32;
@@ -44,7 +44,7 @@ impl FileStore {
     pub fn new(env: &Env, instances: &[Address]) -> Self {
         assert!(!instances.is_empty(), "a file store has an instance");
         let peer = |address: &Address| {
-            Peer::new(env, address.clone(), PeerSettings { cluster: None, patience: PATIENCE })
+            Peer::new(env, address.clone(), PeerSettings { cluster: None, rpc_timeout: RPC_TIMEOUT })
         };
         let instance = |address| Instance {
             puts: peer(address),

@@ -21,7 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::blocks::{Block, Blocks, PAGE_BYTES};
-use super::{Draft, Shelf};
+use super::{Draft, ObjectBackend};
 use crate::open_folder::OpenFolder;
 use crate::partial_files::unless_gone;
 use crate::{Listing, VolumeId};
@@ -33,7 +33,7 @@ const DRAFT_PREFIX: &str = ".draft-";
 const READS_AT_ONCE: usize = 3;
 const WRITES_AT_ONCE: usize = 2;
 
-pub struct DiskShelf(Arc<Folder>);
+pub struct DiskBackend(Arc<Folder>);
 
 struct Folder {
     path: PathBuf,
@@ -44,7 +44,7 @@ struct Folder {
     _lock: RealDisk,
 }
 
-impl DiskShelf {
+impl DiskBackend {
     /// Takes the folder for this process, creating it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
         let lock = RealDisk::lock(path)?;
@@ -68,7 +68,7 @@ impl DiskShelf {
 }
 
 #[async_trait]
-impl Shelf for DiskShelf {
+impl ObjectBackend for DiskBackend {
     type Draft = DiskDraft;
 
     async fn begin(&self, name: &str, bytes: u64) -> io::Result<DiskDraft> {

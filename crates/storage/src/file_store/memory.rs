@@ -1,4 +1,4 @@
-//! The shelf of a simulated file store. It outlives the node, as a disk would.
+//! The backend of a simulated file store. It outlives the node, as a disk would.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Draft, Shelf};
+use super::{Draft, ObjectBackend};
 use crate::{Listing, VolumeId};
 
 type Harm = Box<dyn FnMut(Bytes) -> BoxFuture<'static, Bytes> + Send>;
@@ -35,7 +35,7 @@ impl Volume {
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
-pub struct MemoryShelf {
+pub struct MemoryBackend {
     own: Volume,
     /// What is served instead, while its own volume is away.
     stand_in: Arc<Mutex<Option<Volume>>>,
@@ -43,7 +43,7 @@ pub struct MemoryShelf {
     harm_to_reads: Arc<Mutex<Option<Harm>>>,
 }
 
-impl MemoryShelf {
+impl MemoryBackend {
     pub fn objects(&self) -> BTreeMap<String, Bytes> {
         self.own.lock().clone()
     }
@@ -91,7 +91,7 @@ impl MemoryShelf {
 }
 
 #[async_trait]
-impl Shelf for MemoryShelf {
+impl ObjectBackend for MemoryBackend {
     type Draft = MemoryDraft;
 
     async fn begin(&self, name: &str, _: u64) -> io::Result<MemoryDraft> {

@@ -1,7 +1,7 @@
 //! A shared store on local disks, which can be made slow or unavailable while it runs.
 //!
 //! Each object is on one instance, chosen by the hash of its name. [`FileStore`] is the client, and [`serve`]
-//! runs an instance on a [`Shelf`]: a real folder, or memory in the simulator.
+//! runs an instance on a [`ObjectBackend`]: a real folder, or memory in the simulator.
 
 mod blocks;
 mod client;
@@ -13,7 +13,7 @@ mod shelf;
 
 pub use anabranch_wire::calls::file_store::Conditions;
 pub use client::FileStore;
-pub use disk::DiskShelf;
-pub use memory::MemoryShelf;
+pub use disk::DiskBackend;
+pub use memory::MemoryBackend;
 pub use server::serve;
-pub use shelf::{Draft, Shelf};
+pub use shelf::{Draft, ObjectBackend};

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::gate::Gate;
-use super::{Conditions, Draft, Shelf};
+use super::{Conditions, Draft, ObjectBackend};
 use crate::long_term::{check_name, missing};
 
 const MAX_UPLOADS: usize = 32;
@@ -31,13 +31,13 @@ const BLOCK_WITHIN: Duration = Duration::from_secs(30);
 
 pub async fn serve(
     env: &Env,
-    shelf: impl Shelf,
+    backend: impl ObjectBackend,
     conditions: Conditions,
     listener: Box<dyn Listener>,
 ) -> Infallible {
     let instance = Arc::new(Instance {
         env: env.clone(),
-        shelf,
+        backend,
         gate: Gate::new(env, conditions),
         uploads: Mutex::default(),
         upload_turns: Semaphore::new(MAX_UPLOADS),
@@ -48,7 +48,7 @@ pub async fn serve(
 
 struct Instance<S> {
     env: Env,
-    shelf: S,
+    backend: S,
     gate: Gate,
     uploads: Mutex<BTreeMap<UploadId, mpsc::Sender<Inbound<Piece>>>>,
     upload_turns: Semaphore,
@@ -61,7 +61,7 @@ struct Upload<'a> {
     caller: &'a Responder<Put>,
 }
 
-impl<S: Shelf> Instance<S> {
+impl<S: ObjectBackend> Instance<S> {
     fn handle(self: Arc<Self>, call: FileStoreCall) {
         let env = self.env.clone();
         let task = match call {
@@ -121,7 +121,7 @@ impl<S: Shelf> Instance<S> {
 
     async fn receive(&self, put: &Put, mut upload: Upload<'_>) -> Result<S::Draft> {
         let _turn = self.upload_turns.acquire().await;
-        let mut draft = self.shelf.begin(&put.name, put.bytes).await.map_err(unavailable)?;
+        let mut draft = self.backend.begin(&put.name, put.bytes).await.map_err(unavailable)?;
         if let Some(witness) = &put.beside {
             check_name(&witness.name)?;
             draft
@@ -146,7 +146,7 @@ impl<S: Shelf> Instance<S> {
         Error::require_size("a read", range.end.saturating_sub(range.start) as usize, BLOCK_BYTES)?;
         self.gate.pass().await?;
         let _turn = self.read_turns.acquire().await;
-        self.shelf.read(&name, range).await.map_err(|error| match error.kind() {
+        self.backend.read(&name, range).await.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => missing(&name),
             _ => unavailable(error),
         })
@@ -158,7 +158,7 @@ impl<S: Shelf> Instance<S> {
         self.gate.pass().await?;
         let objects = {
             let _turn = self.read_turns.acquire().await;
-            let listing = self.shelf.list(&prefix, beside.as_ref()).await.map_err(unavailable)?;
+            let listing = self.backend.list(&prefix, beside.as_ref()).await.map_err(unavailable)?;
             Vec::from_iter(listing.ok_or_else(|| missing(witness.unwrap_or_default()))?)
         };
         for objects in objects.chunks(NAMES_PER_REPLY) {
@@ -174,13 +174,13 @@ impl<S: Shelf> Instance<S> {
         check_name(&name)?;
         self.gate.pass().await?;
         let _turn = self.read_turns.acquire().await;
-        self.shelf.volume_of(&name).await.map_err(unavailable)?.ok_or_else(|| missing(&name))
+        self.backend.volume_of(&name).await.map_err(unavailable)?.ok_or_else(|| missing(&name))
     }
 
     async fn delete(&self, Delete { name }: Delete) -> Result<()> {
         check_name(&name)?;
         self.gate.pass().await?;
-        match self.shelf.remove(&name).await {
+        match self.backend.remove(&name).await {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 Err(Error::Interrupted(disk_failure(&error)))
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::{Listing, VolumeId};
 
 #[async_trait]
-pub trait Shelf: Send + Sync + 'static {
+pub trait ObjectBackend: Send + Sync + 'static {
     type Draft: Draft;
 
     async fn begin(&self, name: &str, bytes: u64) -> io::Result<Self::Draft>;

@@ -19,7 +19,7 @@ crate::service! {
         2: WriteBack -> Stored,
         3: Fence -> Result<Tail, Superseded>,
         4: Read -> Vec<EntryInfo>,
-        5: Survey -> Holdings,
+        5: GetReplicaStatus -> ReplicaStatus,
         6: LimitWrites -> (),
         7: GetAcknowledged -> Lsn,
         8: Vouch -> bool,
@@ -103,7 +103,7 @@ impl Entry {
 
 /// How deep into a server's disk budget a write may go. Nothing that frees room waits for room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Urgency {
+pub enum SpaceClass {
     /// Events, and repairs. These stay out of the reserve.
     Data,
     /// Merges, seals and the controller's records. These may use a quarter of the reserve.
@@ -119,16 +119,16 @@ pub enum Urgency {
 /// The most that a server charges for an entry beyond its bytes, since it writes whole blocks and indexes each entry.
 pub const ENTRY_CHARGE_BYTES: u64 = 4096;
 
-/// A server's room for [`Urgency::Data`].
+/// A server's room for [`SpaceClass::Data`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+pub struct LogSpace {
     pub free_bytes: u64,
     pub total_bytes: u64,
     /// With the reserve. Unlike the total, it does not change with the logs' snapshots.
     pub budget_bytes: u64,
     /// An event of this size will find room sooner or later. A larger one might wait for ever.
     pub largest_event_bytes: u64,
-    /// What is free for [`Urgency::Control`].
+    /// What is free for [`SpaceClass::Control`].
     pub control_bytes: u64,
     /// What the server's logs expect their snapshots to take, one of each.
     pub snapshot_bytes: u64,
@@ -175,7 +175,7 @@ pub struct Append {
     pub first: Lsn,
     /// Every entry before this has been acknowledged. Kept with the entry.
     pub acknowledged: Lsn,
-    pub urgency: Urgency,
+    pub urgency: SpaceClass,
     pub entry: EntryInfo,
 }
 
@@ -192,14 +192,14 @@ pub struct WriteBack {
     pub boot: BootId,
     /// As in [`Append`].
     pub acknowledged: Lsn,
-    pub urgency: Urgency,
+    pub urgency: SpaceClass,
     pub entries: Vec<EntryInfo>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stored {
     /// Synced to disk.
-    Durable(Room),
+    Durable(LogSpace),
     /// The log has a later owner.
     Fenced,
     /// The ledger is bound to another boot of this server.
@@ -207,7 +207,7 @@ pub enum Stored {
     /// An earlier entry is missing.
     Gap,
     /// There is no room at this urgency.
-    Full(Room),
+    Full(LogSpace),
     /// It has a different entry under the same ledger and number, so the registry has let an epoch be used twice.
     Conflict,
 }
@@ -277,7 +277,7 @@ pub struct LogStart {
 
 /// Tells a server where a log starts, as the registry has it, and asks how it is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Survey {
+pub struct GetReplicaStatus {
     pub log: LogId,
     pub start: LogStart,
     /// About what the log's next snapshot will take, or 0 if the caller does not know. While the server holds any
@@ -324,7 +324,7 @@ impl Recency {
     pub const LONGEST_GAP: Duration = Duration::from_secs(2);
 }
 
-impl Survey {
+impl GetReplicaStatus {
     /// One that only asks.
     pub fn of(log: LogId) -> Self {
         Self {
@@ -339,9 +339,9 @@ impl Survey {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holdings {
+pub struct ReplicaStatus {
     pub identity: Identity,
-    pub room: Room,
+    pub room: LogSpace,
     /// The highest epoch that has fenced the log during this boot, so that an idle owner learns of its successor.
     pub fence: OwnerEpoch,
     /// In order.

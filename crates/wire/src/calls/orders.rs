@@ -19,7 +19,7 @@ crate::service! {
     OrdersCall = 6 {
         1: Assign -> (),
         2: Report -> HostReport,
-        3: Obey -> Obeyed,
+        3: ApplyOrders -> OrdersApplied,
         7: GetClientUsage -> BTreeMap<ClientId, Usage>,
     }
 }
@@ -187,7 +187,7 @@ pub struct SegmentReport {
 
 /// Consecutive orders, from number `first`, or none in order to ask what is complete. Repeats change nothing, and nothing is taken after a gap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Obey {
+pub struct ApplyOrders {
     pub container: ContainerId,
     /// An owner of an earlier epoch takes none of them, since it may lack shadows that they merge.
     pub epoch: OwnerEpoch,
@@ -199,7 +199,7 @@ pub struct Obey {
     pub is_urgent: bool,
 }
 
-impl Obey {
+impl ApplyOrders {
     /// As `first`, in a read-only cluster, where a container's orders may be out of step with the controller's. Only
     /// [`Order::GiveUp`] is then carried out, and it takes no number. It names its pieces, so a repeat changes nothing.
     pub const UNNUMBERED: OrderNumber = OrderNumber(0);
@@ -274,7 +274,7 @@ impl Piece {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Obeyed {
+pub struct OrdersApplied {
     /// Every order up to this one has been durably accepted. It may be past this call's, or short of them after a gap.
     pub through: OrderNumber,
     /// Those of them that are not complete, in order.

@@ -7,7 +7,7 @@ use super::health::Reach;
 
 crate::service! {
     StandbyCall = 7 {
-        1: Follow -> Standing,
+        1: Follow -> LeaderStatus,
         2: CanTakeOver -> bool,
         3: Vacate -> bool,
     }
@@ -33,7 +33,7 @@ pub struct Vacate {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum LeaderStatus {
     Sound,
     /// Too few log servers answer it.
     WithoutQuorum,
@@ -54,7 +54,7 @@ pub enum Standing {
     CannotRoll,
 }
 
-impl Standing {
+impl LeaderStatus {
     pub fn lacks_quorum(self) -> bool {
         matches!(self, Self::WithoutQuorum | Self::CannotRoll)
     }

@@ -23,7 +23,7 @@ use super::outbox::{Head, Outbox};
 use super::{ClusterPin, PeerSettings, Registration};
 
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
-const TICKS_PER_PATIENCE: u32 = 4;
+const TICKS_PER_TIMEOUT: u32 = 4;
 
 pub(super) enum Waiter {
     Once(oneshot::Sender<Result<Frame>>),
@@ -75,7 +75,7 @@ impl Connection {
         pin: Option<ClusterPin>,
         stretch: Arc<AtomicU32>,
     ) -> (Arc<Self>, Task) {
-        let (heartbeat, cluster) = (settings.patience / TICKS_PER_PATIENCE, settings.cluster);
+        let (heartbeat, cluster) = (settings.rpc_timeout / TICKS_PER_TIMEOUT, settings.cluster);
         let mut hello = Hello { heartbeat, cluster, boot, names_caller: caller.is_some() }.encode();
         caller.into_iter().for_each(|caller| caller.encode_into(&mut hello));
         let connection = Arc::new(Self {
@@ -151,7 +151,7 @@ impl Connection {
                     return self.close(&error);
                 }
             },
-            span = self.fall_silent(&env, settings.patience) => format!("silent for {span:?}"),
+            span = self.fall_silent(&env, settings.rpc_timeout) => format!("silent for {span:?}"),
         };
         self.close(&match self.connected.load(Relaxed) {
             true => Error::ConnectionLost { address, reason },
@@ -221,20 +221,20 @@ impl Connection {
     }
 
     /// Returns when calls have waited too long without a byte from the server, and gives how long.
-    async fn fall_silent(&self, env: &Env, patience: Duration) -> Duration {
+    async fn fall_silent(&self, env: &Env, rpc_timeout: Duration) -> Duration {
         let mut silence = 0;
-        while silence < TICKS_PER_PATIENCE * LEISURE_SLOWS_BY * self.stretch.load(Relaxed) {
+        while silence < TICKS_PER_TIMEOUT * LEISURE_SLOWS_BY * self.stretch.load(Relaxed) {
             while self.calls.lock().waiting.is_empty() {
                 silence = 0;
                 self.called.notified().await;
             }
-            env.sleep(patience / TICKS_PER_PATIENCE).await;
+            env.sleep(rpc_timeout / TICKS_PER_TIMEOUT).await;
             let waiting = &self.calls.lock().waiting;
             let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
             let tick = if waiting.values().all(|call| call.is_at_leisure) { 1 } else { LEISURE_SLOWS_BY };
             silence = if excused { 0 } else { silence + tick };
         }
-        patience / TICKS_PER_PATIENCE * (silence / LEISURE_SLOWS_BY)
+        rpc_timeout / TICKS_PER_TIMEOUT * (silence / LEISURE_SLOWS_BY)
     }
 
     pub fn close(&self, error: &Error) {

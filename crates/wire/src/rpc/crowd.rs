@@ -8,7 +8,7 @@
 //! | connections | the newest one of the client with the most is closed, or refused |
 //! | buffers: room for frames that are arriving, and replies that are unsent | the longest stalled of the clients beyond their share are closed |
 //! | calls that are unanswered, subscriptions included | a client beyond its share has those beyond a connection's share turned away |
-//! | a client's heartbeats | they come less often than it asks, but as often as the usual patience needs |
+//! | a client's heartbeats | they come less often than it asks, but as often as the usual timeout needs |
 //!
 //! Nothing waits for room, so a connection that stalls can hold up no other.
 
@@ -55,7 +55,7 @@ impl Default for ServerLimits {
 }
 
 #[derive(Default)]
-pub(super) struct Crowd {
+pub(super) struct ConnectionLimits {
     pub limits: ServerLimits,
     seats: Mutex<Seats>,
     buffer_bytes: AtomicUsize,
@@ -67,7 +67,7 @@ pub(super) struct Crowd {
 /// The connections that count, by client, and then in the order in which they came.
 #[derive(Default)]
 struct Seats {
-    by_client: BTreeMap<Option<ClientId>, BTreeMap<u64, Weak<Seat>>>,
+    by_client: BTreeMap<Option<ClientId>, BTreeMap<u64, Weak<ConnectionPermit>>>,
     total: usize,
     call_bytes: BTreeMap<Option<ClientId>, Arc<AtomicUsize>>,
     heartbeats: BTreeMap<Option<ClientId>, Arc<Heartbeats>>,
@@ -78,7 +78,7 @@ impl Seats {
         self.by_client.get(&client).map_or(0, BTreeMap::len)
     }
 
-    fn remove(&mut self, client: Option<ClientId>, number: u64) -> Option<Weak<Seat>> {
+    fn remove(&mut self, client: Option<ClientId>, number: u64) -> Option<Weak<ConnectionPermit>> {
         let own = self.by_client.get_mut(&client)?;
         let seat = own.remove(&number)?;
         if own.is_empty() {
@@ -91,7 +91,7 @@ impl Seats {
     }
 
     /// Removes the newest connection of the client with the most, unless that would leave it with under `least`.
-    fn displace(&mut self, least: usize) -> Option<Weak<Seat>> {
+    fn displace(&mut self, least: usize) -> Option<Weak<ConnectionPermit>> {
         let (&client, own) = self.by_client.iter().max_by_key(|(_, own)| own.len())?;
         let (&newest, _) = own.last_key_value().filter(|_| own.len() > least)?;
         self.remove(client, newest)
@@ -99,8 +99,8 @@ impl Seats {
 }
 
 /// One connection's part. It lasts until the connection has closed and its calls have ended.
-pub(super) struct Seat {
-    crowd: Arc<Crowd>,
+pub(super) struct ConnectionPermit {
+    crowd: Arc<ConnectionLimits>,
     client: Option<ClientId>,
     number: u64,
     /// `None` once it has been told to go.
@@ -120,13 +120,13 @@ struct Buffers {
     moved: u64,
 }
 
-impl Crowd {
+impl ConnectionLimits {
     pub fn new(limits: ServerLimits) -> Arc<Self> {
         Arc::new(Self { limits, ..Self::default() })
     }
 
     /// Lets in a connection, unless its client has `quota` of them already, or no room can fairly be made.
-    pub fn seat(self: &Arc<Self>, client: Option<ClientId>, quota: u64) -> Option<Arc<Seat>> {
+    pub fn seat(self: &Arc<Self>, client: Option<ClientId>, quota: u64) -> Option<Arc<ConnectionPermit>> {
         let mut seats = self.seats.lock();
         let count = seats.count(client) + 1;
         if count as u64 > quota {
@@ -134,7 +134,7 @@ impl Crowd {
         }
         let displaced =
             if seats.total < self.limits.connections { Weak::new() } else { seats.displace(count)? };
-        let seat = Arc::new(Seat {
+        let seat = Arc::new(ConnectionPermit {
             crowd: self.clone(),
             client,
             number: self.tick(),
@@ -178,7 +178,7 @@ impl Crowd {
     }
 }
 
-impl Seat {
+impl ConnectionPermit {
     /// Notes that bytes have passed through the socket, and that its buffers have changed so.
     pub fn moved(&self, freed_bytes: usize, taken_bytes: usize) {
         self.change(true, freed_bytes, taken_bytes);
@@ -250,7 +250,7 @@ impl Seat {
     }
 
     pub fn has_too_many_calls(&self) -> bool {
-        let Crowd { limits, call_bytes, seats, .. } = &*self.crowd;
+        let ConnectionLimits { limits, call_bytes, seats, .. } = &*self.crowd;
         let is_beyond_shares = || {
             let seats = seats.lock();
             let share_bytes = limits.call_bytes / seats.by_client.len().max(1);
@@ -261,7 +261,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.evict();
         self.crowd.seats.lock().remove(self.client, self.number);

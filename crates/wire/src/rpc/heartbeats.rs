@@ -53,11 +53,11 @@ mod tests {
     use anabranch_model::ClientId;
     use anabranch_platform::Env;
 
-    use super::super::crowd::Crowd;
+    use super::super::crowd::ConnectionLimits;
     use super::*;
 
     /// So many of a client's connections are due a heartbeat that takes 40 µs. Gives how many have been sent.
-    fn due(crowd: &Arc<Crowd>, client: u64, connections: u32) -> Arc<AtomicU32> {
+    fn due(crowd: &Arc<ConnectionLimits>, client: u64, connections: u32) -> Arc<AtomicU32> {
         let (env, sent) = (Env::real(), Arc::new(AtomicU32::new(0)));
         for _ in 0..connections {
             let (seat, sent) = (crowd.seat(Some(ClientId(client)), u64::MAX).unwrap(), sent.clone());

@@ -11,7 +11,7 @@ use anabranch_model::Error;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::crowd::Seat;
+use super::crowd::ConnectionPermit;
 use super::frame::{Decoded, Frame};
 
 const MIN_READ_BYTES: usize = 4 << 10;
@@ -46,7 +46,7 @@ pub(super) struct Inbox {
     buffer: BytesMut,
     read_bytes: usize,
     bytes_since_yield: usize,
-    seat: Option<Arc<Seat>>,
+    seat: Option<Arc<ConnectionPermit>>,
     /// All of the buffer's allocation, of which `buffer` may be only the tail.
     buffer_bytes: usize,
     /// What the reader itself keeps, and how much of that the seat has been charged.
@@ -54,7 +54,7 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(reader: Box<dyn AsyncRead + Send + Unpin>, seat: Option<Arc<Seat>>) -> Self {
+    pub fn new(reader: Box<dyn AsyncRead + Send + Unpin>, seat: Option<Arc<ConnectionPermit>>) -> Self {
         Self {
             reader,
             seat,

@@ -5,7 +5,7 @@
 //! parsed here and, unless small, never copied. A call gets one reply, or a stream of them paced by the caller.
 //!
 //! A server sends heartbeats while it owes an answer. So a call may wait as long as the server needs, yet fails
-//! within the caller's patience if the server freezes or is cut off.
+//! within the caller's timeout if the server freezes or is cut off.
 
 mod branch;
 mod charge;

@@ -19,7 +19,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::charge::Charge;
-use super::crowd::Seat;
+use super::crowd::ConnectionPermit;
 use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
 
 /// Below this, copying a part of a body is cheaper than giving it to the kernel separately.
@@ -63,7 +63,7 @@ pub(super) struct Outbox {
     filled: Notify,
     drained: Notify,
     backed_up: Notify,
-    seat: Option<Arc<Seat>>,
+    seat: Option<Arc<ConnectionPermit>>,
 }
 
 #[derive(Default)]
@@ -93,7 +93,7 @@ impl Queue {
 }
 
 impl Outbox {
-    pub fn starting_with(hello: &[u8], seat: Option<Arc<Seat>>) -> Self {
+    pub fn starting_with(hello: &[u8], seat: Option<Arc<ConnectionPermit>>) -> Self {
         seat.iter().for_each(|seat| seat.queued(hello.len()));
         let queue = Queue { gathered: hello.into(), unsent_bytes: hello.len(), ..Queue::default() };
         Self { queue: Mutex::new(queue), seat, ..Self::default() }

@@ -29,7 +29,7 @@ pub struct PeerSettings {
     /// The cluster that the other end must belong to, if the caller knows it.
     pub cluster: Option<ClusterId>,
     /// How long a server that owes an answer may be silent before its calls fail. Noticing may take a quarter longer.
-    pub patience: Duration,
+    pub rpc_timeout: Duration,
 }
 
 /// The one cluster that some peers may talk to. If it is not known at first, it is that of the first server that
@@ -56,8 +56,8 @@ impl Peer {
         Self::with_pin(env, address, settings, None)
     }
 
-    pub fn pinned(env: &Env, address: Address, patience: Duration, pin: &ClusterPin) -> Self {
-        Self::with_pin(env, address, PeerSettings { cluster: None, patience }, Some(pin.clone()))
+    pub fn pinned(env: &Env, address: Address, rpc_timeout: Duration, pin: &ClusterPin) -> Self {
+        Self::with_pin(env, address, PeerSettings { cluster: None, rpc_timeout }, Some(pin.clone()))
     }
 
     fn with_pin(env: &Env, address: Address, settings: PeerSettings, pin: Option<ClusterPin>) -> Self {
@@ -87,13 +87,13 @@ impl Peer {
     }
 
     /// From now on, for calls in flight too, the server may be silent for this many patiences.
-    pub fn stretch_patience(&self, times: u32) {
+    pub fn set_timeout_factor(&self, times: u32) {
         self.0.stretch.store(times.max(1), Relaxed);
     }
 
     /// As it has been stretched.
     pub fn timeout(&self) -> Duration {
-        self.0.settings.patience * self.0.stretch.load(Relaxed)
+        self.0.settings.rpc_timeout * self.0.stretch.load(Relaxed)
     }
 
     /// Whether its latest connection has got through to the server.
@@ -121,7 +121,7 @@ impl Peer {
 
     /// Whether a call that `took` so long was slow. A loss that is slow is a silence, where a prompt one is a closed port.
     pub fn is_slow(&self, took: Duration) -> bool {
-        took > self.0.settings.patience / 2
+        took > self.0.settings.rpc_timeout / 2
     }
 
     /// Sends `request` now, whether or not the reply is awaited.

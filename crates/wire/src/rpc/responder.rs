@@ -22,7 +22,7 @@ pub struct Inbound<C> {
 }
 
 pub struct Responder<C> {
-    debt: Debt,
+    debt: PendingReply,
     call: PhantomData<fn(C)>,
 }
 
@@ -140,7 +140,7 @@ impl<C: Call> Responder<C> {
 
     /// Sends one reply of a stream. Call [`Responder::ready`] first.
     pub fn push(&self, reply: &C::Reply, body: &[Bytes]) -> Result<()> {
-        let Debt { session, id, .. } = &self.debt;
+        let PendingReply { session, id, .. } = &self.debt;
         let bytes = session.outbox.push(Header::new(Kind::Reply, *id), reply, body)?;
         session.add_credit(*id, -(bytes as i64));
         Ok(())
@@ -160,7 +160,7 @@ impl<C: Call> Responder<C> {
 /// A call whose request has not been decoded.
 pub struct Unparsed {
     frame: Frame,
-    debt: Debt,
+    debt: PendingReply,
 }
 
 impl Unparsed {
@@ -170,7 +170,7 @@ impl Unparsed {
         let credit = session.begin_call(id, cost, credit_bytes);
         Self {
             frame,
-            debt: Debt { session: session.clone(), id, cost, credit, charge: None, settled: false },
+            debt: PendingReply { session: session.clone(), id, cost, credit, charge: None, settled: false },
         }
     }
 
@@ -238,7 +238,7 @@ impl Unparsed {
 }
 
 /// The last frame that a call is owed.
-struct Debt {
+struct PendingReply {
     session: Arc<Session>,
     id: CallId,
     cost: Cost,
@@ -247,7 +247,7 @@ struct Debt {
     settled: bool,
 }
 
-impl Debt {
+impl PendingReply {
     fn settle(mut self, head: impl Head, body: &[Bytes]) {
         let header = Header::new(Kind::Reply, self.id);
         match self.session.outbox.push_charged(header, head, body, self.charge.take()) {
@@ -268,7 +268,7 @@ impl Debt {
     }
 }
 
-impl Drop for Debt {
+impl Drop for PendingReply {
     fn drop(&mut self) {
         if !self.settled {
             let error = Error::Interrupted("the server gave up on the request".into());

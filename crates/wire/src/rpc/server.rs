@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
 use super::branch::branch;
-use super::crowd::{Crowd, Seat};
+use super::crowd::{ConnectionLimits, ConnectionPermit};
 use super::frame::{CallId, Header, Kind};
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
@@ -34,14 +34,14 @@ pub struct Server {
     membership: Option<Arc<dyn Membership>>,
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
     gate: Option<Arc<dyn Gate>>,
-    crowd: Arc<Crowd>,
+    crowd: Arc<ConnectionLimits>,
     slices: Arc<TimeSlices>,
 }
 
 /// A node has neither of these, and a caller without security has no token.
 #[derive(Default)]
 struct Admitted {
-    seat: Option<Arc<Seat>>,
+    seat: Option<Arc<ConnectionPermit>>,
     guest: Option<Guest>,
 }
 
@@ -81,7 +81,7 @@ impl Server {
 
     #[must_use]
     pub fn with_limits(self, limits: ServerLimits) -> Self {
-        Self { crowd: Crowd::new(limits), ..self }
+        Self { crowd: ConnectionLimits::new(limits), ..self }
     }
 
     #[must_use]
@@ -254,7 +254,7 @@ impl Server {
         let dismissed = async {
             tokio::select! {
                 biased;
-                Some(()) = OptionFuture::from(seat.as_deref().map(Seat::evicted)) => self.env.count("connection_evicted"),
+                Some(()) = OptionFuture::from(seat.as_deref().map(ConnectionPermit::evicted)) => self.env.count("connection_evicted"),
                 Some(()) = OptionFuture::from(guest.map(|guest| guest.gate.revoked(&guest.token))) => {
                     self.env.count("connection_revoked");
                 }

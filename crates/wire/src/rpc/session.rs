@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, watch};
 
-use super::crowd::Seat;
+use super::crowd::ConnectionPermit;
 use super::frame::{CallId, Frame, LEISURE_SLOWS_BY};
 use super::heartbeats::Heartbeats;
 use super::outbox::Outbox;
@@ -68,14 +68,14 @@ pub(super) type Credit = Arc<watch::Sender<Option<i64>>>;
 
 pub(super) struct Session {
     pub outbox: Outbox,
-    pub seat: Option<Arc<Seat>>,
+    pub seat: Option<Arc<ConnectionPermit>>,
     pub hastened: Notify,
     /// Held by the one reply that is waiting for room, so that a write wakes no other.
     pub reply_turn: tokio::sync::Mutex<()>,
     damper: Damper,
     /// The latest calls that have all asked for a lull.
     lulls: Mutex<Streak>,
-    debts: Mutex<Debts>,
+    debts: Mutex<PendingReplies>,
     answered: Notify,
     heard: Notify,
     /// Part of a frame has come.
@@ -92,7 +92,7 @@ struct Streak {
 }
 
 #[derive(Default)]
-struct Debts {
+struct PendingReplies {
     unanswered_bytes: usize,
     /// A node's call may count for no bytes, and is owed heartbeats all the same.
     calls: usize,
@@ -102,7 +102,7 @@ struct Debts {
 }
 
 impl Session {
-    pub fn new(hello: &[u8], seat: Option<Arc<Seat>>, damper: Damper) -> Self {
+    pub fn new(hello: &[u8], seat: Option<Arc<ConnectionPermit>>, damper: Damper) -> Self {
         Self {
             outbox: Outbox::starting_with(hello, seat.clone()),
             seat,

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anabranch_model::{Address, CallerId, ClientId, Error, ErrorKind, Principal, Result, Secret};
-use anabranch_platform::{Caller, Env, Shield, Socket};
+use anabranch_platform::{Caller, Env, Socket, TlsLayer};
 use anabranch_wire::rpc::{Gate, Inbound, PROTOCOL_VERSION, Peer, Server, ServerLimits, Unparsed};
 use anabranch_world::World;
 use async_trait::async_trait;
@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
 
 use crate::raw::{HEADER_BYTES, HELLO_BYTES, REQUEST, frame, hello};
-use crate::rig::{AGES, Ask, CLUSTER, Echo, PATIENCE, SETTINGS, TestCall};
+use crate::rig::{AGES, Ask, CLUSTER, Echo, RPC_TIMEOUT, SETTINGS, TestCall};
 
 const LIMITS: ServerLimits = ServerLimits { connections: 64, buffer_bytes: 1 << 20, call_bytes: 1 << 20 };
 
@@ -37,7 +37,7 @@ const UNFINISHED: Identity = Identity(4);
 const RECORD_BYTES: usize = 32 << 10;
 
 #[async_trait]
-impl Shield for Identity {
+impl TlsLayer for Identity {
     async fn connect(&self, mut socket: Socket, _: &Address) -> io::Result<Socket> {
         socket.writer.write_u8(self.0).await.map(|()| socket)
     }
@@ -86,7 +86,7 @@ impl Fixture {
     fn run(quota: u64, scenario: impl AsyncFn(&mut Self)) {
         World::run(1, async |world| {
             let (node, (asks, asked)) = (world.node("server"), mpsc::unbounded_channel());
-            let (env, address) = (node.env().with_shield(Some(NODE)), node.address(1));
+            let (env, address) = (node.env().with_tls(Some(NODE)), node.address(1));
             let server = Server::new(&env, Some(CLUSTER)).with_limits(LIMITS);
             let server = server.with_gate(Arc::new(OpenGate { quota })).serve(move |call| match call {
                 TestCall::Echo(call) => call.responder.reply(&call.request.0),
@@ -98,7 +98,7 @@ impl Fixture {
     }
 
     fn peer(&self, who: Identity) -> Peer {
-        Peer::new(&self.world.env().with_shield(Some(who)), self.address.clone(), SETTINGS)
+        Peer::new(&self.world.env().with_tls(Some(who)), self.address.clone(), SETTINGS)
     }
 
     /// Connects again and again, until it is turned away.
@@ -178,9 +178,9 @@ fn a_client_that_fills_the_buffers_does_not_get_a_slower_neighbour_evicted() {
         let all_but_a_byte =
             [hello(PROTOCOL_VERSION, CLUSTER), frame(REQUEST, 1, &[7], 100_001), vec![0; 100_000]];
         let start_frame = async |who| {
-            let mut socket = env.with_shield(Some(who)).connect(&fixture.address).await.unwrap();
+            let mut socket = env.with_tls(Some(who)).connect(&fixture.address).await.unwrap();
             socket.writer.write_all(&all_but_a_byte.concat()).await.ok();
-            env.sleep(PATIENCE).await;
+            env.sleep(RPC_TIMEOUT).await;
             socket
         };
         let mut honest = start_frame(HONEST).await;
@@ -212,7 +212,7 @@ fn a_slow_answer_to_a_call_without_a_body_is_waited_for_by_a_node_as_by_a_client
             let peer = fixture.peer(who);
             let reply = peer.call(&Ask(1));
             let call = fixture.asked.recv().await.unwrap();
-            fixture.world.sleep(10 * PATIENCE).await;
+            fixture.world.sleep(10 * RPC_TIMEOUT).await;
             call.responder.reply(&1);
             assert_eq!(reply.await, Ok(1));
         });
@@ -226,13 +226,13 @@ fn replies_that_a_client_does_not_take_let_go_of_the_larger_buffers_that_they_ar
             .world
             .set_conditions(anabranch_world::Conditions { buffer_bytes: 4096, ..Default::default() });
         let env = fixture.world.env();
-        let mut socket = env.with_shield(Some(GREEDY)).connect(&fixture.address).await.unwrap();
+        let mut socket = env.with_tls(Some(GREEDY)).connect(&fixture.address).await.unwrap();
         socket.writer.write_all(&hello(PROTOCOL_VERSION, CLUSTER)).await.unwrap();
         for id in 1..=3 {
             socket.writer.write_all(&frame(REQUEST, id, &[7], 0)).await.unwrap();
             let buffer = Bytes::from(vec![0; 2 << 20]);
             fixture.asked.recv().await.unwrap().responder.reply_with(&0, &[buffer.slice(..10_000)]);
-            env.sleep(PATIENCE).await;
+            env.sleep(RPC_TIMEOUT).await;
             assert!(buffer.is_unique(), "reply {id} keeps its buffer");
         }
     });
@@ -248,11 +248,11 @@ fn evictions_after_replies(are_taken: bool) -> u64 {
         let (env, reply) = (fixture.world.env(), Bytes::from(vec![0; TLS_SEND_BYTES - 1000]));
         let mut sockets = Vec::new();
         for _ in 0..40 {
-            let mut socket = env.with_shield(Some(ENCRYPTED)).connect(&fixture.address).await.unwrap();
+            let mut socket = env.with_tls(Some(ENCRYPTED)).connect(&fixture.address).await.unwrap();
             let call = [hello(PROTOCOL_VERSION, CLUSTER), frame(REQUEST, 1, &[7], 0)].concat();
             socket.writer.write_all(&call).await.unwrap();
             fixture.asked.recv().await.unwrap().responder.reply_with(&0, std::slice::from_ref(&reply));
-            env.sleep(PATIENCE).await;
+            env.sleep(RPC_TIMEOUT).await;
             if are_taken {
                 socket.reader.read_exact(&mut vec![0; reply.len()]).await.unwrap();
             }
@@ -275,9 +275,9 @@ fn records_that_are_unfinished_inside_tls_count_against_the_buffers() {
     Fixture::run(60, async |fixture| {
         let (env, mut sockets) = (fixture.world.env(), Vec::new());
         for _ in 0..60 {
-            let mut socket = env.with_shield(Some(UNFINISHED)).connect(&fixture.address).await.unwrap();
+            let mut socket = env.with_tls(Some(UNFINISHED)).connect(&fixture.address).await.unwrap();
             socket.writer.write_all(&hello(PROTOCOL_VERSION, CLUSTER)).await.unwrap();
-            env.sleep(PATIENCE).await;
+            env.sleep(RPC_TIMEOUT).await;
             sockets.push(socket);
         }
         let stalled = 60 - fixture.world.count("connection_evicted") as usize;
@@ -288,7 +288,7 @@ fn records_that_are_unfinished_inside_tls_count_against_the_buffers() {
 /// The clock is real, since a simulated one stands still while a call is handled. What is checked is a count.
 #[tokio::test]
 async fn a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_millisecond() {
-    let (env, handled) = (Env::real().with_shield(Some(NODE)), Arc::new(AtomicUsize::new(0)));
+    let (env, handled) = (Env::real().with_tls(Some(NODE)), Arc::new(AtomicUsize::new(0)));
     let (clock, count) = (env.clone(), handled.clone());
     let server = Server::new(&env, Some(CLUSTER)).with_gate(Arc::new(OpenGate { quota: 1 }));
     let server = server.serve(move |_: TestCall| {
@@ -299,7 +299,7 @@ async fn a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_m
     let listener = env.listen(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
     let (address, _server) = (listener.address(), env.spawn(server.run(listener)));
 
-    let mut socket = env.with_shield(Some(GREEDY)).connect(&address).await.unwrap();
+    let mut socket = env.with_tls(Some(GREEDY)).connect(&address).await.unwrap();
     let calls = (1..=100).flat_map(|id| frame(REQUEST, id, &[7], 0));
     let flood = Vec::from_iter(hello(PROTOCOL_VERSION, CLUSTER).into_iter().chain(calls));
     socket.writer.write_all(&flood).await.unwrap();
@@ -313,12 +313,12 @@ async fn a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_m
 /// One client has a call waiting on each of its connections. Counts the heartbeats that it is sent in about a second.
 async fn heartbeats_a_second(world: &World, connections: usize, interval_ms: u32) -> usize {
     let (node, (asks, _unanswered)) = (world.node("server"), mpsc::unbounded_channel());
-    let (env, address) = (node.env().with_shield(Some(NODE)), node.address(1));
+    let (env, address) = (node.env().with_tls(Some(NODE)), node.address(1));
     let server = Server::new(&env, Some(CLUSTER)).with_gate(Arc::new(OpenGate { quota: u64::MAX }));
     let server = server.serve(move |call: TestCall| drop(asks.send(call)));
     let _server = env.spawn(server.run(env.listen(&address).await.unwrap()));
 
-    let (env, mut hello) = (world.env().with_shield(Some(GREEDY)), hello(PROTOCOL_VERSION, CLUSTER));
+    let (env, mut hello) = (world.env().with_tls(Some(GREEDY)), hello(PROTOCOL_VERSION, CLUSTER));
     hello[12..16].copy_from_slice(&interval_ms.to_le_bytes());
     let connect = async |_| {
         let mut socket = env.connect(&address).await.unwrap();
@@ -361,7 +361,7 @@ struct SlowWrites(Env, Arc<AtomicUsize>);
 struct SlowWriter(Box<dyn AsyncWrite + Send + Unpin>, SlowWrites);
 
 #[async_trait]
-impl Shield for SlowWrites {
+impl TlsLayer for SlowWrites {
     async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
         NODE.connect(socket, address).await
     }
@@ -399,7 +399,7 @@ fn spin(clock: &Env, span: Duration) {
 fn a_server_does_its_other_work_between_the_heartbeats_of_a_clients_many_connections() {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let (env, writes, (asks, mut asked)) = (Env::real(), Arc::default(), mpsc::unbounded_channel());
-        let own = env.with_shield(Some(SlowWrites(env.clone(), Arc::clone(&writes))));
+        let own = env.with_tls(Some(SlowWrites(env.clone(), Arc::clone(&writes))));
         let server = Server::new(&own, Some(CLUSTER)).with_gate(Arc::new(OpenGate { quota: u64::MAX }));
         let server = server.serve(move |call: TestCall| drop(asks.send(call)));
         let listener = own.listen(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
@@ -407,7 +407,7 @@ fn a_server_does_its_other_work_between_the_heartbeats_of_a_clients_many_connect
 
         let mut held = Vec::new();
         for _ in 0..100 {
-            let mut socket = env.with_shield(Some(GREEDY)).connect(&address).await.unwrap();
+            let mut socket = env.with_tls(Some(GREEDY)).connect(&address).await.unwrap();
             let call = [hello(PROTOCOL_VERSION, CLUSTER), frame(REQUEST, 1, &[7], 0)].concat();
             socket.writer.write_all(&call).await.unwrap();
             held.push((socket, asked.recv().await));

@@ -22,8 +22,8 @@ pub struct Echo(pub String);
 pub struct Ask(pub u32);
 
 pub const CLUSTER: ClusterId = ClusterId(7);
-pub const PATIENCE: Duration = Duration::from_secs(1);
-pub const SETTINGS: PeerSettings = PeerSettings { cluster: Some(CLUSTER), patience: PATIENCE };
+pub const RPC_TIMEOUT: Duration = Duration::from_secs(1);
+pub const SETTINGS: PeerSettings = PeerSettings { cluster: Some(CLUSTER), rpc_timeout: RPC_TIMEOUT };
 
 /// Simulated time is free, and nothing that is going to happen takes this long.
 pub const AGES: Duration = Duration::from_secs(100);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::raw::{HEADER_BYTES, HELLO_BYTES, REQUEST, frame, hello};
-use crate::rig::{AGES, Ask, CLUSTER, Echo, PATIENCE, Rig};
+use crate::rig::{AGES, Ask, CLUSTER, Echo, RPC_TIMEOUT, Rig};
 
 const LATENCY: Duration = Duration::from_millis(1);
 
@@ -24,12 +24,12 @@ fn a_server_that_freezes_is_cut_off_or_loses_power_is_found_out_within_patience_
         Rig::run(async |rig| {
             let reply = rig.peer.call(&Ask(1));
             let _owed = rig.next_asked().await;
-            rig.world.sleep(PATIENCE.mul_f64(2.0 * rig.world.rng().f64())).await;
+            rig.world.sleep(RPC_TIMEOUT.mul_f64(2.0 * rig.world.rng().f64())).await;
             fault(rig);
             let struck = rig.world.elapsed();
             assert!(matches!(reply.await, Err(Error::ConnectionLost { .. })));
             let took = rig.world.elapsed() - struck;
-            assert!((PATIENCE / 2..PATIENCE * 5 / 4 + LATENCY).contains(&took), "{took:?}");
+            assert!((RPC_TIMEOUT / 2..RPC_TIMEOUT * 5 / 4 + LATENCY).contains(&took), "{took:?}");
         });
     }
 }
@@ -39,7 +39,7 @@ fn a_server_that_never_takes_the_connection_has_applied_nothing() {
     Rig::run(async |rig| {
         rig.world.cut(&rig.caller, &rig.server);
         assert_eq!(rig.peer.call(&Ask(1)).await.unwrap_err().kind(), ErrorKind::NotApplied);
-        assert!(rig.world.elapsed() < PATIENCE + LATENCY);
+        assert!(rig.world.elapsed() < RPC_TIMEOUT + LATENCY);
         rig.world.heal();
         rig.assert_serving().await;
         assert!(rig.asked.is_empty());
@@ -52,9 +52,9 @@ fn a_slow_answer_is_waited_for_even_through_a_short_freeze() {
         let reply = rig.peer.call(&Ask(1));
         let call = rig.next_asked().await;
         for _ in 0..50 {
-            rig.world.sleep(PATIENCE.mul_f64(0.5 + rig.world.rng().f64())).await;
+            rig.world.sleep(RPC_TIMEOUT.mul_f64(0.5 + rig.world.rng().f64())).await;
             rig.server.pause();
-            rig.world.sleep(PATIENCE / 3).await;
+            rig.world.sleep(RPC_TIMEOUT / 3).await;
             rig.server.resume();
         }
         call.responder.reply(&1);
@@ -68,13 +68,13 @@ fn a_call_at_leisure_is_waited_for_and_a_freeze_is_found_out_late_unless_another
         Rig::run(async |rig| {
             let mut reply = rig.peer.call_at_leisure(&Ask(1), &[]);
             let _owed = rig.next_asked().await;
-            rig.world.sleep(PATIENCE.mul_f64(30.0 + 2.0 * rig.world.rng().f64())).await;
+            rig.world.sleep(RPC_TIMEOUT.mul_f64(30.0 + 2.0 * rig.world.rng().f64())).await;
             let _other = (!is_alone).then(|| rig.peer.call(&Ask(2)));
-            assert!(rig.world.env().timeout(5 * PATIENCE, &mut reply).await.is_none());
+            assert!(rig.world.env().timeout(5 * RPC_TIMEOUT, &mut reply).await.is_none());
             rig.server.pause();
             let struck = rig.world.elapsed();
             assert!(matches!(reply.await, Err(Error::ConnectionLost { .. })));
-            let took = (rig.world.elapsed() - struck).div_duration_f64(PATIENCE);
+            let took = (rig.world.elapsed() - struck).div_duration_f64(RPC_TIMEOUT);
             assert!(patiences.contains(&took), "{took}");
         });
     }
@@ -84,14 +84,14 @@ fn a_call_at_leisure_is_waited_for_and_a_freeze_is_found_out_late_unless_another
 fn a_large_call_on_a_slow_link_is_waited_for() {
     Rig::run(async |rig| {
         rig.world.set_conditions(Conditions {
-            latency: PATIENCE / 10,
+            latency: RPC_TIMEOUT / 10,
             buffer_bytes: 1000,
             ..Conditions::default()
         });
         let body = Bytes::from(vec![1; 200_000]);
         let reply = rig.peer.call_with(&Echo(String::new()), std::slice::from_ref(&body)).await;
         assert!(reply.unwrap().1 == body);
-        assert!(rig.world.elapsed() > 10 * PATIENCE);
+        assert!(rig.world.elapsed() > 10 * RPC_TIMEOUT);
     });
 }
 
@@ -105,7 +105,7 @@ fn a_caller_that_was_paused_condemns_no_one() {
         rig.server.pause();
         rig.world.sleep(AGES).await;
         rig.caller.resume();
-        rig.world.sleep(PATIENCE / 2).await;
+        rig.world.sleep(RPC_TIMEOUT / 2).await;
         rig.server.resume();
         call.responder.reply(&1);
         assert_eq!(reply.await, Ok(1));
@@ -116,7 +116,7 @@ fn a_caller_that_was_paused_condemns_no_one() {
 fn an_idle_connection_wakes_no_one() {
     Rig::run(async |rig| {
         rig.assert_serving().await;
-        rig.world.sleep(2 * PATIENCE).await;
+        rig.world.sleep(2 * RPC_TIMEOUT).await;
         let polls = rig.world.polls();
         rig.world.sleep(AGES).await;
         assert_eq!(rig.world.polls(), polls + 1, "only this test's own");

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::raw::{GOODBYE, HEADER_BYTES, HEARTBEAT, HELLO_BYTES, REPLY, REQUEST, frame, hello};
-use crate::rig::{AGES, Ask, CLUSTER, PATIENCE, Rig, SETTINGS};
+use crate::rig::{AGES, Ask, CLUSTER, RPC_TIMEOUT, Rig, SETTINGS};
 
 fn after_hello(frames: &[u8]) -> Vec<u8> {
     [&hello(PROTOCOL_VERSION, CLUSTER), frames].concat()
@@ -40,7 +40,7 @@ async fn call_impostor(rig: &Rig, bytes: Vec<u8>) -> Result<u32> {
         let mut next = bytes;
         loop {
             socket.writer.write_all(&next).await.ok();
-            env.sleep(PATIENCE / 4).await;
+            env.sleep(RPC_TIMEOUT / 4).await;
             next = frame(HEARTBEAT, 0, &[], 0);
         }
     };
@@ -101,7 +101,7 @@ fn a_caller_that_has_finished_sending_still_gets_what_was_queued_for_it() {
         socket.writer.write_all(&after_hello(&frame(REQUEST, 1, &[1], 0))).await.unwrap();
         rig.next_asked().await.responder.reply_with(&1, &[vec![7; BODY_BYTES].into()]);
         socket.writer.shutdown().await.unwrap();
-        rig.world.sleep(PATIENCE / 10).await;
+        rig.world.sleep(RPC_TIMEOUT / 10).await;
         let mut answer = Vec::new();
         socket.reader.read_to_end(&mut answer).await.unwrap();
         assert!(

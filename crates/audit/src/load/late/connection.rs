@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_client::{Address, Credentials, Timestamp};
-use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::EventsCall;
 use anabranch_wire::calls::tokens::TokensCall;
@@ -33,7 +33,7 @@ const FAILURE: u8 = 5;
 
 /// A machine on which a client's calls may arrive late. It adds TLS itself, so the client needs no credentials.
 pub fn intercept(picker: Arc<Picker>, hosts: &[Address], credentials: Option<Credentials>) -> Env {
-    let real = Env::real().with_shield(credentials.clone());
+    let real = Env::real().with_tls(credentials.clone());
     Env::new(Intercepted { real, way: Way { picker, hosts: hosts.into(), credentials } })
 }
 
@@ -170,7 +170,7 @@ impl Link {
 }
 
 async fn deliver(address: &Address, credentials: Option<Credentials>, bytes: &[u8]) -> io::Result<Answer> {
-    let mut host = Env::real().with_shield(credentials).connect(address).await?;
+    let mut host = Env::real().with_tls(credentials).connect(address).await?;
     send(&mut host.writer, bytes).await?;
     host.reader.read_exact(&mut [0; HELLO_BYTES]).await?;
     loop {
@@ -241,7 +241,7 @@ impl Platform for Intercepted {
         self.real.resolve(address).await
     }
 
-    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        self.real.open_mailbox(purpose)
+    fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
+        self.real.open_datagram_socket(purpose)
     }
 }

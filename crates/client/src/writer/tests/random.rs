@@ -8,7 +8,7 @@ use anabranch_wire::calls::events::{COUNTERS_PER_NAME, Outcome};
 use fastrand::Rng;
 
 use super::{Life, Store, TILL, lost, named};
-use crate::append::{Appender, Parcel, Ticket};
+use crate::append::{Appender, InFlightAppend, OutgoingAppend};
 use crate::testing::{KEYS, by_key, event, some_instant, take_any};
 
 const SEEDS: u64 = 4000;
@@ -22,8 +22,8 @@ struct Run {
     outbox: Vec<Event>,
     lives: Vec<Life>,
     /// With the life that awaits the answer, unless it has given up on it.
-    requests: Vec<(Option<usize>, Parcel)>,
-    replies: Vec<(usize, Ticket, Outcome)>,
+    requests: Vec<(Option<usize>, OutgoingAppend)>,
+    replies: Vec<(usize, InFlightAppend, Outcome)>,
 }
 
 impl Run {
@@ -59,20 +59,20 @@ impl Run {
     }
 
     fn deliver_request(&mut self) {
-        let Some((waiting, parcel)) = take_any(&mut self.rng, &mut self.requests) else { return };
-        let ticket = parcel.ticket;
+        let Some((waiting, outgoing)) = take_any(&mut self.rng, &mut self.requests) else { return };
+        let ticket = outgoing.ticket;
         let outcome = match self.rng.u8(..12) {
             0 => Outcome::Failed(Error::NotOwner(ticket.append.container)),
             1 => lost(),
             2 => {
-                self.requests.push((None, parcel));
+                self.requests.push((None, outgoing));
                 lost()
             }
             3 => {
-                self.store.append(&parcel);
+                self.store.append(&outgoing);
                 lost()
             }
-            _ => self.store.append(&parcel),
+            _ => self.store.append(&outgoing),
         };
         self.replies.extend(waiting.map(|life| (life, ticket, outcome)));
     }

@@ -12,7 +12,7 @@ use anabranch_wire::calls::events::{
 };
 use anabranch_wire::used_numbers::{Series, UsedNumbers};
 
-use crate::append::{Bid, Layout, LookedUp, Lookup, Parcel, Searched, Stored};
+use crate::append::{Bid, Layout, LookedUp, Lookup, OutgoingAppend, Searched, Stored};
 use crate::testing::Epochs;
 
 pub struct Store {
@@ -87,8 +87,8 @@ impl Store {
         self.events.values().flatten()
     }
 
-    pub fn append(&mut self, parcel: &Parcel) -> Outcome {
-        let Append { container, segment, source: Source::Writer(append), .. } = parcel.ticket.append else {
+    pub fn append(&mut self, outgoing: &OutgoingAppend) -> Outcome {
+        let Append { container, segment, source: Source::Writer(append), .. } = outgoing.ticket.append else {
             unreachable!()
         };
         if append.opening.is_some_and(|opening| opening.term() < self.term) {
@@ -114,7 +114,7 @@ impl Store {
             memory.used.turn_to(opening.id);
             memory.evicted.extend(memory.used.acknowledge(append.acknowledged, opening.used));
             opening.gaps.numbers(append.first, append.last).into_iter().for_each(|it| memory.used.add(it));
-            let (number, events) = (memory.counter(opening.id).number as usize, parcel.body.len() as u64);
+            let (number, events) = (memory.counter(opening.id).number as usize, outgoing.body.len() as u64);
             match memory.counters.get_mut(number) {
                 Some((_, stored, highest)) => {
                     (*stored, *highest) = (*stored + events, append.last.max(*highest))
@@ -125,7 +125,7 @@ impl Store {
         }
         let counter = counter(&memory);
         self.writers.insert((container, append.writer), memory);
-        for bytes in &parcel.body {
+        for bytes in &outgoing.body {
             let event = Event::split_from(&mut bytes.clone()).unwrap();
             assert_eq!(self.epochs.latest().segment_for(event.key_hash()).id, segment);
             self.events.entry(segment).or_default().push(event);

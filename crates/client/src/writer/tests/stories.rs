@@ -7,7 +7,7 @@ use anabranch_wire::calls::events::{COUNTERS_PER_NAME, MAX_APPEND_BYTES, Outcome
 use tokio::sync::oneshot::error::TryRecvError;
 
 use super::{LINGER, Life, Pending, Store, TILL, lost};
-use crate::append::{Appender, Parcel};
+use crate::append::{Appender, OutgoingAppend};
 use crate::testing::{SECOND, event, padded_event, some_instant};
 
 struct Story {
@@ -28,27 +28,29 @@ impl Story {
     }
 
     /// Writes events, given as (key, number), and takes exactly `N` appends.
-    fn send<const N: usize>(&mut self, events: &[(u64, u64)]) -> [Parcel; N] {
+    fn send<const N: usize>(&mut self, events: &[(u64, u64)]) -> [OutgoingAppend; N] {
         events.iter().for_each(|&(key, number)| self.life.write(self.now, event(key, number)));
         self.life.take_over(self.now, &mut self.store);
         self.now += SECOND;
-        let parcels = self.life.writers.take(self.now);
-        parcels.try_into().unwrap_or_else(|parcels: Vec<_>| panic!("{} appends were sent", parcels.len()))
+        let outgoing_appends = self.life.writers.take(self.now);
+        outgoing_appends
+            .try_into()
+            .unwrap_or_else(|outgoing_appends: Vec<_>| panic!("{} appends were sent", outgoing_appends.len()))
     }
 
-    fn answer(&mut self, parcel: &Parcel, outcome: Outcome) {
-        self.life.writers.answer(self.now, parcel.ticket, outcome);
+    fn answer(&mut self, outgoing: &OutgoingAppend, outcome: Outcome) {
+        self.life.writers.answer(self.now, outgoing.ticket, outcome);
         self.life.follow(self.now, &self.store);
     }
 
-    fn deliver(&mut self, parcel: &Parcel) {
-        let outcome = self.store.append(parcel);
-        self.answer(parcel, outcome);
+    fn deliver(&mut self, outgoing: &OutgoingAppend) {
+        let outcome = self.store.append(outgoing);
+        self.answer(outgoing, outcome);
     }
 
-    fn deliver_but_lose_the_reply(&mut self, parcel: &Parcel) {
-        self.store.append(parcel);
-        self.answer(parcel, lost());
+    fn deliver_but_lose_the_reply(&mut self, outgoing: &OutgoingAppend) {
+        self.store.append(outgoing);
+        self.answer(outgoing, lost());
     }
 
     /// The numbers of the events stored, and the fates of those written.
@@ -59,8 +61,8 @@ impl Story {
     }
 }
 
-fn sequenced(parcel: &Parcel) -> Sequenced {
-    let Source::Writer(append) = parcel.ticket.append.source else { unreachable!() };
+fn sequenced(outgoing: &OutgoingAppend) -> Sequenced {
+    let Source::Writer(append) = outgoing.ticket.append.source else { unreachable!() };
     append
 }
 
@@ -229,9 +231,9 @@ fn a_mark_that_comes_from_another_segment_does_not_clear_an_older_event() {
 fn a_named_writer_vouches_only_for_events_that_it_was_given() {
     let mut story = Story::of(TILL, &[]);
     let vouched = [7, 9].map(|number| {
-        let [parcel] = story.send(&[(0, number)]);
-        story.deliver(&parcel);
-        sequenced(&parcel).acknowledged.0
+        let [outgoing] = story.send(&[(0, number)]);
+        story.deliver(&outgoing);
+        sequenced(&outgoing).acknowledged.0
     });
     assert_eq!(vouched, [0, 7]);
 }
@@ -304,9 +306,11 @@ fn writers_linger_together_only_in_a_torrent_and_leave_no_timer_when_done() {
             let (pending, _) = Pending::new(Sequence(0), Sequence(1), event(0, 1), now, None);
             writers.push(WriterId::Anonymous([id; 16]), &Default::default(), pending);
             assert!(writers.due().is_some_and(|due| due <= now + LINGER), "a timer is set for the event");
-            let parcels = writers.take(if id == 255 { now + LINGER } else { now });
-            batches.extend((!parcels.is_empty()).then_some(parcels.len() as u32));
-            parcels.iter().for_each(|parcel| writers.answer(now, parcel.ticket, store.append(parcel)));
+            let outgoing_appends = writers.take(if id == 255 { now + LINGER } else { now });
+            batches.extend((!outgoing_appends.is_empty()).then_some(outgoing_appends.len() as u32));
+            outgoing_appends
+                .iter()
+                .for_each(|outgoing| writers.answer(now, outgoing.ticket, store.append(outgoing)));
         }
         assert_eq!(batches[0], 1, "a quiet client does not wait");
         assert_eq!(batches.iter().max(), Some(&if lingers { per_linger + 1 } else { 1 }));

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anabranch_model::{ContainerId, NodeName};
 use anabranch_wire::calls::orders::Phase;
 
-use super::Roster;
+use super::ContainerPlacer;
 use super::moves::{doubled, is_fit};
 use crate::state::Placement;
 
@@ -20,7 +20,7 @@ pub(super) struct Stay {
     doublings: u32,
 }
 
-impl Roster {
+impl ContainerPlacer {
     pub fn record_failing_pulls(
         &mut self,
         host: &NodeName,
@@ -54,7 +54,7 @@ impl Roster {
                 self.contacts.get_mut(&reporter).map(|it| it.failing_pulls.insert(pull, now));
                 continue;
             };
-            if now - since < self.settings.takeover_patience {
+            if now - since < self.settings.takeover_timeout {
                 continue;
             }
             let rank = |&(container, host): &(ContainerId, &NodeName)| {
@@ -73,7 +73,7 @@ impl Roster {
     }
 
     fn prolong_stay(&mut self, container: ContainerId, now: Instant) {
-        let span = |doublings| doubled(self.settings.takeover_patience, doublings, MOST_DOUBLINGS);
+        let span = |doublings| doubled(self.settings.takeover_timeout, doublings, MOST_DOUBLINGS);
         let doublings = match self.stays.get(&container) {
             Some(stay) if now < stay.until => stay.doublings,
             Some(stay) if now < stay.until + span(MOST_DOUBLINGS) => stay.doublings.saturating_add(1),

@@ -11,9 +11,9 @@ use anabranch_model::{ContainerId, NodeName, OwnerEpoch};
 use anabranch_wire::calls::health::{Component, Reach, Verdict};
 use anabranch_wire::calls::orders::Phase;
 
-use super::{Contact, Plan, Roster};
-use crate::policy::Spread;
-use crate::state::{Placement, Seat};
+use super::{Contact, ContainerPlacer, Plan};
+use crate::policy::SegmentPlacer;
+use crate::state::{ContainerAssignment, Placement};
 
 /// A takeover that is stuck on a second host too is probably no better off on a third. It is given this many times as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
@@ -71,15 +71,15 @@ fn has_failed(placement: &Placement, host: &NodeName) -> bool {
     placement.verdict_on(host).is_some_and(|it| !it.still_serves())
 }
 
-impl Roster {
+impl ContainerPlacer {
     /// `None` if the container should stay as it is. `partner` is a host that it must join for a pull's sake.
     pub(super) fn plan(
         &mut self,
         container: ContainerId,
-        seat: &Seat,
+        seat: &ContainerAssignment,
         partner: Option<&NodeName>,
         placement: &Placement,
-        spread: &Spread,
+        spread: &SegmentPlacer,
         now: Instant,
     ) -> Option<Plan> {
         let (phase, is_down) = (self.phase(container, seat), !placement.hosts.contains_key(&seat.host));
@@ -170,19 +170,20 @@ impl Roster {
     fn plan_search(
         &mut self,
         container: ContainerId,
-        seat: &Seat,
+        seat: &ContainerAssignment,
         own: Reach,
         placement: &Placement,
         now: Instant,
     ) -> Option<Plan> {
-        let (patience, is_owner_fit) = (self.settings.takeover_patience, is_fit(placement, &seat.host));
+        let (rpc_timeout, is_owner_fit) = (self.settings.takeover_timeout, is_fit(placement, &seat.host));
         let hosts = Vec::from_iter(self.candidates(seat, placement));
         let outage = self.outages.get_mut(&container)?;
         outage.unexcused_since = now;
         if own == Reach::ALL && is_owner_fit {
             return None;
         }
-        let turn = ((now - outage.began) / SEARCH_SHARE).clamp(2 * patience, STUCK_AGAIN_FACTOR * patience);
+        let turn =
+            ((now - outage.began) / SEARCH_SHARE).clamp(2 * rpc_timeout, STUCK_AGAIN_FACTOR * rpc_timeout);
         let named =
             seat.successor.as_ref().filter(|it| hosts.contains(it) && now < outage.search_began + turn);
         let Some(successor) = named else {
@@ -192,12 +193,16 @@ impl Roster {
         };
         let theirs = self.contacts[successor].reach.get(&container).copied().unwrap_or(Reach::NONE);
         let is_better = theirs.surpasses(own)
-            || (theirs.adds_to(own) && now >= outage.tried_at + doubled(patience, outage.tries, 16))
+            || (theirs.adds_to(own) && now >= outage.tried_at + doubled(rpc_timeout, outage.tries, 16))
             || (theirs.is_enough() && !own.adds_to(theirs) && !is_owner_fit && is_fit(placement, successor));
         Some(if is_better { Plan::HandOver } else { Plan::Prepare }(successor.clone()))
     }
 
-    fn reach_while_awaiting_proof(&self, container: ContainerId, seat: &Seat) -> Option<Reach> {
+    fn reach_while_awaiting_proof(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+    ) -> Option<Reach> {
         let Phase::TakingOver(_) = self.phase(container, seat)? else { return None };
         self.contacts[&seat.host].reach.get(&container).copied().filter(|reach| reach.is_enough())
     }
@@ -236,7 +241,7 @@ impl Roster {
     }
 
     /// Whether its host cannot reach its log. After an outage, all have a while to find the log servers again.
-    fn is_out_of_reach(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
+    fn is_out_of_reach(&self, container: ContainerId, seat: &ContainerAssignment, now: Instant) -> bool {
         // A report from before the last move has no phase for it, and must not cause another.
         let says_so = self.phase(container, seat).is_some_and(|phase| {
             phase == Phase::WithoutQuorum || self.contacts[&seat.host].out_of_reach.contains(&container)
@@ -245,12 +250,12 @@ impl Roster {
             && self.contacts[&seat.host].lacks_registry;
         says_so
             && self.settings.max_sick_hosts > 0
-            && self.caution.grace(now).is_zero()
-            && (cannot_claim || self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience))
+            && self.damping.grace(now).is_zero()
+            && (cannot_claim || self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.rpc_timeout))
     }
 
     /// Whether it has been given to a host that cannot reach its log. No one is serving it, or rolling it to other servers.
-    fn is_takeover_hopeless(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
+    fn is_takeover_hopeless(&self, container: ContainerId, seat: &ContainerAssignment, now: Instant) -> bool {
         matches!(self.phase(container, seat), Some(Phase::TakingOver(_)))
             && self.is_out_of_reach(container, seat, now)
     }
@@ -284,7 +289,7 @@ impl Roster {
     }
 
     /// Whether the container is to leave its owner as soon as another is ready.
-    fn is_makeshift(&self, seat: &Seat, placement: &Placement, now: Instant) -> bool {
+    fn is_makeshift(&self, seat: &ContainerAssignment, placement: &Placement, now: Instant) -> bool {
         !is_fit(placement, &seat.host)
             || (seat.host != seat.home && is_fit(placement, &seat.home) && self.has_settled(&seat.home, now))
     }
@@ -294,7 +299,7 @@ impl Roster {
     fn track_outage(
         &mut self,
         container: ContainerId,
-        seat: &Seat,
+        seat: &ContainerAssignment,
         phase: Option<&Phase>,
         is_makeshift: bool,
         now: Instant,
@@ -325,10 +330,10 @@ impl Roster {
     /// Gives `true` once for each wait that has run out.
     fn is_stuck(&mut self, container: ContainerId, now: Instant) -> bool {
         let Some(outage) = self.outages.get_mut(&container) else { return false };
-        let patience = self.settings.takeover_patience;
+        let rpc_timeout = self.settings.takeover_timeout;
         let wait = match outage.times_stuck {
-            0 => patience,
-            times => doubled(STUCK_AGAIN_FACTOR * patience, times - 1, 4),
+            0 => rpc_timeout,
+            times => doubled(STUCK_AGAIN_FACTOR * rpc_timeout, times - 1, 4),
         };
         let is_stuck = now - outage.unexcused_since >= wait;
         if is_stuck {
@@ -339,7 +344,7 @@ impl Roster {
 
     /// Whether it has gone unserved for so long that any host will do.
     fn is_overdue(&self, container: ContainerId, now: Instant) -> bool {
-        self.outages.get(&container).is_some_and(|it| now - it.began >= self.settings.takeover_patience)
+        self.outages.get(&container).is_some_and(|it| now - it.began >= self.settings.takeover_timeout)
     }
 
     /// A successor is ready sooner than a takeover ends, so takeovers that are only slow could break each other off for ever.
@@ -377,7 +382,11 @@ impl Roster {
     }
 
     /// The other hosts that are in touch with this controller and with the registry, in the order of their names.
-    fn candidates<'a>(&self, seat: &Seat, placement: &'a Placement) -> impl Iterator<Item = &'a NodeName> {
+    fn candidates<'a>(
+        &self,
+        seat: &ContainerAssignment,
+        placement: &'a Placement,
+    ) -> impl Iterator<Item = &'a NodeName> {
         let is_able = |host: &NodeName| self.is_in_touch(host) && !self.contacts[host].lacks_registry;
         placement.hosts.keys().filter(move |&host| *host != seat.host && is_able(host))
     }
@@ -386,9 +395,9 @@ impl Roster {
     fn next_in_turn(
         &mut self,
         container: ContainerId,
-        seat: &Seat,
+        seat: &ContainerAssignment,
         placement: &Placement,
-        spread: &Spread,
+        spread: &SegmentPlacer,
         now: Instant,
     ) -> Option<NodeName> {
         let mut tried = std::mem::take(&mut self.outages.get_mut(&container)?.tried_on);
@@ -405,9 +414,9 @@ impl Roster {
     fn replacement(
         &self,
         container: ContainerId,
-        seat: &Seat,
+        seat: &ContainerAssignment,
         placement: &Placement,
-        spread: &Spread,
+        spread: &SegmentPlacer,
         now: Instant,
         will_do: impl Fn(&NodeName) -> bool,
     ) -> Option<NodeName> {

@@ -7,12 +7,12 @@ use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_world::World;
 
 use crate::Settings;
-use crate::policy::{Roster, Spread};
+use crate::policy::{ContainerPlacer, SegmentPlacer};
 use crate::state::{Placement, PlacementChange, Uptime};
 
 /// Hosts a, b and c, each serving the container of its own number.
 struct Hosts {
-    roster: Roster,
+    placer: ContainerPlacer,
     placement: Placement,
     now: Instant,
 }
@@ -29,13 +29,13 @@ impl Hosts {
     fn led_from(machine: &str) -> Self {
         let now = World::run(0, |world| async move { world.env().now() });
         let mut hosts = Self {
-            roster: Roster::new(&Settings::default(), machine.parse().unwrap(), now),
+            placer: ContainerPlacer::new(&Settings::default(), machine.parse().unwrap(), now),
             placement: Placement::default(),
             now,
         };
         for host in ["a", "b", "c"] {
             let (machine, address) = (host.parse().unwrap(), format!("{host}:1").parse().unwrap());
-            hosts.roster.enrol(HostRecord {
+            hosts.placer.enrol(HostRecord {
                 name: name(host),
                 machine,
                 address,
@@ -74,8 +74,8 @@ impl Hosts {
                 unreadable: Vec::new(),
             }
         };
-        self.roster.note_report(&name(host), containers.iter().map(report).collect(), self.now);
-        self.roster.record_readiness(&name(host), ready_for, Vec::new(), self.now);
+        self.placer.note_report(&name(host), containers.iter().map(report).collect(), self.now);
+        self.placer.record_readiness(&name(host), ready_for, Vec::new(), self.now);
     }
 
     /// Of container 0.
@@ -89,7 +89,7 @@ impl Hosts {
     }
 
     fn condemn(&mut self, host: &str) {
-        self.roster.note_break(&name(host), self.now);
+        self.placer.note_break(&name(host), self.now);
         self.placement.apply(PlacementChange::HostDown(name(host)), Uptime::default());
     }
 
@@ -97,7 +97,8 @@ impl Hosts {
     fn after(&mut self, seconds: u64) -> Vec<(u32, NodeName, u64)> {
         self.now += Duration::from_secs(seconds);
         let mut moves = Vec::new();
-        while let Some(change) = self.roster.next_change(&self.placement, &Spread::default(), self.now) {
+        while let Some(change) = self.placer.next_change(&self.placement, &SegmentPlacer::default(), self.now)
+        {
             if let PlacementChange::Move { container, host, epoch } = &change {
                 moves.push((container.0, host.clone(), epoch.0));
             }
@@ -126,7 +127,7 @@ fn stand_in_is_neither_slow_nor_beside_the_leader() {
     for (leader, b_takes_ms, stand_in) in [("elsewhere", 11, "b"), ("elsewhere", 30, "c"), ("b", 11, "c")] {
         let mut hosts = Hosts::led_from(leader);
         for (host, ms) in [("b", b_takes_ms), ("c", 10)] {
-            hosts.roster.note_answer_time(&name(host), Duration::from_millis(ms));
+            hosts.placer.note_answer_time(&name(host), Duration::from_millis(ms));
         }
         hosts.condemn("a");
         assert_eq!(hosts.after(0), [(0, name(stand_in), 2)]);
@@ -164,19 +165,19 @@ fn takeover_that_was_stuck_keeps_its_long_wait_when_the_controller_briefly_loses
     hosts.report("a", &[(0, 1, waiting())]);
     assert_eq!((hosts.after(0), hosts.after(5)), (vec![], vec![(0, name("b"), 2)]));
     hosts.report("b", &[(0, 2, waiting()), (1, 1, Phase::Serving)]);
-    hosts.roster.excuse_waits(hosts.now);
+    hosts.placer.excuse_waits(hosts.now);
     assert_eq!((hosts.after(0), hosts.after(40)), (vec![], vec![]));
 }
 
 #[test]
 fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
     let mut hosts = Hosts::new();
-    let witnesses = |hosts: &Hosts| hosts.roster.witnesses(&name("a"), hosts.now, hosts.now).len();
+    let witnesses = |hosts: &Hosts| hosts.placer.witnesses(&name("a"), hosts.now, hosts.now).len();
     assert_eq!(witnesses(&hosts), 0);
-    hosts.roster.note_break(&name("a"), hosts.now);
+    hosts.placer.note_break(&name("a"), hosts.now);
     assert_eq!(witnesses(&hosts), 2);
 
-    ["b", "c"].into_iter().for_each(|host| hosts.roster.note_break(&name(host), hosts.now));
+    ["b", "c"].into_iter().for_each(|host| hosts.placer.note_break(&name(host), hosts.now));
     hosts.report("b", &[(1, 1, Phase::Serving)]);
     hosts.after(1);
     assert_eq!(witnesses(&hosts), 0);
@@ -187,10 +188,10 @@ fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
 #[test]
 fn suspects_container_is_preloaded_and_goes_to_that_host_once_it_has_shown_that_it_can_take_over() {
     let mut hosts = Hosts::new();
-    hosts.roster.suspects = [Component::Host(name("a"))].into();
-    hosts.roster.doubted = ["a", "b"].map(|host| Component::Host(name(host))).into();
+    hosts.placer.suspects = [Component::Host(name("a"))].into();
+    hosts.placer.doubted = ["a", "b"].map(|host| Component::Host(name(host))).into();
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
-    hosts.roster.suspects.clear();
+    hosts.placer.suspects.clear();
     hosts.find_sick("a", Verdict::Silent);
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
     hosts.report_ready("c", &[(2, 1, Phase::Serving)], &[0]);
@@ -200,9 +201,9 @@ fn suspects_container_is_preloaded_and_goes_to_that_host_once_it_has_shown_that_
 #[test]
 fn successor_is_dismissed_when_the_suspicion_ends() {
     let mut hosts = Hosts::new();
-    hosts.roster.suspects = [Component::Host(name("a"))].into();
+    hosts.placer.suspects = [Component::Host(name("a"))].into();
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("b"))));
-    hosts.roster.suspects.clear();
+    hosts.placer.suspects.clear();
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], None));
 }
 
@@ -223,7 +224,7 @@ fn container_whose_log_only_a_silent_host_reaches_does_not_go_back_and_forth() {
     let mut hosts = Hosts::new();
     hosts.report("a", &[(0, 1, Phase::TakingOver(None))]);
     for host in ["a", "c"] {
-        hosts.roster.record_readiness(&name(host), Vec::new(), vec![ContainerId(0)], hosts.now);
+        hosts.placer.record_readiness(&name(host), Vec::new(), vec![ContainerId(0)], hosts.now);
     }
     hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[0]);
     hosts.find_sick("b", Verdict::Silent);
@@ -235,7 +236,7 @@ fn host_found_silent_gets_a_container_that_no_other_can_take_over_once_it_is_hea
     let mut hosts = Hosts::new();
     hosts.report("a", &[(0, 1, Phase::TakingOver(None))]);
     for host in ["a", "c"] {
-        hosts.roster.record_readiness(&name(host), Vec::new(), vec![ContainerId(0)], hosts.now);
+        hosts.placer.record_readiness(&name(host), Vec::new(), vec![ContainerId(0)], hosts.now);
     }
     hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[0]);
     hosts.find_sick("b", Verdict::Silent);

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use anabranch_model::{ContainerId, KeyRange};
 
-use crate::policy::{Containers, Meter, Spread};
+use crate::policy::{Containers, Meter, SegmentPlacer};
 use crate::state::Site;
 use crate::state::tests::Story;
 
@@ -20,7 +20,7 @@ fn homes(sites: &[Site]) -> Vec<u32> {
     sites.iter().map(|site| site.1.0).collect()
 }
 
-fn place(spread: &mut Spread, segments: u32, in_use: u32) -> Vec<u32> {
+fn place(spread: &mut SegmentPlacer, segments: u32, in_use: u32) -> Vec<u32> {
     homes(
         &spread.place(&KeyRange::ALL.divide(segments).collect::<Vec<_>>(), &[], &containers(in_use)).unwrap(),
     )
@@ -28,14 +28,14 @@ fn place(spread: &mut Spread, segments: u32, in_use: u32) -> Vec<u32> {
 
 #[test]
 fn stream_is_spread_evenly_in_blocks_and_the_next_fills_the_gaps() {
-    let mut spread = Spread::default();
+    let mut spread = SegmentPlacer::default();
     assert_eq!(place(&mut spread, 7, 3), [0, 0, 0, 1, 1, 2, 2]);
     assert_eq!(place(&mut spread, 2, 3), [1, 2]);
 }
 
 #[test]
 fn small_streams_use_different_containers() {
-    let mut spread = Spread::default();
+    let mut spread = SegmentPlacer::default();
     assert_eq!((0..5).flat_map(|_| place(&mut spread, 16, 80)).collect::<BTreeSet<_>>().len(), 80);
 }
 
@@ -45,7 +45,7 @@ fn joining_host_gets_its_part_a_retired_one_loses_all_and_nothing_else_moves() {
     let stream = story.create("payments", 12);
     let (streams, meter) = (&story.state.streams, Meter::new(&story.state.streams));
     let moves = |containers: &Containers| {
-        homes(&Spread::measure(streams, &meter).even_out(story.stream(stream), containers, &meter))
+        homes(&SegmentPlacer::measure(streams, &meter).even_out(story.stream(stream), containers, &meter))
     };
     assert_eq!(moves(&in_use(2)), [0; 0]);
     assert_eq!(moves(&in_use(3)), [2; 4]);
@@ -60,7 +60,7 @@ fn joining_host_takes_streams_of_one_segment_too() {
     let mut story = Story::default();
     let ids = ["a", "b", "c", "d"].map(|name| story.create(name, 1));
     let meter = Meter::new(&story.state.streams);
-    let mut spread = Spread::measure(&story.state.streams, &meter);
+    let mut spread = SegmentPlacer::measure(&story.state.streams, &meter);
     let containers = Containers { lacking: vec![ContainerId(1)], ..in_use(2) };
     assert_eq!(ids.map(|id| spread.even_out(story.stream(id), &containers, &meter).len()), [1, 1, 0, 0]);
 }

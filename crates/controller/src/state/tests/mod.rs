@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
-use anabranch_wire::calls::orders::{Obeyed, Order, Piece};
+use anabranch_wire::calls::orders::{Order, OrdersApplied, Piece};
 use anabranch_wire::voucher::{Voucher, VoucherKey};
 
 use super::{Bounds, Change, Clock, Obstacle, Record, State, Stream, Subject};
@@ -139,7 +139,7 @@ impl Story {
         orders
     }
 
-    fn hear(&mut self, container: ContainerId, answer: &Obeyed) {
+    fn hear(&mut self, container: ContainerId, answer: &OrdersApplied) {
         let (_, queue) = self.state.queues.iter().find(|(id, _)| *id == container).unzip();
         let durable = queue.map(|it| it.last()).unwrap_or_default();
         let progress = self.state.queues.admit_progress(container, answer, durable, &self.state.streams);
@@ -354,8 +354,8 @@ fn vouched(who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> (
     )
 }
 
-fn complete_through(through: OrderNumber) -> Obeyed {
-    Obeyed { through, waiting: Vec::new(), lengths: Vec::new() }
+fn complete_through(through: OrderNumber) -> OrdersApplied {
+    OrdersApplied { through, waiting: Vec::new(), lengths: Vec::new() }
 }
 
 fn aborted<T>(who: Enlisted, reason: AbortReason) -> Result<T> {

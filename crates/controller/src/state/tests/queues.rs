@@ -45,8 +45,10 @@ fn cut_whose_reply_is_lost_is_not_measured_again_after_the_next_merge() {
     story.decided(&[(segment, 10)]);
 
     // The container obeyed both orders, and only its answer to the repeat arrives.
-    let answer =
-        Obeyed { lengths: vec![(OrderNumber(2), segment.id, Offset(0))], ..complete_through(OrderNumber(3)) };
+    let answer = OrdersApplied {
+        lengths: vec![(OrderNumber(2), segment.id, Offset(0))],
+        ..complete_through(OrderNumber(3))
+    };
     let progress =
         story.state.queues.admit_progress(segment.container, &answer, OrderNumber(3), &story.state.streams);
     story.apply(Record::Progress(progress.unwrap()));
@@ -146,7 +148,10 @@ fn order_that_waits_is_overtaken_and_is_not_sent_again() {
     let (payments, audit) = (story.create("payments", 1), story.create("audit", 1));
     let [slow, quick] = [payments, audit].map(|it| story.decided(&[(story.segments(it)[0], 10)]));
 
-    story.hear(CONTAINERS[0], &Obeyed { waiting: vec![OrderNumber(3)], ..complete_through(OrderNumber(4)) });
+    story.hear(
+        CONTAINERS[0],
+        &OrdersApplied { waiting: vec![OrderNumber(3)], ..complete_through(OrderNumber(4)) },
+    );
     assert_eq!([slow, quick].map(|it| story.state.transactions.is_merging(it.txn)), [true, false]);
     assert_eq!(story.queued(CONTAINERS[0]), []);
     let (_, queue) = story.state.queues.iter().next().unwrap();

@@ -1,7 +1,7 @@
 use super::*;
 
 const ROUND: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(20);
+const RPC_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn retaining(retention: Retention) -> (Story, StreamId) {
     let mut story = Story::default();
@@ -14,7 +14,9 @@ pub fn retaining(retention: Retention) -> (Story, StreamId) {
 pub fn round(story: &mut Story, stream: StreamId) -> Vec<(SegmentId, u64)> {
     story.segments(stream).iter().for_each(|segment| story.append(segment.id, 100));
     story.pass(ROUND);
-    if let Some(record) = story.state.admit_retain(story.stream(stream), story.state.clock.uptime, PATIENCE) {
+    if let Some(record) =
+        story.state.admit_retain(story.stream(stream), story.state.clock.uptime, RPC_TIMEOUT)
+    {
         story.apply(record);
     }
     story.begin_cut(&[stream]);

@@ -76,11 +76,11 @@ fn commit_waits_for_publication_only_if_it_wrote_to_the_scaled_keys() {
     // Its merges are complete, but the seal before them is not.
     let seal = story.state.queues.accepted(scaled.container).next();
     story.obey(untouched.container);
-    story.hear(scaled.container, &Obeyed { waiting: vec![seal], ..complete_through(seal.next()) });
+    story.hear(scaled.container, &OrdersApplied { waiting: vec![seal], ..complete_through(seal.next()) });
     assert_eq!(story.status(waiting), TxnStatus::Committing);
     assert_eq!(story.status(free), TxnStatus::Committed(CommitNumber(2)));
     let lengths = vec![(seal, scaled.id, Offset(0))];
-    story.hear(scaled.container, &Obeyed { lengths, ..complete_through(seal.next()) });
+    story.hear(scaled.container, &OrdersApplied { lengths, ..complete_through(seal.next()) });
     assert_eq!(story.status(waiting), TxnStatus::Committed(CommitNumber(1)));
 }
 

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anabranch_ledger::Urgency;
+use anabranch_ledger::SpaceClass;
 use anabranch_model::{EventHeader, Lsn};
 use anabranch_wire::calls::events::Source;
 
 use super::{Core, load_of};
 use crate::container::bypass::{Held, Party, Sender};
-use crate::state::{DETOURS, Record, Tiered, Verdict};
+use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
 use crate::write::Pending;
 
@@ -74,7 +74,7 @@ impl Core {
             return Some(pending);
         };
         if stream == DETOURS && !self.state().shelves().contains_key(&DETOURS) {
-            self.propose(Record::ExpectDetours, Urgency::Data);
+            self.propose(Record::ExpectDetours, SpaceClass::Data);
         }
         self.env.count("large_event_held");
         let (now, turn) = (self.env.now(), Some(self.durable()));
@@ -125,7 +125,7 @@ impl Core {
     /// Records an object that has become durable, and the held appends that are in it.
     pub fn note_tiered(&mut self, tiered: Tiered) {
         let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
-        let lsn = self.propose(Record::Tiered(tiered), Urgency::Relief);
+        let lsn = self.propose(Record::Tiered(tiered), SpaceClass::Relief);
         // The room must be freed by this entry alone, since the next may be waiting for it.
         self.expect_oldest_body(lsn.next(), lsn);
         for Held { pending, keys, turn, place, .. } in stored.into_iter().flatten() {
@@ -137,7 +137,7 @@ impl Core {
             } else {
                 !self.throttle.is_limiting()
             };
-            let Some(Verdict { record: Some(record), outcome }) = verdict.filter(|_| has_room) else {
+            let Some(AppendDecision { record: Some(record), outcome }) = verdict.filter(|_| has_room) else {
                 self.take_in(pending);
                 continue;
             };
@@ -146,7 +146,7 @@ impl Core {
                 keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);
             }
-            let lsn = self.propose(record, Urgency::Data);
+            let lsn = self.propose(record, SpaceClass::Data);
             self.answer_at(lsn, &pending.append, pending.slot, outcome);
         }
     }

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Progress, Replicated, Room, Urgency};
+use anabranch_ledger::{LogSpace, Progress, Replicated, SpaceClass};
 use anabranch_model::{
     ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, StreamId,
 };
@@ -28,13 +28,13 @@ use self::capacity::{Capacity, flying_bytes};
 use super::admission::{Admission, Class, Kind, Lane};
 use super::bypass::Bypass;
 use super::cache::Cache;
-use super::gathering::Gathering;
+use super::gathering::GroupCommit;
 use super::load::Load;
 use super::tails::Tails;
 use super::throttle::{Throttle, Wanted};
 use super::window::Window;
 use crate::Settings;
-use crate::state::{Limits, Record, State, Verdict};
+use crate::state::{AppendDecision, Limits, Record, State};
 use crate::write::{Pending, Slot};
 
 pub(super) struct Core {
@@ -44,7 +44,7 @@ pub(super) struct Core {
     voucher_key: watch::Receiver<VoucherKey>,
     limits: Limits,
     machine: Replicated<State>,
-    standing: Standing,
+    standing: ServingState,
     admission: Admission,
     throttle: Throttle,
     window: Window,
@@ -56,14 +56,14 @@ pub(super) struct Core {
     pub tails: Tails,
     loads: FxHashMap<SegmentId, Load>,
     ended_loads: Appended,
-    gathering: Gathering,
+    gathering: GroupCommit,
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum ServingState {
     Serving,
     /// Too few log servers answer. Clients are sent away, because the container may be alive elsewhere.
     WithoutQuorum,
@@ -106,7 +106,7 @@ impl Core {
             },
             env: env.clone(),
             settings: settings.clone(),
-            standing: Standing::Serving,
+            standing: ServingState::Serving,
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes),
@@ -116,7 +116,7 @@ impl Core {
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
             ended_loads: Appended::default(),
-            gathering: Gathering::new(env, settings.gather),
+            gathering: GroupCommit::new(env, settings.gather),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
             machine,
@@ -150,11 +150,11 @@ impl Core {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.standing == Standing::Serving && !self.machine.is_halted()
+        self.standing == ServingState::Serving && !self.machine.is_halted()
     }
 
     pub fn lacks_quorum(&self) -> bool {
-        self.standing == Standing::WithoutQuorum
+        self.standing == ServingState::WithoutQuorum
     }
 
     /// It lacks a quorum, and too few other servers answer for it to go on with those.
@@ -184,7 +184,7 @@ impl Core {
         self.loads.values().fold(self.ended_loads, Load::add_to)
     }
 
-    pub fn propose(&mut self, record: Record, urgency: Urgency) -> Lsn {
+    pub fn propose(&mut self, record: Record, urgency: SpaceClass) -> Lsn {
         self.machine.propose_or_halt(record, &[], urgency)
     }
 
@@ -193,7 +193,7 @@ impl Core {
         let has_room =
             self.is_serving() && self.machine.allowance().is_some_and(|it| body.len() as u64 <= it);
         if has_room {
-            self.machine.propose_or_halt(record, body, Urgency::Data);
+            self.machine.propose_or_halt(record, body, SpaceClass::Data);
         }
         has_room && !self.machine.is_halted()
     }
@@ -223,7 +223,7 @@ impl Core {
         self.tails.drop_deleted(deleted);
     }
 
-    pub fn barrier(&mut self, urgency: Urgency) -> oneshot::Receiver<()> {
+    pub fn barrier(&mut self, urgency: SpaceClass) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.gathering.add(true);
         // On a full log, callers give up and ask again for as long as that lasts.
@@ -283,7 +283,7 @@ impl Core {
                 let is_first = self.admission.push(lane, pending, &self.env);
                 // An owner that is cut off will hear of no opening, and finds that out only by writing to its log.
                 if is_first && matches!(news, News::Closed) {
-                    drop(self.barrier(Urgency::Data));
+                    drop(self.barrier(SpaceClass::Data));
                 }
                 is_first.then_some(news)
             }
@@ -309,13 +309,13 @@ impl Core {
         let state = self.machine.state();
         let mut load = load_of(&mut self.loads, state, &append);
         let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
-        let Verdict { record, outcome } = match state.judge(&append, &events, &self.limits, saw) {
+        let AppendDecision { record, outcome } = match state.judge(&append, &events, &self.limits, saw) {
             Ok(verdict) => verdict,
             // A refusal is for good, so it must not come from an owner that has been replaced unawares.
             Err(error) if error.is_refusal() => {
                 self.gathering.add(false);
                 let refusal = Waiter::Append(slot, Outcome::Failed(error));
-                self.waiters.push_back((self.machine.barrier_at(Urgency::Data), refusal));
+                self.waiters.push_back((self.machine.barrier_at(SpaceClass::Data), refusal));
                 return 0;
             }
             Err(error) => {
@@ -328,14 +328,14 @@ impl Core {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
             self.throttle.spend(class, events.len());
             let before_bytes = flying_bytes(&self.machine);
-            let lsn = self.machine.propose_or_halt(record, &events, Urgency::Data);
+            let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
             }
             lsn
         } else {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
-            self.machine.barrier_at(Urgency::Data)
+            self.machine.barrier_at(SpaceClass::Data)
         };
         self.gathering.add(false);
         self.answer_at(lsn, &append, slot, outcome);
@@ -363,7 +363,7 @@ impl Core {
         let limit = self.limits.of(client, Resource::AnonymousWriters);
         for expiry in self.state().marks().anonymous.evictions(client, limit) {
             self.env.count("marks_expired");
-            self.propose(Record::Expire(expiry), Urgency::Data);
+            self.propose(Record::Expire(expiry), SpaceClass::Data);
         }
     }
 
@@ -416,7 +416,7 @@ impl Core {
             && self.machine.allowance().is_some_and(|limit_bytes| page.len() as u64 <= limit_bytes)
         {
             self.env.count("numbers_paged_out");
-            self.machine.propose_or_halt(record, &page, Urgency::Data);
+            self.machine.propose_or_halt(record, &page, SpaceClass::Data);
         }
     }
 
@@ -433,7 +433,7 @@ impl Core {
         }
     }
 
-    fn update_throttle(&mut self, now: Instant, room: Room) {
+    fn update_throttle(&mut self, now: Instant, room: LogSpace) {
         let index_use =
             self.state().runs().logged_extents() as f64 / self.settings.max_logged_extents() as f64;
         self.throttle.is_pull_waiting = self.admission.has_pulls();
@@ -493,18 +493,18 @@ impl Core {
 
     fn note_quorum(&mut self, has_quorum: bool) {
         match (self.standing, has_quorum) {
-            (Standing::Serving, false) => {
+            (ServingState::Serving, false) => {
                 self.env.count("container_lost_quorum");
-                self.standing = Standing::WithoutQuorum;
+                self.standing = ServingState::WithoutQuorum;
                 self.turn_away();
             }
-            (Standing::WithoutQuorum, true) => self.standing = Standing::Serving,
+            (ServingState::WithoutQuorum, true) => self.standing = ServingState::Serving,
             _ => {}
         }
     }
 
     pub fn close(&mut self) {
-        self.standing = Standing::Closed;
+        self.standing = ServingState::Closed;
         self.turn_away();
     }
 

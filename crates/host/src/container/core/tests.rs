@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Node, Replicated, Urgency};
+use anabranch_ledger::{Log, LogClient, LogSettings, Node, Replicated, SpaceClass};
 use anabranch_model::{
     ContainerId, KeyRange, LogId, Lsn, OwnerEpoch, Participant, Segment, SegmentId, ShadowId, ShadowPart,
     StreamId, TxnId,
@@ -69,12 +69,12 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         let (_cluster, mut core) = start(&world).await;
         core.propose(
             Record::Order(Order::Create { name: None, stream: STREAM, segment: SEGMENT, is_open: true }),
-            Urgency::Control,
+            SpaceClass::Control,
         );
         let shadow =
             ShadowId { txn: TxnId(1), origin: SEGMENT.id, participant: Participant(0), part: ShadowPart(0) };
         let append = Record::Shadow { shadow, client: Default::default() };
-        let body = core.machine.propose_with(append, &[0; 100], Urgency::Data);
+        let body = core.machine.propose_with(append, &[0; 100], SpaceClass::Data);
         write_through(&mut core, body).await;
         assert_eq!(core.oldest_body, body);
 
@@ -83,7 +83,7 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         let tiered = core.machine.log().next();
         core.note_tiered(plan.record);
         let too_large = Order::Measure { segments: vec![SEGMENT.id; 2 * BUDGET_BYTES as usize] };
-        let order = core.propose(Record::Order(too_large), Urgency::Control);
+        let order = core.propose(Record::Order(too_large), SpaceClass::Control);
         write_through(&mut core, tiered).await;
         assert!(core.oldest_body > body, "the log is still kept for a body that has been tiered");
 

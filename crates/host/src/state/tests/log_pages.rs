@@ -20,8 +20,10 @@ struct Owner {
 
 impl Bench {
     fn plan_more(&mut self, owner: &mut Owner, limit_bytes: u64) {
-        let shelf = &self.state.shelves()[&STREAM];
-        let Some((entries, _)) = shelf.next_batch(owner.planned..Lsn(u64::MAX), limit_bytes) else { return };
+        let tiering_queue = &self.state.shelves()[&STREAM];
+        let Some((entries, _)) = tiering_queue.next_batch(owner.planned..Lsn(u64::MAX), limit_bytes) else {
+            return;
+        };
         let plan = self.state.plan(STREAM, &entries, (owner.next_object, OwnerEpoch(1)), None, false);
         owner.planned = entries.end;
         owner.next_object.0 += u64::from(plan.record.object.is_some());

@@ -11,7 +11,7 @@ mod quotas;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anabranch_ledger::{BodyPlace, Machine};
+use anabranch_ledger::{BodyPlace, StateMachine};
 use anabranch_model::{
     CallerId, ContainerId, Event, KeyRange, Lsn, Offset, OwnerEpoch, QuotaTable, Result, Segment, SegmentId,
     StreamId, Timestamp, codec,
@@ -20,7 +20,7 @@ use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::Order;
 use bytes::BytesMut;
 
-use super::{Limits, Located, ObjectNumber, Page, Plan, Record, State, Whereabouts, locate_in};
+use super::{DataLocation, Limits, Located, ObjectNumber, Page, Plan, Record, State, locate_in};
 
 const STREAM: StreamId = StreamId(1);
 const MAX_HELD: usize = 100;
@@ -94,18 +94,18 @@ impl Bench {
 
     /// Plans and stores an object of the whole backlog, without recording it.
     fn upload(&mut self, page_extents: usize) -> Option<Plan> {
-        let shelf = &self.state.shelves()[&STREAM];
-        let (entries, _) = shelf.next_batch(Lsn(0)..Lsn(u64::MAX), u64::MAX)?;
+        let tiering_queue = &self.state.shelves()[&STREAM];
+        let (entries, _) = tiering_queue.next_batch(Lsn(0)..Lsn(u64::MAX), u64::MAX)?;
         let plan = self.state.plan(
             STREAM,
             &entries,
-            (shelf.next_object(), OwnerEpoch(1)),
+            (tiering_queue.next_object(), OwnerEpoch(1)),
             Some(page_extents),
             false,
         );
         let copies = plan.copies.iter().flat_map(|copy| self.fetch(copy));
         let object = copies.chain(plan.pages.iter().copied()).collect();
-        self.objects.insert(shelf.next_object(), object);
+        self.objects.insert(tiering_queue.next_object(), object);
         Some(plan)
     }
 
@@ -122,19 +122,19 @@ impl Bench {
         Ok(located.iter().flat_map(|located| self.fetch(located)).collect())
     }
 
-    fn fetch(&self, whole @ &Located { offset, bytes, whereabouts, .. }: &Located) -> Vec<u8> {
-        match whereabouts {
-            Whereabouts::Log { lsn, at } => {
+    fn fetch(&self, whole @ &Located { offset, bytes, location, .. }: &Located) -> Vec<u8> {
+        match location {
+            DataLocation::Log { lsn, at } => {
                 self.bodies[lsn.0 as usize][at as usize..][..bytes as usize].to_vec()
             }
-            Whereabouts::Object { object, at } => {
+            DataLocation::Object { object, at } => {
                 self.objects[&object][at as usize..][..bytes as usize].to_vec()
             }
-            Whereabouts::LogPage(page) => {
+            DataLocation::LogPage(page) => {
                 let inner = page.open(&self.bodies[page.lsn.0 as usize], whole).unwrap();
                 inner.iter().flat_map(|located| self.fetch(located)).collect()
             }
-            Whereabouts::Page(page) => {
+            DataLocation::Page(page) => {
                 let page: Page =
                     codec::decode(&self.objects[&page.object][page.at as usize..][..page.bytes as usize])
                         .unwrap();

@@ -431,7 +431,7 @@ fn no_host_is_blamed_when_every_log_servers_disk_stalls() {
                 let peer = Peer::new(
                     &trial.world.env(),
                     server.address(7400),
-                    PeerSettings { cluster: None, patience: SECOND },
+                    PeerSettings { cluster: None, rpc_timeout: SECOND },
                 );
                 peer.call(&LimitWrites { bytes_per_second }).await.unwrap();
             }

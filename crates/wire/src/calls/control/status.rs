@@ -6,7 +6,7 @@ use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::health::Verdict;
-use crate::calls::log_server::Room;
+use crate::calls::log_server::LogSpace;
 use crate::calls::orders::ContainerReport;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ pub struct LogServerStatus {
     /// Why logs avoid it, if it is sick.
     pub verdict: Option<Verdict>,
     /// `None` if it did not answer.
-    pub room: Option<Room>,
+    pub room: Option<LogSpace>,
 }
 
 /// A log, as the registry has it.

@@ -10,7 +10,7 @@ use crate::credential::Credential;
 
 impl Actor {
     pub(super) async fn create_and_revoke_token(&mut self) -> Result<()> {
-        if !self.env.is_shielded() {
+        if !self.env.is_secure() {
             return Ok(());
         }
         let limit = self.rng.bool().then(|| self.rng.u64(1..4));
@@ -32,7 +32,7 @@ impl Actor {
     }
 
     async fn use_token(&self, token: &Secret) -> Result<()> {
-        let env = self.env.with_shield(Some(Credential::bearer(token)));
+        let env = self.env.with_tls(Some(Credential::bearer(token)));
         Client::connect_with(&env, &self.play.hosts, Settings::default()).await?.streams().await.map(drop)
     }
 }

@@ -1,6 +1,6 @@
 //! Datagrams, which behave as UDP's do: each arrives once, twice or never, in any order.
 //!
-//! A cut loses them. So does a mailbox that is closed or full, as a frozen process's soon is.
+//! A cut loses them. So does a datagram socket that is closed or full, as a frozen process's soon is.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::task::{Poll, Waker};
 
 use anabranch_model::Address;
-use anabranch_platform::{Mailbox, MailboxFor};
+use anabranch_platform::{DatagramRole, DatagramSocket};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,14 +66,18 @@ pub(crate) fn resolve(world: &World, address: &Address) -> io::Result<SocketAddr
     Ok(endpoint(world.state().find(host).ok_or(io::ErrorKind::AddrNotAvailable)?, port))
 }
 
-pub(crate) fn open(world: &World, process: Process, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+pub(crate) fn open(
+    world: &World,
+    process: Process,
+    purpose: DatagramRole<'_>,
+) -> io::Result<Box<dyn DatagramSocket>> {
     let mut state = world.state();
     if !state.is_alive(process) {
         return Err(dead_process());
     }
     let wanted = match purpose {
-        MailboxFor::Serving(address) => split(address).1,
-        MailboxFor::Calling(_) => 0,
+        DatagramRole::Serving(address) => split(address).1,
+        DatagramRole::Calling(_) => 0,
     };
     let port = free_port(&state.network.mail, process.node, wanted)?;
     state.network.mail.insert((process.node, port), Mail::default());
@@ -119,7 +123,7 @@ struct Simulated {
     port: u16,
 }
 
-impl Mailbox for Simulated {
+impl DatagramSocket for Simulated {
     fn send(&self, to: SocketAddr, datagram: &[u8]) {
         let mut state = self.world.state();
         if state.is_alive(self.process) {
