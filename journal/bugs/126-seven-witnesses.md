@@ -16,7 +16,7 @@ All standbys take the same seven witnesses, so that two cannot each find a major
 
 ## Fix
 
-Majorities are still of the seven. Any other question goes to the remaining hosts too, draining ones included, if the witnesses have not settled it after a head start ([witnesses](../../crates/controller/src/witnesses.rs)).
+Majorities are still of the seven. Any other question goes to the remaining hosts too, draining ones included, if the witnesses have not settled it after a head start ([witnesses](../../crates/controller/src/election/witnesses.rs)).
 While the leader says that it lacks hosts, or an owner for some container, a standby has the remaining hosts probe it. One that reaches the standby and not the leader is then a reason to claim, as a witness would be.
 A leader that is silent toward all seven may still serve through the others, so it is spared as one is that answers a few witnesses.
 

@@ -12,7 +12,7 @@ Each takeover in a row is given twice as long, but the count began again wheneve
 
 ## Fix
 
-The count goes on while the container is served by a host that it is to leave: one with a verdict, one that is draining, or a stand-in for a home that is well ([moves](../../crates/controller/src/policy/roster/moves.rs)).
+The count goes on while the container is served by a host that it is to leave: one with a verdict, one that is draining, or a stand-in for a home that is well ([moves](../../crates/controller/src/policy/container_placer/moves.rs)).
 It begins again if that host fails.
 
 ## Tests

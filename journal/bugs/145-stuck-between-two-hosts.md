@@ -13,7 +13,7 @@ A takeover that is stuck for no reason that the controller knows moves to the be
 
 ## Fix
 
-The leader remembers on which hosts it has tried since the container was last served, and tries every other before any of those ([moves](../../crates/controller/src/policy/roster/moves.rs)).
+The leader remembers on which hosts it has tried since the container was last served, and tries every other before any of those ([moves](../../crates/controller/src/policy/container_placer/moves.rs)).
 
 ## Tests
 

@@ -15,7 +15,7 @@ They were 51000375, 51000464, 51000632, 51000638, 51000797, 51000898, 51000971 a
 ## Fix
 
 1. After 30 s, any host's answer counts ([evidence](../../crates/controller/src/policy/evidence.rs)).
-2. A host that has a verdict and lacks storage hands its containers to any host that has not both, and is not drained. Hosts with no verdict come first. Once those have all missed the log, the others take turns ([moves](../../crates/controller/src/policy/roster/moves.rs)).
+2. A host that has a verdict and lacks storage hands its containers to any host that has not both, and is not drained. Hosts with no verdict come first. Once those have all missed the log, the others take turns ([moves](../../crates/controller/src/policy/container_placer/moves.rs)).
 
 ## Tests
 

@@ -19,8 +19,8 @@ use anabranch_wire::rpc::Call;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::hosts::{Hosts, Probe, Wait};
 use crate::stream::StreamState;
+use crate::transport::{Hosts, Probe, Wait};
 use crate::writer::Buffer;
 use crate::{Credentials, Settings, Stream, Transaction, position, transaction};
 

@@ -28,7 +28,6 @@ mod append;
 mod client;
 mod clients;
 mod doubt;
-mod hosts;
 mod nodes;
 mod position;
 mod reader;
@@ -37,6 +36,7 @@ mod stream;
 #[cfg(test)]
 mod testing;
 mod transaction;
+mod transport;
 mod tuning;
 mod worker;
 mod writer;

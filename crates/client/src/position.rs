@@ -3,7 +3,7 @@
 use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
 
 use crate::Stream;
-use crate::hosts::Hosts;
+use crate::transport::Hosts;
 
 /// For a position that is given out, and so may be kept and brought to another cluster.
 pub fn name_cluster(position: &mut Position, hosts: &Hosts) {

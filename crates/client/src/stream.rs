@@ -13,7 +13,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 
 use crate::append::{Name, SegmentMapCache};
-use crate::hosts::{Hosts, Need, Probe, Wait, retry_query};
+use crate::transport::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{Allowance, NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
 

@@ -7,19 +7,13 @@
 //! | `leader` | the one task that joins those two to clients, hosts and the log |
 //! | `election` | standing by, and taking over |
 
-mod challenge;
-mod duty;
 mod election;
 #[cfg(test)]
 mod fingerprint;
-mod handover;
-mod heartbeat;
 mod leader;
 mod policy;
 mod settings;
-mod standbys;
 mod state;
-mod witnesses;
 
 pub use election::run;
 pub use settings::{Limits, Settings};

@@ -1,36 +1,22 @@
 //! A host: the process that owns containers, and that clients talk to.
 //!
-//! `state/` is what a container's log describes, without I/O. `container/` runs one on its log, its cache and
-//! long-term storage. The files here route each request to the container that it is for, wherever that is.
+//! `server` starts it. `frontend/` takes each request to the container that it is for, and `ownership/` says which
+//! containers are here. `container/` runs one on its log, its cache and long-term storage, and `state/` is what that
+//! log describes, without I/O. Those last two know nothing of the first three.
 
-mod access;
-mod badge;
-mod beat;
-mod burst;
-mod checkup;
-mod claim;
 mod container;
-mod datagrams;
-mod departures;
-mod forward;
-mod haul;
-mod host;
-mod lobby;
+mod flush_timer;
+mod frontend;
+mod health_report;
+mod ownership;
 mod probes;
 mod pull;
-mod relay;
-mod rounds;
-mod routes;
+mod receive_batcher;
+mod server;
 mod settings;
 mod state;
-mod subscription;
-mod successor;
-mod tenancy;
-mod tickets;
+mod storage_identity;
 mod tuning;
-mod unsent;
-mod verdicts;
-mod write;
 
-pub use host::run;
+pub use server::run;
 pub use settings::Settings;

@@ -18,10 +18,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::badge::Badged;
-use crate::forward::Forwarder;
-use crate::host::Host;
-use crate::routes::RouteTable;
+use crate::frontend::forward::Forwarder;
+use crate::frontend::routes::RouteTable;
+use crate::server::Host;
+use crate::storage_identity::badge::Badged;
 use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL, SURGE_FACTOR, USUAL_LOAD_SPAN};
 
 pub(crate) struct Probes {

@@ -24,10 +24,10 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 
 use crate::container::Container;
-use crate::host::Host;
+use crate::frontend::write::Relaying;
+use crate::server::Host;
 use crate::state::State;
 use crate::tuning::{LEAST_DIVIDED_BYTES, PIECES_PER_CALL};
-use crate::write::Relaying;
 
 type Wanted = (PieceId, SegmentId, ShadowRange);
 

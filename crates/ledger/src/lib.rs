@@ -1,38 +1,38 @@
 //! A log with one owner at a time, whose acknowledged entries survive any minority of its servers.
 //!
 //! [`Log::take_over`] fences the last owner and gives a [`Log`] to append to. [`Replicated`] keeps a state machine
-//! on one. The decisions are in three modules without I/O: `window` says when an entry is acknowledged, `absence`
-//! where a fenced ledger ends, and `selection` which servers a ledger should have. The rest drive them.
+//! on one. The decisions are in three modules without I/O: `window` says when an entry is acknowledged, `find_tail`
+//! where a fenced ledger ends, and `ensemble` which servers a ledger should have. The rest drive them.
 
-mod absence;
 mod batch;
-mod census;
 mod client;
 mod copier;
-mod feed;
+mod ensemble;
+mod find_tail;
 #[cfg(test)]
 mod fingerprint;
 mod heads;
 mod log;
 mod lost_disk;
+mod maintenance;
 mod membership;
 mod ownership;
 mod preload;
 mod ranges;
 mod reach;
 mod read;
+mod recovery_timer;
 mod rediscover;
 mod repair;
 mod replay;
 mod replicated;
+mod replication_check;
+mod replicator;
 mod roll;
 mod salvage;
-mod selection;
 mod settings;
 mod survey;
 mod takeover;
-mod upkeep;
-mod vigil;
 mod window;
 mod witnesses;
 

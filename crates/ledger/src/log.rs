@@ -19,7 +19,7 @@ use crate::ownership::Ownership;
 use crate::takeover::Opened;
 use crate::window::Window;
 use crate::witnesses::Testimony;
-use crate::{LogClient, LogReader, Stopped, feed, repair, roll, salvage, takeover, upkeep};
+use crate::{LogClient, LogReader, Stopped, maintenance, repair, replicator, roll, salvage, takeover};
 
 /// Between surveys, a snapshot may grow by one part in this many of a server's budget.
 const UNANNOUNCED_SHARE: u64 = 32;
@@ -128,7 +128,7 @@ impl Log {
             troubled: Notify::new(),
             halted: Notify::new(),
         });
-        let feeds = feed::start(&shared, ledger);
+        let feeds = replicator::start(&shared, ledger);
         Ok(Self { _tasks: client.env.spawn(shared.clone().run(feeds)), shared })
     }
 
@@ -279,8 +279,8 @@ impl Shared {
             () = self.halted.notified() => return,
             stopped = salvage::stop_when_declared(&self) => stopped,
             Err(stopped) = roll::keep_best_servers(&self, feeds) => stopped,
-            Err(stopped) = upkeep::write_truncations(&self) => stopped,
-            Err(stopped) = upkeep::survey_servers(&self) => stopped,
+            Err(stopped) = maintenance::write_truncations(&self) => stopped,
+            Err(stopped) = maintenance::survey_servers(&self) => stopped,
             Err(stopped) = repair::keep_copies(&self) => stopped,
         };
         self.stop(stopped);

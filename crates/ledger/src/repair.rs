@@ -15,9 +15,9 @@ use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
+use crate::ensemble::{is_cramped, on_distinct_machines};
 use crate::log::Shared;
 use crate::ranges::missing_from;
-use crate::selection::{is_cramped, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::{LogClient, LogReader, Stopped};

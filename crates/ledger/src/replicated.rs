@@ -12,8 +12,8 @@ use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::batch::{self, Contents, Framed};
+use crate::ensemble::is_cramped;
 use crate::replay::Replay;
-use crate::selection::is_cramped;
 use crate::{Log, Preload, Stopped, heads};
 
 /// What reading one more entry costs a replay, as if it were this many bytes of records.

@@ -12,14 +12,14 @@ use anabranch_model::{Lsn, NodeName};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord};
 
+use crate::ensemble::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
 use crate::log::Shared;
 use crate::ranges::missing_from;
-use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
 use crate::survey::Answers;
 use crate::takeover::want_of_witness;
 use crate::window::{Follower, Health};
 use crate::witnesses::{Testimony, confirm_ownership};
-use crate::{LogClient, Stopped, feed};
+use crate::{LogClient, Stopped, replicator};
 
 /// A server that fails to keep up again and again is shunned for up to this many upkeep intervals.
 const MAX_SHUN_INTERVALS: u32 = 16;
@@ -170,7 +170,7 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
         window.begin_roll(&ledger, rooms);
         ledger
     });
-    let new_feeds = feed::start(log, &ledger);
+    let new_feeds = replicator::start(log, &ledger);
     let servers: Vec<_> = ledger.servers().cloned().collect();
     let (record, known) = (log.record(), Testimony::known_to(&log.client, &ledger.members));
     let warning = Once::new();

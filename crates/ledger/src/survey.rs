@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::LogClient;
-use crate::selection::{Candidate, on_distinct_machines, ring};
+use crate::ensemble::{Candidate, on_distinct_machines, ring};
 use crate::window::{Follower, Health};
 
 /// How long after it began a survey that has enough answers still waits for the rest.

@@ -1,6 +1,6 @@
 //! Ends the last owner's ledger and opens the next.
 //!
-//! Fence its members; find where it ends (`absence`); copy to a quorum the entries that may lack one, so that they
+//! Fence its members; find where it ends (`find_tail`); copy to a quorum the entries that may lack one, so that they
 //! are as safe as acknowledged ones; then close it and open a new ledger in one write to the registry. No step
 //! waits for more servers than it needs.
 
@@ -17,17 +17,17 @@ use anabranch_wire::calls::log_server::{
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
-use crate::absence::FenceReplies;
 use crate::copier::Copier;
+use crate::ensemble::{choose, on_distinct_machines};
+use crate::find_tail::FenceReplies;
 use crate::lost_disk::lost_members;
 use crate::ownership::Ownership;
 use crate::ranges::missing;
 use crate::read::LedgerRead;
+use crate::recovery_timer::RecoveryTimer;
 use crate::rediscover::{Rediscovered, rediscover};
-use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
-use crate::vigil::RecoveryTimer;
 use crate::witnesses::{
     Heard, Stray, Testimony, await_witness, confirm_ownership, find_lost_ledger, find_strays,
 };

@@ -11,7 +11,6 @@
 mod boot;
 mod budget;
 mod compaction;
-mod company;
 #[cfg(test)]
 mod fingerprint;
 mod folder;
@@ -30,6 +29,7 @@ mod rejoin;
 mod server;
 mod settings;
 mod store;
+mod sync_group;
 mod writer;
 
 pub use server::{LogServer, run};

@@ -19,7 +19,6 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::boot::{Booted, boot};
 use crate::compaction::compact_files;
-use crate::company::SyncGroup;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_incarnations, note_marks, remember_marks, require_current_registry};
@@ -27,6 +26,7 @@ use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
 use crate::recency::Contacts;
 use crate::store::{Store, Write};
+use crate::sync_group::SyncGroup;
 use crate::{Settings, reader, writer};
 
 const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);

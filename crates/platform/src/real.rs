@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
-use crate::real_mailbox::RealDatagramSocket;
+use crate::real_datagrams::RealDatagramSocket;
 use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted};
 
 /// Room for every terminal of a failed host to arrive at once.

@@ -7,7 +7,7 @@ use anabranch_model::{ContainerId, Error, Result};
 use anabranch_wire::calls::events::{GetFinalMarks, Outcome, Source, Written};
 
 use super::{InFlightAppend, Named, SegmentMapCache};
-use crate::hosts::{Need, Wait};
+use crate::transport::{Need, Wait};
 
 /// Whether a reply to these appends says that something is not found.
 pub fn is_missing(tickets: &[InFlightAppend], reply: &Result<Written>) -> bool {

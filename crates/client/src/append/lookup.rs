@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 
 use super::Named;
 use super::registration::Place;
-use crate::hosts::{Need, Wait, retry_query};
+use crate::transport::{Need, Wait, retry_query};
 
 pub struct Lookup {
     /// The number of the asker's term.

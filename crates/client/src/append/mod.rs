@@ -4,12 +4,12 @@
 //! takes each only if it has all before it. So after any trouble, a lane simply starts again from its oldest
 //! unacknowledged event.
 
-mod atlas;
 mod forgotten;
-mod gates;
 mod lookup;
-mod pump;
+mod map_cache;
 mod registration;
+mod send_windows;
+mod sender;
 mod stored;
 mod term;
 
@@ -19,11 +19,11 @@ use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome, Term};
 use bytes::Bytes;
 
-pub use atlas::{Layout, SegmentMapCache};
-pub use gates::{SendLimit, SendWindows};
 pub use lookup::{LookedUp, Lookup, Searched};
-pub use pump::AppendSender;
+pub use map_cache::{Layout, SegmentMapCache};
 pub use registration::{Name, Named};
+pub use send_windows::{SendLimit, SendWindows};
+pub use sender::AppendSender;
 pub use stored::{Number, Stored};
 pub use term::Bid;
 

@@ -28,7 +28,7 @@ use tokio::sync::OnceCell;
 
 use super::term::Enlisted;
 use super::{Layout, SegmentMapCache, Stored};
-use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
+use crate::transport::{Awaited, Hosts, Need, Wait, retry, retry_query};
 
 /// A container, and a segment in it that says which stream is meant.
 pub type Place = (ContainerId, SegmentId);

@@ -24,7 +24,7 @@ use tokio::sync::OnceCell;
 
 use super::registration::Place;
 use super::{Named, Stored};
-use crate::hosts::retry_query;
+use crate::transport::retry_query;
 use crate::tuning::{LONGEST_TERM_PAUSE, LONGEST_TERM_PAUSE_TAKEOVERS};
 
 /// A term's number, divided by this, leaves 0 or one more than the binary logarithm of its grace in milliseconds.

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use super::StoredEvent;
 use super::allowance::{Allowance, keep_in};
 use super::cursor::Leg;
-use crate::hosts::{Awaited, Hosts, Need, Route, Wait};
+use crate::transport::{Awaited, Hosts, Need, Route, Wait};
 use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 use crate::worker::TickClock;
 

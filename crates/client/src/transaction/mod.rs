@@ -20,7 +20,7 @@ use bytes::BytesMut;
 
 use crate::append::AppendSender;
 use crate::doubt::Doubt;
-use crate::hosts::{Hosts, Probe, Wait};
+use crate::transport::{Hosts, Probe, Wait};
 use crate::{Settings, Stream};
 use pacing::Pacing;
 use shadows::{Halt, Shadows};

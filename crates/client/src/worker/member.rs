@@ -9,7 +9,7 @@ use anabranch_wire::calls::control::{
 };
 use tokio::sync::watch;
 
-use crate::hosts::{Hosts, Wait};
+use crate::transport::{Hosts, Wait};
 
 pub struct Member {
     hosts: Arc<Hosts>,

@@ -9,7 +9,7 @@ use anabranch_wire::calls::control::{Begin, Enlisted};
 use super::batch_size::Timed;
 use super::renewal::Renewal;
 use super::{CommitMode, Owed, Work, Worker};
-use crate::hosts::Probe;
+use crate::transport::Probe;
 use crate::tuning::MAX_SILENT_REDOS;
 use crate::{Stream, Transaction, position};
 

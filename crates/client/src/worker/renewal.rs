@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use anabranch_model::TxnId;
 
 use super::WorkerOptions;
-use crate::hosts::Hosts;
 use crate::transaction;
+use crate::transport::Hosts;
 
 pub struct Renewal {
     hosts: Arc<Hosts>,

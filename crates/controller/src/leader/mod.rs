@@ -8,20 +8,20 @@ mod access;
 mod autoscaling;
 mod backlog;
 mod balancing;
-mod chores;
 mod clients;
 mod commits;
-mod couriers;
 mod groups;
 mod hosts;
-mod journal;
+mod in_flight_calls;
 mod monitor;
 mod nodes;
+mod order_dispatcher;
+mod periodic_tasks;
 mod read_only;
+mod replicated_state;
 mod requests;
 mod route;
 mod scales;
-mod sorties;
 mod status;
 mod streams;
 mod transactions;
@@ -46,11 +46,11 @@ use anabranch_wire::rpc::{Inbound, Peers};
 use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::{Mutex, mpsc, watch};
 
-use self::journal::ReplicatedState;
-use self::sorties::InFlightCall;
+use self::in_flight_calls::InFlightCall;
+use self::replicated_state::ReplicatedState;
 use crate::Settings;
-use crate::handover::Handover;
-use crate::standbys::Standbys;
+use crate::election::handover::Handover;
+use crate::election::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
 pub use monitor::{follow_links, host_records};
@@ -133,13 +133,13 @@ struct Leader {
     /// Whose call is being handled, unless it is a node's.
     caller: Option<OnBehalfOf>,
     hosts: hosts::Hosts,
-    order_senders: couriers::OrderDispatcher,
+    order_senders: order_dispatcher::OrderDispatcher,
     waits: streams::Waits,
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
     balancing: balancing::Balancing,
-    periodic_tasks: chores::PeriodicTasks,
+    periodic_tasks: periodic_tasks::PeriodicTasks,
     freeing: clients::Freeing,
     request_rates: requests::RequestRates,
 }
@@ -216,7 +216,7 @@ impl Leader {
             backlog: backlog::Backlog::new(),
             caller: None,
             hosts: hosts::Hosts::new(context, state, &events),
-            order_senders: couriers::OrderDispatcher::new(context, state, &events),
+            order_senders: order_dispatcher::OrderDispatcher::new(context, state, &events),
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
@@ -224,7 +224,7 @@ impl Leader {
             freeing: Vec::new(),
             request_rates: requests::RequestRates::new(),
             balancing: balancing::Balancing::default(),
-            periodic_tasks: chores::PeriodicTasks::new(state, now),
+            periodic_tasks: periodic_tasks::PeriodicTasks::new(state, now),
             journal: ReplicatedState::new(replicated, context.settings.log_writes_per_s, now),
             events,
         };

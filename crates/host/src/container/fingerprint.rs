@@ -3,7 +3,7 @@
 use anabranch_fingerprint::{Layout, check};
 use anabranch_model::{Checksum, ContainerId, OwnerEpoch, StreamId, WriterName, codec, formats};
 
-use super::object::{Draft, Header, ObjectName};
+use super::tiering::object::{Draft, Header, ObjectName};
 use crate::state::{NumberPage, ObjectNumber, Page, Record, State};
 
 #[test]

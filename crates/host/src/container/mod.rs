@@ -3,38 +3,18 @@
 //! Requests change the state at once, under one lock (`core`). Their answers, and what readers may see, are held
 //! back until the log has caught up.
 
-mod admission;
-mod bypass;
-mod cache;
-mod collect;
+mod append;
+mod bulk_scheduler;
 mod core;
 mod expiry;
-mod fair_queue;
-mod fetch;
-mod gathering;
-mod inventory;
 mod load;
 mod log_pages;
-mod manifest;
 mod obey;
-mod object;
-mod object_check;
-mod object_set;
 mod page_sorts;
 mod pieces;
 mod read;
-mod reader_lines;
-mod select;
-mod sizes;
-mod spot_check;
-mod tails;
-mod throttle;
 mod tiering;
-mod turns;
-mod unread;
 mod unreadable;
-mod uploads;
-mod window;
 mod writers;
 
 #[cfg(test)]
@@ -61,21 +41,21 @@ use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
-use self::cache::Cache;
+pub(crate) use self::bulk_scheduler::BulkScheduler;
 use self::core::{Core, News};
-use self::fetch::Fetches;
-use self::inventory::Inventory;
-pub(crate) use self::manifest::{Finding, look_for_objects};
 pub(crate) use self::read::Origin;
-pub(crate) use self::select::Selection;
-pub(crate) use self::turns::BulkScheduler;
+use self::read::cache::Cache;
+use self::read::fetch::Fetches;
+pub(crate) use self::read::select::Selection;
+use self::tiering::inventory::Inventory;
+pub(crate) use self::tiering::manifest::{Finding, look_for_objects};
 use crate::Settings;
-use crate::claim::Claim;
-use crate::rounds::ReceiveBatcher;
+use crate::frontend::write::Pending;
+use crate::receive_batcher::ReceiveBatcher;
 use crate::state::State;
+use crate::storage_identity::checks::StorageChecks;
+use crate::storage_identity::claim::Claim;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
-use crate::verdicts::StorageChecks;
-use crate::write::Pending;
 
 /// What a host gives each of its containers.
 #[derive(Clone)]
@@ -141,14 +121,14 @@ pub(crate) struct Container {
     has_heard_others: SetOnce<()>,
     /// When a put next has to wait for a listing.
     next_listing: tokio::sync::Mutex<Instant>,
-    manifest_updates: manifest::Updates,
-    floors: Mutex<collect::Floors>,
-    sample: Mutex<spot_check::Sample>,
+    manifest_updates: tiering::manifest::Updates,
+    floors: Mutex<tiering::gc::Floors>,
+    sample: Mutex<tiering::spot_check::Sample>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
     block_fetches: Semaphore,
     cold_reads: Arc<Semaphore>,
-    cold_readers: reader_lines::ReaderLines,
+    cold_readers: read::reader_lines::ReaderLines,
 }
 
 impl Container {
@@ -168,7 +148,7 @@ impl Container {
             quotas,
         } = context;
         let is_read_only = machine.log().salvage().is_some();
-        let object_check = match is_read_only || !collect::has_objects(machine.state()) {
+        let object_check = match is_read_only || !tiering::gc::has_objects(machine.state()) {
             true => ObjectCheck::NoneKnownMissing,
             false => ObjectCheck::UnderWay,
         };
@@ -217,15 +197,17 @@ impl Container {
     /// Works until the log has another owner, or a broken invariant has halted it.
     pub async fn run(self: &Arc<Self>) -> Stopped {
         let this = || self.clone();
-        let _reading =
-            [self.env.spawn(fetch::fetch_entries(this())), self.env.spawn(unread::drop_read_blocks(this()))];
+        let _reading = [
+            self.env.spawn(read::fetch::fetch_entries(this())),
+            self.env.spawn(read::unread::drop_read_blocks(this())),
+        ];
         let _changing = (!self.is_read_only).then(|| {
             [
-                self.env.spawn(object_check::check_objects(this())),
-                self.env.spawn(object_check::exchange_verdicts(this())),
-                self.env.spawn(manifest::publish_manifests(this())),
+                self.env.spawn(tiering::object_check::check_objects(this())),
+                self.env.spawn(tiering::object_check::exchange_verdicts(this())),
+                self.env.spawn(tiering::manifest::publish_manifests(this())),
                 self.env.spawn(tiering::tier(this())),
-                self.env.spawn(collect::collect(this())),
+                self.env.spawn(tiering::gc::collect(this())),
                 self.env.spawn(expiry::expire_marks(this())),
                 self.env.spawn(page_sorts::sort_pages(this())),
             ]

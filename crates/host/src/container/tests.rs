@@ -6,10 +6,10 @@ use anabranch_ledger::LogSpace;
 use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId, StreamId};
 use bytes::{Bytes, BytesMut};
 
-use super::admission::Class;
+use super::append::admission::Class;
+use super::append::throttle::Throttle;
 use super::load::Load;
-use super::object::{BLOCK_BYTES, Draft, Header, ObjectName, blocks_of, is_cut_short};
-use super::throttle::Throttle;
+use super::tiering::object::{BLOCK_BYTES, Draft, Header, ObjectName, blocks_of, is_cut_short};
 use crate::state::ObjectNumber;
 
 const NAME: ObjectName = ObjectName {

@@ -19,7 +19,7 @@ use anabranch_wire::voucher::Voucher;
 use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::{DETOURS, Limits, Record, SegmentState, Shadow, State};
-use crate::access::unchecked;
+use crate::frontend::access::unchecked;
 
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;

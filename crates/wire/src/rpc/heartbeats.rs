@@ -53,7 +53,7 @@ mod tests {
     use anabranch_model::ClientId;
     use anabranch_platform::Env;
 
-    use super::super::crowd::ConnectionLimits;
+    use super::super::connection_limits::ConnectionLimits;
     use super::*;
 
     /// So many of a client's connections are due a heartbeat that takes 40 µs. Gives how many have been sent.

@@ -11,7 +11,7 @@ use anabranch_model::Error;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::crowd::ConnectionPermit;
+use super::connection_limits::ConnectionPermit;
 use super::frame::{Decoded, Frame};
 
 const MIN_READ_BYTES: usize = 4 << 10;

@@ -10,7 +10,7 @@
 mod branch;
 mod charge;
 mod connection;
-mod crowd;
+mod connection_limits;
 #[cfg(test)]
 mod fingerprint;
 mod frame;
@@ -27,7 +27,7 @@ mod server;
 mod service;
 mod session;
 
-pub use crowd::ServerLimits;
+pub use connection_limits::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::Gate;
 pub use hello::PROTOCOL_VERSION;

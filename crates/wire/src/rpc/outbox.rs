@@ -19,7 +19,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::charge::Charge;
-use super::crowd::ConnectionPermit;
+use super::connection_limits::ConnectionPermit;
 use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
 
 /// Below this, copying a part of a body is cheaper than giving it to the kernel separately.

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
 use super::branch::branch;
-use super::crowd::{ConnectionLimits, ConnectionPermit};
+use super::connection_limits::{ConnectionLimits, ConnectionPermit};
 use super::frame::{CallId, Header, Kind};
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, watch};
 
-use super::crowd::ConnectionPermit;
+use super::connection_limits::ConnectionPermit;
 use super::frame::{CallId, Frame, LEISURE_SLOWS_BY};
 use super::heartbeats::Heartbeats;
 use super::outbox::Outbox;

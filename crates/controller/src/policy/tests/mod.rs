@@ -1,6 +1,6 @@
 mod autoscale;
+mod container_placer;
 mod fair_queue;
 mod health;
 mod meter;
-mod roster;
-mod spread;
+mod segment_placer;

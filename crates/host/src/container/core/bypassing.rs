@@ -7,10 +7,10 @@ use anabranch_model::{EventHeader, Lsn};
 use anabranch_wire::calls::events::Source;
 
 use super::{Core, load_of};
-use crate::container::bypass::{Held, Party, Sender};
+use crate::container::append::bypass::{Held, Party, Sender};
+use crate::frontend::write::Pending;
 use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
-use crate::write::Pending;
 
 impl Core {
     /// Keeps an append for an object, or gives it back if it should take the log.

@@ -3,11 +3,11 @@
 use anabranch_ledger::Replicated;
 use anabranch_wire::calls::events::Append;
 
-use crate::container::admission::Class;
-use crate::container::throttle::Throttle;
-use crate::container::window::Window;
+use crate::container::append::admission::Class;
+use crate::container::append::throttle::Throttle;
+use crate::container::append::window::Window;
+use crate::frontend::write::Pending;
 use crate::state::{Limits, State};
-use crate::write::Pending;
 
 pub(super) struct Capacity<'a> {
     pub machine: &'a Replicated<State>,

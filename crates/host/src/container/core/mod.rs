@@ -25,17 +25,17 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
 use self::capacity::{Capacity, flying_bytes};
-use super::admission::{Admission, Class, Kind, Lane};
-use super::bypass::Bypass;
-use super::cache::Cache;
-use super::gathering::GroupCommit;
+use super::append::admission::{Admission, Class, Kind, Lane};
+use super::append::bypass::Bypass;
+use super::append::group_commit::GroupCommit;
+use super::append::throttle::{Throttle, Wanted};
+use super::append::window::Window;
 use super::load::Load;
-use super::tails::Tails;
-use super::throttle::{Throttle, Wanted};
-use super::window::Window;
+use super::read::cache::Cache;
+use super::read::tails::Tails;
 use crate::Settings;
+use crate::frontend::write::{Pending, Slot};
 use crate::state::{AppendDecision, Limits, Record, State};
-use crate::write::{Pending, Slot};
 
 pub(super) struct Core {
     id: ContainerId,

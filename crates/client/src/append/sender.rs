@@ -1,0 +1,390 @@
+//! Drives an [`Appender`]: sends what is due, and brings back outcomes and later epochs.
+//!
+//! Its task exists only while something is unacknowledged. A call holds one container's appends to one stream, so
+//! neither a failed host nor a throttled stream delays the answers of others.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Epoch, Error, Result};
+use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Term, Write, Written};
+use anabranch_wire::rpc::Peer;
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use super::term::Contention;
+use super::{
+    Appender, InFlightAppend, Layout, LookedUp, Named, OutgoingAppend, SegmentMapCache, StoreClock, Stored,
+    forgotten, is_throttled,
+};
+use crate::transport::{Answer, Awaited, Need, Wait};
+use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
+
+pub struct AppendSender<A> {
+    pub map_cache: Arc<SegmentMapCache>,
+    named: Option<Arc<Named>>,
+    state: Mutex<State<A>>,
+    nudge: Notify,
+    progress: Notify,
+}
+
+struct State<A> {
+    appender: A,
+    running: bool,
+    last_error: Option<Error>,
+}
+
+type Flight = BoxFuture<'static, (Vec<InFlightAppend>, Sent, Result<Written>)>;
+
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Instant,
+    routes_version: u64,
+}
+
+impl<A: Appender> AppendSender<A> {
+    pub fn new(map_cache: &Arc<SegmentMapCache>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
+        let state = Mutex::new(State { appender, running: false, last_error: None });
+        Arc::new(Self {
+            map_cache: map_cache.clone(),
+            named,
+            state,
+            nudge: Notify::new(),
+            progress: Notify::new(),
+        })
+    }
+
+    pub fn look<T>(&self, look: impl FnOnce(&A) -> T) -> T {
+        look(&self.state.lock().appender)
+    }
+
+    pub fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut A, Instant) -> T) -> T {
+        let env = &self.map_cache.hosts.env;
+        let mut state = self.lock_eagerly();
+        let plan = |appender: &A| {
+            let needs = (appender.outdated(), appender.bid().is_some(), appender.needs_lookup());
+            (appender.due(), needs, appender.is_idle())
+        };
+        let before = plan(&state.appender);
+        let result = change(&mut state.appender, env.now());
+        if !state.running && !state.appender.is_idle() {
+            state.running = true;
+            env.spawn(self.clone().run()).detach();
+        } else if state.running && plan(&state.appender) != before {
+            self.nudge.notify_one();
+        }
+        result
+    }
+
+    /// The task holds the lock for microseconds, and a thread that sleeps for it loses many times that.
+    fn lock_eagerly(&self) -> MutexGuard<'_, State<A>> {
+        for _ in 0..SPINS_BEFORE_SLEEP {
+            match self.state.try_lock() {
+                Some(state) => return state,
+                None => std::hint::spin_loop(),
+            }
+        }
+        self.state.lock()
+    }
+
+    pub async fn wait_for<T>(&self, condition: impl Fn(&A) -> Option<T>) -> T {
+        loop {
+            let progress = self.progress.notified();
+            if let Some(found) = self.look(&condition) {
+                return found;
+            }
+            progress.await;
+        }
+    }
+
+    async fn run(self: Arc<Self>) {
+        let has_waited_since = |cutoff| self.look(|appender| appender.has_waited_since(cutoff));
+        self.map_cache.hosts.waits.watch(Awaited::Writes, has_waited_since, self.drive()).await;
+    }
+
+    async fn drive(&self) {
+        let hosts = &self.map_cache.hosts;
+        let mut flights = FuturesUnordered::new();
+        let (mut later_layout, mut later_routes) = (Fuse::terminated(), Fuse::terminated());
+        let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
+        let (mut takeover, mut contention) = (Fuse::terminated(), Contention::default());
+        let mut looked_up = Fuse::terminated();
+        let next_check = |now| hosts.settings.write_deadline.map(|limit| now + limit / CHECKS_PER_DEADLINE);
+        let mut check_at = next_check(hosts.env.now());
+        loop {
+            let now = hosts.env.now();
+            if check_at.is_some_and(|due| due <= now) {
+                self.enforce_deadline(now);
+                check_at = next_check(now);
+            }
+            let Some((outgoing_appends, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
+            self.send(now, outgoing_appends, &mut flights);
+            if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
+                later_layout = self.map_cache.layout_after(epoch, self.named.as_deref()).boxed().fuse();
+            }
+            if let Some(named) = self.named.as_ref().filter(|_| takeover.is_terminated())
+                && let Some(bid) = self.look(A::bid)
+            {
+                let timing = contention.timing(&hosts.env, bid, named.has_had_term());
+                takeover = named.begin_term(bid, timing).boxed().fuse();
+            }
+            if let Some(named) = self.named.as_ref().filter(|_| looked_up.is_terminated())
+                && let Some(lookup) = self.look(A::lookup)
+            {
+                looked_up = named.look_up(lookup).boxed().fuse();
+            }
+            let wake_at = due.into_iter().chain(check_at).min();
+            if wake_at != alarm_at || alarm.is_terminated() {
+                alarm_at = wake_at;
+                alarm = wake_at.map_or(Fuse::terminated(), |at| hosts.env.sleep_until(at).fuse());
+            }
+            tokio::select! {
+                biased;
+                layout = &mut later_layout => self.adopt(layout),
+                begun = &mut takeover => {
+                    contention.note_ended(hosts.env.now());
+                    self.begin_term(begun);
+                }
+                found = &mut looked_up => self.note_looked_up(found),
+                () = &mut later_routes => self.state.lock().appender.on_routes_changed(hosts.env.now()),
+                Some((tickets, sent, reply)) = flights.next() => {
+                    if self.answer(tickets, sent.at, reply) {
+                        later_routes = hosts.routes_after(sent.routes_version).boxed().fuse();
+                    }
+                }
+                () = self.nudge.notified() => {}
+                () = &mut alarm => {}
+            }
+        }
+    }
+
+    /// `None` means that the task is no longer needed.
+    fn turn(
+        &self,
+        now: Instant,
+        all_landed: bool,
+    ) -> Option<(Vec<OutgoingAppend>, Option<Instant>, Option<Epoch>)> {
+        let mut state = self.state.lock();
+        self.progress.notify_waiters();
+        state.running = !(all_landed && state.appender.is_idle());
+        let State { appender, running, .. } = &mut *state;
+        let hosts = &self.map_cache.hosts;
+        appender.detour(now, &mut |slow, waited| {
+            hosts.holder_instead_of(slow, waited).inspect(|_| hosts.env.count("shadow_detoured"))
+        });
+        running.then(|| (appender.take(now), appender.due(), appender.outdated()))
+    }
+
+    fn send(
+        &self,
+        now: Instant,
+        mut outgoing_appends: Vec<OutgoingAppend>,
+        flights: &mut FuturesUnordered<Flight>,
+    ) {
+        outgoing_appends.sort_by_key(|outgoing| outgoing.ticket.append.container);
+        let mut outgoing_appends = outgoing_appends.into_iter().peekable();
+        while let Some(container) = outgoing_appends.peek().map(|outgoing| outgoing.ticket.append.container) {
+            let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let mut leisure = Duration::MAX;
+            while bytes < FULL_CALL_BYTES
+                && tickets.len() < MAX_CALL_ITEMS
+                && let Some(outgoing) =
+                    outgoing_appends.next_if(|outgoing| outgoing.ticket.append.container == container)
+            {
+                bytes += outgoing.ticket.append.bytes as usize;
+                leisure = leisure.min(outgoing.leisure);
+                tickets.push(outgoing.ticket);
+                body.extend(outgoing.body);
+            }
+            flights.push(self.fly(now, tickets, body, leisure));
+        }
+    }
+
+    /// A named writer's first appends to a container wait until it has been registered there, and has enlisted it.
+    fn fly(
+        &self,
+        now: Instant,
+        tickets: Vec<InFlightAppend>,
+        mut body: Vec<Bytes>,
+        leisure: Duration,
+    ) -> Flight {
+        let (map_cache, Append { container, segment, source, .. }) = (&self.map_cache, tickets[0].append);
+        let sent = Sent { at: now, routes_version: map_cache.hosts.routes_version() };
+        let term = match source {
+            Source::Writer(append) => append.opening.unwrap_or_default().term(),
+            _ => Term::default(),
+        };
+        let may_append = self.named.as_ref().is_none_or(|named| named.may_append(container, term));
+        let at_once = may_append.then(|| call(map_cache, &tickets, &std::mem::take(&mut body), leisure));
+        let (map_cache, named) = (map_cache.clone(), self.named.clone());
+        Box::pin(async move {
+            let prepare =
+                || named.as_ref().expect("any other may append").prepare((container, segment), term);
+            let mut reply = match at_once {
+                Some(reply) => reply.await,
+                None => match Box::pin(prepare()).await {
+                    Ok(()) => call(&map_cache, &tickets, &body, leisure).await,
+                    Err(outcome) => {
+                        let (outcomes, stamp) =
+                            (vec![outcome; tickets.len()], map_cache.hosts.clock().stamp(sent.at));
+                        Ok(Written { outcomes, stamp, later_stamps: Vec::new() })
+                    }
+                },
+            };
+            if forgotten::is_missing(&tickets, &reply) {
+                reply = Box::pin(forgotten::settle(&map_cache, named.as_deref(), &tickets, reply)).await;
+            }
+            (tickets, sent, reply)
+        })
+    }
+
+    /// Returns whether any append failed.
+    fn answer(&self, tickets: Vec<InFlightAppend>, sent: Instant, reply: Result<Written>) -> bool {
+        let env = &self.map_cache.hosts.env;
+        let now = env.now();
+        // A failure brings no stamp, and the last may be from a clock that has since been put right.
+        let clock = match &reply {
+            Ok(written) if written.outcomes.iter().any(|outcome| failure(outcome).is_none()) => {
+                self.map_cache.is_writable.store(true, Relaxed);
+                StoreClock::new(written.fresh_stamp(), sent)
+            }
+            _ => self.map_cache.hosts.clock(),
+        };
+        let mut state = self.state.lock();
+        state.appender.set_clock(tickets[0].append.container, clock);
+        let outcomes = match reply {
+            Ok(Written { outcomes, .. }) if outcomes.len() == tickets.len() => outcomes,
+            Ok(_) => {
+                vec![Outcome::Failed(Error::Interrupted("a reply was incomplete".into())); tickets.len()]
+            }
+            Err(error) => vec![Outcome::Failed(error); tickets.len()],
+        };
+        let error = outcomes.iter().find_map(failure);
+        let has_failed = error.is_some();
+        if let Some(error) = error {
+            env.count("client_append_failed");
+            state.last_error = Some(error.clone());
+        }
+        for (ticket, outcome) in tickets.into_iter().zip(outcomes) {
+            state.appender.answer(now, ticket, outcome);
+        }
+        let errand = state.appender.take_errand();
+        drop(state);
+        if let Some(errand) = errand {
+            errand();
+        }
+        has_failed
+    }
+
+    fn adopt(&self, layout: Result<Layout>) {
+        let mut state = self.state.lock();
+        let now = self.map_cache.hosts.env.now();
+        match layout {
+            Ok(layout) => state.appender.adopt(now, layout),
+            Err(refusal) => state.appender.give_up(now, &refusal),
+        }
+    }
+
+    fn begin_term(&self, begun: Result<(Term, Stored)>) {
+        let mut state = self.state.lock();
+        let now = self.map_cache.hosts.env.now();
+        match begun {
+            Ok((term, stored)) => state.appender.begin_term(now, term, stored),
+            Err(refusal) => state.appender.give_up(now, &refusal),
+        }
+    }
+
+    fn note_looked_up(&self, found: Result<LookedUp>) {
+        let mut state = self.state.lock();
+        let now = self.map_cache.hosts.env.now();
+        match found {
+            Ok(found) => state.appender.note_looked_up(now, found),
+            Err(refusal) => state.appender.give_up(now, &refusal),
+        }
+    }
+
+    fn enforce_deadline(&self, now: Instant) {
+        let Some(limit) = self.map_cache.hosts.settings.write_deadline else { return };
+        let Some(cutoff) = now.checked_sub(limit) else { return };
+        let mut state = self.state.lock();
+        let last = state.last_error.as_ref().map(|error| format!(" (last error: {})", error.reason()));
+        let last = last.unwrap_or_default();
+        let cause = Error::Unavailable(format!("an event was not acknowledged within {limit:?}{last}"));
+        state.appender.give_up(cutoff, &cause);
+    }
+}
+
+/// Sends one container's appends, as a datagram if that will do.
+fn call(
+    map_cache: &SegmentMapCache,
+    tickets: &[InFlightAppend],
+    body: &[Bytes],
+    leisure: Duration,
+) -> impl Future<Output = Result<Written>> + use<> {
+    let (hosts, appends) = (map_cache.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
+    let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
+    if map_cache.is_writable.load(Relaxed)
+        && let Some(answer) = hosts.write_by_datagram(&appends, body)
+    {
+        return Either::Left(answer);
+    }
+    let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
+    let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+    let timer = appends[0]
+        .shadow()
+        .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(leisure_ms.into())));
+    let sent_at = hosts.env.now();
+    let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
+        let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
+        let write = Write { relayed: route.direct, from_relay: false, leisure_ms, appends };
+        (call(&route.peer, &write, body), route)
+    });
+    Either::Right(async move {
+        let written = async {
+            let (reply, route) = sent?;
+            let wait = if leisure_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
+            let (written, _) = hosts.await_reply(&route, wait, reply).await?;
+            written
+                .outcomes
+                .iter()
+                .find_map(failure)
+                .inspect(|error| hosts.on_failed_append(&route, sent_at, error));
+            Ok(written)
+        };
+        let written = written.await;
+        if let Some(stop) = timer {
+            stop(&hosts, judge(&written));
+        }
+        written
+    })
+}
+
+fn judge(reply: &Result<Written>) -> Answer {
+    match reply {
+        Ok(written) if written.outcomes.iter().any(is_throttled) => Answer::Throttled,
+        Ok(written) if written.outcomes.iter().all(|outcome| failure(outcome).is_none()) => Answer::Served,
+        _ => Answer::Failed,
+    }
+}
+
+/// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
+fn need(first: InFlightAppend, bytes: usize) -> Need<'static> {
+    let container = first.append.container;
+    match (first.append.source, first.pass) {
+        (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),
+        (Source::Writer(_), None) => Need::Relay(container),
+        _ => Need::Owner(container),
+    }
+}
+
+fn failure(outcome: &Outcome) -> Option<&Error> {
+    match outcome {
+        Outcome::Failed(error) => Some(error),
+        _ => None,
+    }
+}

@@ -1,0 +1,371 @@
+//! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
+//!
+//! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
+//! While either is late, `refresh` watches for later routes, and `ping` checks the connection. If failures
+//! last, `search` asks every known address. Those files share
+//! [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. The datagram socket is in `post`.
+//! A long wait is logged by `waits`. Transactions avoid slow hosts, which `lateness` finds, with detours and by `hedge`.
+
+mod await_reply;
+mod changes;
+mod datagram_client;
+mod datagrams;
+mod encryption;
+mod enquiry;
+mod health;
+mod hedge;
+mod lateness;
+mod ping;
+mod refresh;
+mod retry;
+mod routing;
+mod search;
+mod waits;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
+use anabranch_platform::Env;
+use anabranch_wire::calls::control::Attempt;
+use anabranch_wire::calls::events::{GetRoutes, Routes};
+use anabranch_wire::rpc::{Call, ClusterPin, Peer};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, watch};
+
+use crate::Settings;
+use crate::append::StoreClock;
+use crate::tuning::{NEVER, STALE_AFTER};
+pub use await_reply::Wait;
+use datagram_client::DatagramClient;
+use enquiry::EnquiryBudget;
+use health::{Circuit, Health};
+pub use hedge::Probe;
+pub use lateness::Answer;
+use lateness::Lateness;
+use refresh::{Connect, Watches};
+pub use retry::{retry, retry_query};
+use routing::Routing;
+pub use waits::Awaited;
+use waits::Waits;
+
+pub struct Hosts {
+    pub env: Env,
+    pub settings: Settings,
+    pub waits: Waits,
+    state: Mutex<State>,
+    post: DatagramClient,
+    /// Every cluster numbers its streams and segments alike, so another's host would take any request for its own.
+    cluster: ClusterPin,
+    routes_version: AtomicU64,
+    /// Unlike a `watch` channel, it wakes those that wait in a fixed order, so a simulation repeats exactly.
+    routes_changed: Notify,
+    /// Ends the tasks in the background when the client is told to stay off the network.
+    disconnected: watch::Sender<()>,
+}
+
+struct State {
+    routing: Routing,
+    peers: FxHashMap<Address, Peer>,
+    clock: StoreClock,
+    offline_until: Instant,
+    routes_checked_at: Instant,
+    health: Health,
+    watches: Watches,
+    enquiry_budget: EnquiryBudget,
+    lateness: Lateness,
+    /// The last that was slow or failed with a call on a commit's path.
+    slow_gateway: Option<Address>,
+}
+
+impl State {
+    fn gateway(&mut self, env: &Env) -> Address {
+        self.routing.gateway(&self.health, || env.random())
+    }
+
+    /// A host that has just answered a transaction, and the usual gateway if that is one. Failing that, any that is sound.
+    fn prompt_gateway(&mut self, except: Option<&Address>, env: &Env) -> Address {
+        let (usual, dice) = (self.gateway(env), env.random());
+        let wanted = |host: &Address| Some(host) != except && Some(host) != self.slow_gateway.as_ref();
+        let owners = self.lateness.prompt(env.now()).into_iter().filter_map(|it| self.routing.owner(it));
+        let prompt = Vec::from_iter(owners.filter(|host| wanted(host) && !self.health.has_failed(host)));
+        let is_other = |host: &Address| Some(host) != except && *host != usual;
+        match prompt.get(dice as usize % prompt.len().max(1)) {
+            Some(&host) if !prompt.contains(&&usual) => host.clone(),
+            _ if wanted(&usual) => usual,
+            _ => self.routing.choose(&self.health, is_other, dice).unwrap_or(usual),
+        }
+    }
+
+    /// Routing has its own rule for leaving the usual gateway when that gives errors.
+    fn avoid_unless_gateway(&mut self, host: &Address) {
+        if !self.routing.is_gateway(host) {
+            self.slow_gateway = Some(host.clone());
+        }
+    }
+
+    fn is_in_use(&self, peer: &Peer) -> bool {
+        self.peers.get(peer.address()).is_some_and(|open| open.shares_connection_with(peer))
+    }
+
+    /// The loss of a connection that the client has itself given up says nothing of its host.
+    fn on_connection_lost(&mut self, peer: &Peer, sent: Instant, env: &Env) {
+        let (host, now) = (peer.address(), env.now());
+        // The gateway may have failed before, if all have.
+        if !self.is_in_use(peer) || (self.health.has_failed(host) && !self.routing.is_gateway(host)) {
+            return;
+        }
+        env.count("client_lost_host");
+        if peer.is_slow(now - sent) {
+            self.health.record_round_trip(peer.timeout(), now);
+        }
+        self.health.on_connection_lost(host, now);
+        if self.routing.is_gateway(host) {
+            self.routing.replace_gateway(None);
+        }
+    }
+}
+
+/// What a request is for.
+#[derive(Clone, Copy)]
+pub enum Need<'a> {
+    Controller,
+    /// The controller, through a host that is quick, and not through this one if there is any other.
+    Gateway(Option<&'a Address>),
+    /// Not worth a socket to the owner.
+    Relay(ContainerId),
+    /// Worth one if the container's traffic is heavy, with these bytes counted.
+    Traffic(ContainerId, usize),
+    /// Always worth one.
+    Owner(ContainerId),
+}
+
+#[derive(Clone)]
+pub struct Route {
+    pub peer: Peer,
+    /// The peer is taken for the owner. It should refuse rather than relay, so that a mistake is found out.
+    pub direct: bool,
+    container: Option<ContainerId>,
+}
+
+impl Hosts {
+    pub async fn connect(env: &Env, seeds: &[Address], mut settings: Settings) -> Result<Arc<Self>> {
+        if seeds.is_empty() || settings.patience.is_zero() {
+            return Err(Error::Invalid("a client needs a host's address, and some patience".into()));
+        }
+        for span in [&mut settings.patience, &mut settings.linger, &mut settings.transaction_linger] {
+            *span = NEVER.min(*span);
+        }
+        let now = env.now();
+        let state = State {
+            routing: Routing::new(seeds.to_vec()),
+            peers: FxHashMap::default(),
+            clock: StoreClock::new(env.wall_clock(), now),
+            offline_until: now,
+            routes_checked_at: now,
+            health: Health::new(settings.patience),
+            watches: Watches::default(),
+            enquiry_budget: EnquiryBudget::default(),
+            lateness: Lateness::default(),
+            slow_gateway: None,
+        };
+        let (state, waits) = (Mutex::new(state), Waits::new(env));
+        let hosts = Arc::new(Self {
+            env: env.clone(),
+            cluster: Arc::new(settings.cluster.map_or_else(OnceLock::new, OnceLock::from)),
+            settings,
+            waits,
+            state,
+            post: DatagramClient::new(env),
+            routes_version: AtomicU64::new(0),
+            routes_changed: Notify::new(),
+            disconnected: watch::Sender::new(()),
+        });
+        hosts.fetch_routes().await?;
+        if hosts.cluster.get().is_none() {
+            return Err(Error::Malformed("the host did not say which cluster it belongs to".into()));
+        }
+        // Every client may have been given the same seed, so each now picks its gateway at random.
+        let mut state = hosts.state.lock();
+        state.routing.replace_gateway(None);
+        let gateway = state.gateway(env);
+        state.peers.retain(|address, _| *address == gateway);
+        drop(state);
+        Ok(hosts)
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        *self.cluster.get().expect("a host has greeted a client that has connected")
+    }
+
+    pub fn require_cluster(&self, what: &str, found: ClusterId) -> Result<()> {
+        match self.cluster() {
+            expected if found == expected => Ok(()),
+            expected => Err(Error::WrongCluster { what: what.into(), found, expected }),
+        }
+    }
+
+    pub fn clock(&self) -> StoreClock {
+        self.state.lock().clock
+    }
+
+    pub fn attempt(&self) -> Attempt {
+        Attempt(self.env.random())
+    }
+
+    pub fn disconnect_for(&self, span: Duration) {
+        let mut state = self.state.lock();
+        state.offline_until = state.offline_until.max(self.env.now() + span.min(NEVER));
+        state.watches = Watches::default();
+        state.health.end_pings();
+        self.disconnected.send_replace(());
+        state.peers.drain().for_each(|(_, peer)| peer.disconnect());
+        self.post.close();
+    }
+
+    pub async fn fetch_routes(self: &Arc<Self>) -> Result<Routes> {
+        let began = self.env.now();
+        let routes = self.query(&GetRoutes).await?;
+        // Only the last try counts, and that took no longer than this.
+        let took = (self.env.now() - began).min(self.settings.patience);
+        self.state.lock().clock = StoreClock::new(routes.stamp, self.env.now() - took);
+        self.learn(&routes);
+        Ok(routes)
+    }
+
+    /// Asks the controller for a change, until the deadline for calls.
+    pub async fn ask<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
+        self.ask_until(request, self.settings.call_deadline).await
+    }
+
+    /// Asks the controller for a change, until the deadline for writes.
+    pub async fn call_until_write_deadline<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+    ) -> Result<C::Reply> {
+        self.ask_until(request, self.settings.write_deadline).await
+    }
+
+    async fn ask_until<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        deadline: Option<Duration>,
+    ) -> Result<C::Reply> {
+        let tries = retry(&self.env, deadline, || self.call_once(request, Wait::Suspicious));
+        self.waits.watch(Awaited::Controller, |_| true, tries).await
+    }
+
+    /// Asks the controller something that changes nothing, until the deadline for calls.
+    pub async fn query<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
+        self.query_until(request, self.settings.call_deadline, Wait::Suspicious).await
+    }
+
+    pub async fn query_until<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        deadline: Option<Duration>,
+        wait: Wait,
+    ) -> Result<C::Reply> {
+        let tries = retry_query(&self.env, deadline, || self.call_once(request, wait));
+        self.waits.watch(Awaited::Controller, |_| wait == Wait::Suspicious, tries).await
+    }
+
+    async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {
+        let route = self.route(Need::Controller)?;
+        self.await_reply(&route, wait, route.peer.call(request)).await
+    }
+
+    pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {
+        let now = self.env.now();
+        let mut state = self.state.lock();
+        if now < state.offline_until {
+            return Err(Error::Unavailable("the client has been told to stay off the network".into()));
+        }
+        let (container, heavy) = match need {
+            Need::Controller | Need::Gateway(_) => (None, false),
+            Need::Relay(id) => (Some(id), false),
+            Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
+            Need::Owner(id) => (Some(id), true),
+        };
+        let known = state.routing.version();
+        let owner = container.and_then(|id| state.routing.owner(id)).cloned();
+        let is_unknown = container.is_some() && owner.is_none();
+        let is_direct = |owner: &Address| {
+            let is_needed = state.health.needs_direct_connection(owner, now);
+            if is_needed == Some(false) && !heavy && !state.routing.is_gateway(owner) {
+                state.peers.remove(owner);
+            }
+            heavy || is_needed == Some(true)
+        };
+        let owner = owner.filter(is_direct).filter(|owner| {
+            let circuit = state.health.connection(owner, now);
+            if circuit == Circuit::HalfOpen {
+                self.check_routes(self.peer(owner), known);
+            }
+            circuit == Circuit::Closed(())
+        });
+        let direct = owner.is_some();
+        let address = owner.unwrap_or_else(|| match need {
+            Need::Gateway(except) => state.prompt_gateway(except, &self.env),
+            _ => state.gateway(&self.env),
+        });
+        let peer = self.open_peer(&mut state, address);
+        // Nothing else would tell a client without datagrams of a new host.
+        let is_stale = container.is_some() && !direct && now >= state.routes_checked_at + STALE_AFTER;
+        if is_stale {
+            state.routes_checked_at = now;
+        }
+        drop(state);
+        if is_unknown {
+            self.refresh_routes(peer.address(), Connect::Never);
+        } else if is_stale {
+            self.check_routes(peer.clone(), known);
+        }
+        Ok(Route { peer, direct, container })
+    }
+
+    /// Times a call with a transaction's appends. What it gives must be called with the answer.
+    pub fn time_call(&self, container: ContainerId, leisure: Duration) -> impl FnOnce(&Self, Answer) + use<> {
+        let sent = self.env.now();
+        self.state.lock().lateness.note_sent(container, sent, leisure);
+        move |hosts, answer| {
+            hosts.state.lock().lateness.note_answer(container, (sent, leisure), answer, hosts.env.now());
+        }
+    }
+
+    /// A container to hold the appends that `slow` has kept waiting, if it is late.
+    pub fn holder_instead_of(&self, slow: ContainerId, waited: Duration) -> Option<ContainerId> {
+        let state = self.state.lock();
+        let holders = state.lateness.stand_ins(
+            slow,
+            waited,
+            &state.routing.apart_from(slow, &state.health),
+            self.env.now(),
+        );
+        (!holders.is_empty()).then(|| holders[self.env.random() as usize % holders.len()])
+    }
+
+    /// Does `work` in the background, unless the client is told to stay off the network meanwhile.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let mut disconnected = self.disconnected.subscribe();
+        let work = async move {
+            tokio::select! {
+                biased;
+                _ = disconnected.changed() => {}
+                () = work => {}
+            }
+        };
+        self.env.spawn(work).detach();
+    }
+
+    fn open_peer(&self, state: &mut State, address: Address) -> Peer {
+        state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone()
+    }
+
+    /// A connection of its own, which closes when it is dropped.
+    fn peer(&self, address: &Address) -> Peer {
+        Peer::pinned(&self.env, address.clone(), self.settings.patience, &self.cluster)
+    }
+}

@@ -1,0 +1,418 @@
+//! Which hosts are alive, and where containers should therefore go.
+//!
+//! Silence alone condemns no one, because the fault may be the controller's. A host is declared down only when it
+//! has missed a chance to answer that lay wholly within a time when another host, the *witness*, was in touch.
+
+mod colocation;
+mod moves;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::control::Pending;
+use anabranch_wire::calls::health::{Component, Reach};
+use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
+
+use self::colocation::Stay;
+use self::moves::Outage;
+use super::SegmentPlacer;
+use super::flap_damping::FlapDamping;
+use crate::Settings;
+use crate::state::{ContainerAssignment, Placement, PlacementChange};
+
+const WITNESSES: usize = 3;
+const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
+/// An answer counts for one part in this many of a host's usual time.
+const ANSWERS_AVERAGED: u32 = 32;
+
+pub struct ContainerPlacer {
+    pub damping: FlapDamping,
+    /// The nodes that may soon be found silent.
+    pub suspects: BTreeSet<Component>,
+    /// Those, and the others that most observers have something against. They are given containers last.
+    pub doubted: BTreeSet<Component>,
+    /// The hosts that may soon be found cut off from long-term storage. A new owner needs that to serve readers.
+    pub without_storage: BTreeSet<Component>,
+    /// How many log servers each host is known not to reach. Those with the fewest are given containers first.
+    pub lost_log_servers: BTreeMap<Component, usize>,
+    /// See [`super::Health::shortage_grace`].
+    pub shortage_grace: Duration,
+    /// The hosts that had long been silent toward this controller when it took over. They have had their time to answer.
+    pub unheard_before: BTreeSet<NodeName>,
+    settings: Settings,
+    own_machine: Machine,
+    began: Instant,
+    /// When the controller itself last lacked log servers.
+    lacked_quorum: Option<Instant>,
+    contacts: BTreeMap<NodeName, Contact>,
+    outages: BTreeMap<ContainerId, Outage>,
+    stays: BTreeMap<ContainerId, Stay>,
+}
+
+/// What is known of a host beyond its record in the registry.
+#[derive(Default)]
+pub struct Observation {
+    pub up: bool,
+    pub containers: Vec<ContainerReport>,
+    pub acknowledgements: Latencies,
+}
+
+struct Contact {
+    record: HostRecord,
+    link: Link,
+    reported_at: Instant,
+    broke_at: Instant,
+    containers: Vec<ContainerReport>,
+    ready_for: Vec<ContainerId>,
+    out_of_reach: Vec<ContainerId>,
+    /// When it last could not reach each container's log. The others are tried first for a while.
+    missed: BTreeMap<ContainerId, Instant>,
+    reach: BTreeMap<ContainerId, Reach>,
+    lacks_registry: bool,
+    registry_changed_at: Instant,
+    /// By the container that pulls and the holder: since when, with both of them served.
+    failing_pulls: BTreeMap<(ContainerId, ContainerId), Instant>,
+    acknowledgements: Latencies,
+    /// How long its containers usually take over orders, with the network and their logs.
+    answer_time: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+enum Link {
+    Untried,
+    /// After a break it is no witness for a while, since the others may be about to come back as well.
+    Sound {
+        since: Instant,
+        witness_from: Instant,
+    },
+    Broken,
+}
+
+/// What should become of a container.
+enum Plan {
+    /// Its host takes it over again, with a higher epoch than this.
+    Reclaim(OwnerEpoch),
+    /// It is not being served, so it moves now.
+    FailOver(NodeName),
+    /// It moves once this host has replayed its log.
+    HandOver(NodeName),
+    /// This host replays its log, in case it has to move.
+    Prepare(NodeName),
+}
+
+impl Contact {
+    fn sound_for(&self, now: Instant) -> Option<Duration> {
+        let Link::Sound { since, .. } = self.link else { return None };
+        Some(now - since)
+    }
+
+    fn announce(&self) -> PlacementChange {
+        let HostRecord { name, address, containers, .. } = self.record.clone();
+        PlacementChange::HostUp { host: name, address, containers }
+    }
+}
+
+impl ContainerPlacer {
+    pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
+        let (damping, suspects, doubted, contacts, outages) = Default::default();
+        Self {
+            damping,
+            suspects,
+            doubted,
+            without_storage: BTreeSet::new(),
+            lost_log_servers: BTreeMap::new(),
+            shortage_grace: Duration::ZERO,
+            unheard_before: BTreeSet::new(),
+            settings: settings.clone(),
+            own_machine,
+            began: now,
+            lacked_quorum: None,
+            contacts,
+            outages,
+            stays: BTreeMap::new(),
+        }
+    }
+
+    /// Gives `true` if the host is new, or at a new address.
+    pub fn enrol(&mut self, record: HostRecord) -> bool {
+        let Some(contact) = self.contacts.get_mut(&record.name) else {
+            let contact = Contact {
+                record,
+                link: Link::Untried,
+                reported_at: self.began,
+                broke_at: self.began,
+                containers: Vec::new(),
+                acknowledgements: Latencies::default(),
+                answer_time: None,
+                ready_for: Vec::new(),
+                out_of_reach: Vec::new(),
+                missed: BTreeMap::new(),
+                reach: BTreeMap::new(),
+                lacks_registry: false,
+                registry_changed_at: self.began,
+                failing_pulls: BTreeMap::new(),
+            };
+            self.contacts.insert(contact.record.name.clone(), contact);
+            return true;
+        };
+        let moved = contact.record.address != record.address;
+        contact.record = record;
+        if moved {
+            (contact.link, contact.containers) = (Link::Broken, Vec::new());
+        }
+        moved
+    }
+
+    pub fn forget(&mut self, host: &NodeName) {
+        self.contacts.remove(host);
+        self.damping.forget(host);
+    }
+
+    /// Gives `true` if anything but load has changed.
+    pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
+        let Some(contact) = self.contacts.get_mut(host) else { return false };
+        let same = |a: &ContainerReport, b: &ContainerReport| {
+            (a.container, a.epoch, &a.phase) == (b.container, b.epoch, &b.phase)
+        };
+        let unchanged = matches!(contact.link, Link::Sound { .. })
+            && containers.len() == contact.containers.len()
+            && containers.iter().zip(&contact.containers).all(|(a, b)| same(a, b));
+        (contact.containers, contact.reported_at) = (containers, now);
+        contact.link = match contact.link {
+            Link::Untried => Link::Sound { since: now, witness_from: now },
+            Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.rpc_timeout },
+            sound @ Link::Sound { .. } => sound,
+        };
+        !unchanged
+    }
+
+    /// Returns whether anything has changed.
+    pub fn record_readiness(
+        &mut self,
+        host: &NodeName,
+        ready_for: Vec<ContainerId>,
+        out_of_reach: Vec<ContainerId>,
+        now: Instant,
+    ) -> bool {
+        let Some(contact) = self.contacts.get_mut(host) else { return false };
+        let has_changed = (&contact.ready_for, &contact.out_of_reach) != (&ready_for, &out_of_reach);
+        let news = out_of_reach.iter().filter(|container| !contact.out_of_reach.contains(container));
+        contact.missed.extend(news.map(|&container| (container, now)));
+        contact.missed.retain(|container, at| {
+            !ready_for.contains(container)
+                && (now < *at + MISSES_KEPT_FOR || out_of_reach.contains(container))
+        });
+        (contact.ready_for, contact.out_of_reach) = (ready_for, out_of_reach);
+        has_changed
+    }
+
+    pub fn record_reach(
+        &mut self,
+        host: &NodeName,
+        reach: BTreeMap<ContainerId, Reach>,
+        lacks_registry: bool,
+        now: Instant,
+    ) {
+        let Some(contact) = self.contacts.get_mut(host) else { return };
+        contact.reach = reach;
+        if std::mem::replace(&mut contact.lacks_registry, lacks_registry) != lacks_registry {
+            contact.registry_changed_at = now;
+        }
+    }
+
+    pub fn note_acknowledgements(&mut self, host: &NodeName, acknowledgements: Latencies) {
+        if let Some(contact) = self.contacts.get_mut(host) {
+            contact.acknowledgements = acknowledgements;
+        }
+    }
+
+    pub fn note_answer_time(&mut self, host: &NodeName, took: Duration) {
+        if let Some(Contact { answer_time, .. }) = self.contacts.get_mut(host) {
+            // A longer wait is a takeover's, and no fault of the host that ended it.
+            let took = took.min(self.settings.rpc_timeout / 4);
+            *answer_time =
+                Some((answer_time.unwrap_or(took) * (ANSWERS_AVERAGED - 1) + took) / ANSWERS_AVERAGED);
+        }
+    }
+
+    pub fn note_break(&mut self, host: &NodeName, now: Instant) {
+        if let Some(contact) = self.contacts.get_mut(host) {
+            (contact.link, contact.broke_at, contact.containers) = (Link::Broken, now, Vec::new());
+        }
+    }
+
+    /// While the controller itself lacks log servers, a container that waits for them is no better off elsewhere.
+    /// Its wait starts again, and is no shorter than before.
+    pub fn excuse_waits(&mut self, now: Instant) {
+        self.outages.values_mut().for_each(|outage| outage.unexcused_since = now);
+        self.lacked_quorum = Some(now);
+    }
+
+    /// Who could condemn a host that has not answered since `asked`, by answering now.
+    pub fn witnesses(&self, host: &NodeName, asked: Instant, now: Instant) -> Vec<&HostRecord> {
+        let grace = self.damping.grace(now);
+        let link = self.contacts.get(host).map(|it| it.link);
+        // Its chance to answer came while this controller stood by, and heard the others.
+        let has_had_its_chance = matches!(link, Some(Link::Untried)) && self.unheard_before.contains(host);
+        let asked = if has_had_its_chance { now } else { asked };
+        let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
+            Link::Untried => has_had_its_chance || now - self.began >= self.settings.rpc_timeout,
+            Link::Sound { .. } => false,
+            // A shortage of CPU may silence a host, but closes no connection.
+            Link::Broken if contact.broke_at >= contact.reported_at + self.settings.rpc_timeout => {
+                now >= contact.broke_at + grace.max(self.shortage_grace)
+            }
+            Link::Broken => now >= contact.broke_at + grace,
+        });
+        let qualifies =
+            |it: &&Contact| matches!(it.link, Link::Sound { witness_from, .. } if witness_from <= asked);
+        self.contacts
+            .values()
+            .filter(|it| suspect && qualifies(it))
+            .take(WITNESSES)
+            .map(|it| &it.record)
+            .collect()
+    }
+
+    pub fn is_in_touch(&self, host: &NodeName) -> bool {
+        self.contacts.get(host).is_some_and(|contact| matches!(contact.link, Link::Sound { .. }))
+    }
+
+    /// Clients reach the controller only through hosts.
+    pub fn is_reachable(&self) -> bool {
+        self.contacts.values().any(|contact| matches!(contact.link, Link::Sound { .. }))
+    }
+
+    /// Whether there are hosts, and none has answered although all have had time to.
+    pub fn is_isolated(&self, now: Instant) -> bool {
+        !self.contacts.is_empty() && !self.is_reachable() && now >= self.began + self.settings.rpc_timeout
+    }
+
+    pub fn largest_snapshot_bytes(&self) -> u64 {
+        let containers = self.contacts.values().flat_map(|contact| &contact.containers);
+        containers.map(|container| container.snapshot_bytes).max().unwrap_or(0)
+    }
+
+    /// Whether every host that is up has been so for a while.
+    pub fn is_settled(&self, placement: &Placement, now: Instant) -> bool {
+        placement.hosts.keys().all(|host| self.has_settled(host, now))
+    }
+
+    pub fn observations(&self) -> BTreeMap<NodeName, Observation> {
+        let observe = |name, Contact { containers, acknowledgements, .. }: &Contact| Observation {
+            up: self.is_in_touch(name),
+            containers: containers.clone(),
+            acknowledgements: acknowledgements.clone(),
+        };
+        self.contacts.iter().map(|(name, contact)| (name.clone(), observe(name, contact))).collect()
+    }
+
+    /// What must happen before a draining host is stopped.
+    pub fn pending_drain(&self, host: &NodeName, placement: &Placement) -> Pending {
+        let unmarked = (!placement.draining.contains(host)).then(|| "the drain to begin".into());
+        let seats = placement.seats.iter().filter_map(|(&container, seat)| match seat.host == *host {
+            true => Some(format!("container {container} to leave {host}")),
+            false => self.pending_takeover(container, seat),
+        });
+        unmarked.into_iter().chain(seats).collect()
+    }
+
+    /// What must happen before every host that is not drained is up, and serves its own containers.
+    pub fn pending(&self, placement: &Placement) -> Pending {
+        let is_wanted = |host: &NodeName| self.contacts.get(host).is_some_and(|it| !it.record.draining);
+        let absent = self.contacts.keys().filter(|host| is_wanted(host) && !self.is_in_touch(host));
+        let seats = placement.seats.iter().filter_map(|(&container, seat)| {
+            let is_away = seat.host != seat.home && is_wanted(&seat.home);
+            let why_not = placement
+                .verdict_on(&seat.home)
+                .map(|it| format!(", which is sick: {it}"))
+                .unwrap_or_default();
+            let homecoming =
+                is_away.then(|| format!("container {container} to return to {}{why_not}", seat.home));
+            self.pending_takeover(container, seat)
+                .or(homecoming)
+                .or_else(|| self.pending_objects(container, seat))
+        });
+        absent.map(|host| format!("host {host} to answer")).chain(seats).collect()
+    }
+
+    fn pending_takeover(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<String> {
+        let phase = self.phase(container, seat).unwrap_or(Phase::TakingOver(None));
+        (phase != Phase::Serving).then(|| format!("{} to serve container {container} ({phase})", seat.host))
+    }
+
+    fn pending_objects(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<String> {
+        match &self.report_of(container, seat)?.object_check {
+            ObjectCheck::UnderWay => Some(format!("container {container} to look for its objects")),
+            ObjectCheck::NoneKnownMissing | ObjectCheck::Failing(_) => None,
+            ObjectCheck::Missing(what) => Some(format!("objects that long-term storage lacks: {what}")),
+        }
+    }
+
+    fn phase(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<Phase> {
+        self.report_of(container, seat).map(|it| it.phase.clone())
+    }
+
+    fn report_of(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<&ContainerReport> {
+        let reports = &self.contacts.get(&seat.host)?.containers;
+        reports.iter().find(|it| (it.container, it.epoch) == (container, seat.epoch))
+    }
+
+    /// The next change that is due. Call it again once that is applied.
+    pub fn next_change(
+        &mut self,
+        placement: &Placement,
+        spread: &SegmentPlacer,
+        now: Instant,
+    ) -> Option<PlacementChange> {
+        let colocations = self.colocations(placement, now);
+        self.next_arrival(placement).or_else(|| self.next_drain(placement)).or_else(|| {
+            placement.seats.iter().find_map(|(&container, seat)| {
+                let move_to = |host, past: OwnerEpoch| {
+                    Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
+                };
+                let name_successor =
+                    |host| (host != seat.successor).then_some(PlacementChange::Successor(container, host));
+                match self.plan(container, seat, colocations.get(&container), placement, spread, now) {
+                    Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
+                    Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
+                    Some(Plan::HandOver(host)) if self.is_ready(&host, container, seat) => {
+                        move_to(host, seat.epoch)
+                    }
+                    Some(Plan::HandOver(host) | Plan::Prepare(host)) => name_successor(Some(host)),
+                    None => name_successor(None),
+                }
+            })
+        })
+    }
+
+    /// A new host gets its containers unheard, so that a stream made as a cluster starts is spread over all of it.
+    fn next_arrival(&self, placement: &Placement) -> Option<PlacementChange> {
+        let mut homed = BTreeMap::<_, u32>::new();
+        placement.seats.values().for_each(|seat| *homed.entry(&seat.home).or_default() += 1);
+        let arrived = |contact: &&Contact| {
+            let HostRecord { name, address, containers, .. } = &contact.record;
+            homed.get(name).copied().unwrap_or(0) < *containers
+                || (self.is_in_touch(name) && placement.hosts.get(name) != Some(address))
+        };
+        self.contacts.values().find(arrived).map(Contact::announce)
+    }
+
+    fn next_drain(&self, placement: &Placement) -> Option<PlacementChange> {
+        let mut records = self.contacts.values().map(|contact| &contact.record);
+        let changed = records.find(|it| it.draining != placement.draining.contains(&it.name))?;
+        Some(PlacementChange::Draining(changed.name.clone(), changed.draining))
+    }
+
+    fn is_ready(&self, host: &NodeName, container: ContainerId, seat: &ContainerAssignment) -> bool {
+        seat.successor.as_ref() == Some(host) && self.contacts[host].ready_for.contains(&container)
+    }
+
+    fn has_settled(&self, host: &NodeName, now: Instant) -> bool {
+        self.contacts
+            .get(host)
+            .is_some_and(|contact| contact.sound_for(now) >= Some(self.settings.settle_time))
+    }
+}

@@ -1,0 +1,8 @@
+//! When a container takes an append, and whether it goes through the log or straight into an object.
+
+pub mod admission;
+pub mod bypass;
+pub mod fair_queue;
+pub mod group_commit;
+pub mod throttle;
+pub mod window;

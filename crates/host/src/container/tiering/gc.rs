@@ -1,0 +1,285 @@
+//! Deletes objects that nothing refers to.
+//!
+//! An owner that has been replaced may still be doing this, so it goes only by what was durable in its own log, and
+//! never touches a later owner's objects. What was unreferenced then is unreferenced for ever.
+//! Other hosts may be looking for an object too, so it is first taken out of the container's `manifest`.
+//!
+//! An index page that cannot be read, or an object that cannot be deleted, is reported and holds back nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use anabranch_ledger::SpaceClass;
+use anabranch_model::{Offset, Result, StreamId};
+
+use super::object::ObjectName;
+use super::object_check::unlisted;
+use super::object_set::ObjectSet;
+use crate::container::Container;
+use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, State};
+use crate::tuning::ROUNDS_PER_LISTING;
+
+pub(crate) async fn collect(container: Arc<Container>) {
+    let mut collector = Collector {
+        container: &container,
+        unused: BTreeMap::new(),
+        rounds_until_listing: 0,
+        has_put_off: false,
+    };
+    loop {
+        container.env.sleep(container.settings.collect_interval).await;
+        let outcome = collector.round().await;
+        *container.collection_error.lock() = outcome.as_ref().err().map(ToString::to_string);
+        if let Err(error) = outcome {
+            tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
+            container.env.count("collection_failed");
+        }
+        (0..container.inspect(|state| state.runs().take_scans()))
+            .for_each(|_| container.env.count("runs_scanned"));
+    }
+}
+
+struct Collector<'a> {
+    container: &'a Container,
+    /// As of the last round, which has deleted them.
+    unused: Unused,
+    rounds_until_listing: u32,
+    /// It has left garbage, since the storage might have been another cluster's (`claim`).
+    has_put_off: bool,
+}
+
+/// For every stream, the numbers of the objects that have been recorded and that nothing refers to, in order.
+type Unused = BTreeMap<StreamId, Vec<Range<u64>>>;
+
+fn set_of(unused: &Unused) -> ObjectSet {
+    unused.iter().flat_map(|(&stream, ranges)| ranges.iter().map(move |it| (stream, it.clone()))).collect()
+}
+
+/// What `ranges`, which are in order, leave of `whole`.
+fn gaps(whole: Range<u64>, ranges: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
+    let first = ranges.partition_point(|it| it.end <= whole.start);
+    let within = ranges[first..].iter().take_while(move |it| it.start < whole.end);
+    let starts = [whole.start].into_iter().chain(within.clone().map(|it| it.end));
+    let ends = within.map(|it| it.start).chain([whole.end]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty())
+}
+
+impl Collector<'_> {
+    async fn round(&mut self) -> Result<()> {
+        let container = self.container;
+        let (mut unused, mut in_use) = (Unused::new(), Vec::new());
+        for (stream, mut references) in container.inspect(References::of_every_stream) {
+            container.open_pages_of(stream, &mut references).await.ok();
+            let used = references.in_use();
+            unused.insert(stream, gaps(0..references.next.0, &used).collect());
+            in_use.extend(used.into_iter().map(|numbers| (stream, numbers)));
+        }
+        container.floors.lock().retain(|stream, _| unused.contains_key(stream));
+        let in_use = ObjectSet::from_iter(in_use);
+        container.sample.lock().note_in_use(&in_use, &set_of(&unused));
+        container.check_new_objects().await;
+        let lost_a_stream = self.unused.keys().any(|stream| !unused.contains_key(stream));
+        let may_delete = container.claim.allows_deletions();
+        let may_catch_up = may_delete && std::mem::take(&mut self.has_put_off);
+        let garbage: Vec<_> = if lost_a_stream || may_catch_up || self.rounds_until_listing == 0 {
+            let listed = self.list().await?;
+            container.note_missing(unlisted(container, &in_use, &listed));
+            let names = listed.into_iter().map(|(name, _)| name);
+            self.rounds_until_listing = ROUNDS_PER_LISTING;
+            let unused = set_of(&unused);
+            container.inspect(|state| names.filter(|name| self.is_garbage(state, &unused, name)).collect())
+        } else {
+            self.rounds_until_listing -= 1;
+            container.inspect(|state| self.released(state, &unused))
+        };
+        if std::mem::replace(&mut self.unused, unused) != self.unused {
+            container.manifest_updates.ask();
+        }
+        self.has_put_off |= !garbage.is_empty() && !may_delete;
+        if self.has_put_off {
+            return container.claim.explain_wait();
+        }
+        // The next listing finds what is left.
+        self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
+    }
+
+    /// Also brings the inventory up to date.
+    async fn list(&self) -> Result<Vec<(ObjectName, u64)>> {
+        let container = self.container;
+        let next_objects = |state: &State| {
+            BTreeMap::from_iter(
+                state.shelves().iter().map(|(&stream, tiering_queue)| (stream, tiering_queue.next_object())),
+            )
+        };
+        let before = container.inspect(next_objects);
+        let listed = ObjectName::list(&*container.storage, container.id).await?;
+        // So that no upload for a stream that is just being created is noted between the look and the update.
+        let mut inventory = container.inventory.lock();
+        let after = container.inspect(next_objects);
+        inventory.note_listing(&listed, container.epoch, |stream| {
+            after.contains_key(&stream).then(|| before.get(&stream).copied().unwrap_or_default())
+        });
+        Ok(listed)
+    }
+
+    /// Returns the last failure, having tried them all.
+    async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
+        if !names.is_empty() {
+            self.container.durably(SpaceClass::Control, |_| Ok(())).await?;
+            let updates = &self.container.manifest_updates;
+            updates.await_done(updates.ask()).await;
+            self.container.claim.require_not_overtaken().await?;
+        }
+        let mut outcome = Ok(());
+        for name in names {
+            match self.container.storage.delete(&name.to_string()).await {
+                Ok(()) => {
+                    self.container.env.count("object_deleted");
+                    if !self.container.inventory.lock().note_deletion(name) {
+                        self.rounds_until_listing = 0;
+                    }
+                }
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
+    }
+
+    /// The objects that have become unused since the last round.
+    fn released(&self, state: &State, unused: &Unused) -> Vec<ObjectName> {
+        let ranges = unused.iter().flat_map(|(&stream, ranges)| {
+            let deleted = self.unused.get(&stream).map_or(&[][..], Vec::as_slice);
+            ranges.iter().flat_map(|it| gaps(it.clone(), deleted)).map(move |it| (stream, it))
+        });
+        let name = |(stream, number)| self.container.object_name(state, stream, number).ok();
+        ObjectSet::from_iter(ranges).objects().filter_map(name).collect()
+    }
+
+    fn is_garbage(&self, state: &State, unused: &ObjectSet, name: &ObjectName) -> bool {
+        let own = self.container.epoch;
+        let Some(tiering_queue) = state.shelves().get(&name.stream) else { return name.maker <= own };
+        match tiering_queue.maker(name.number) == Some(name.maker) {
+            true => unused.contains(&name.id()),
+            // An upload of this owner's may be about to count. An earlier owner's never will.
+            false => name.maker < own,
+        }
+    }
+}
+
+/// Where each stream's objects begin, as its pages have shown. Only they tell once retention has cut into one.
+pub(crate) type Floors = BTreeMap<StreamId, Floor>;
+
+pub(crate) struct Floor {
+    /// No earlier owner has deleted this one or any later.
+    referred_to: ObjectNumber,
+    /// Nor has this owner.
+    kept: ObjectNumber,
+}
+
+impl Container {
+    /// The objects that no owner can have deleted, as far as the pages that have been opened show.
+    pub(crate) fn surely_in_use(&self) -> ObjectSet {
+        let all = self.inspect(References::of_every_stream);
+        let floors = self.floors.lock();
+        let in_use = |(stream, mut it): (StreamId, References)| {
+            if let Some(floor) = floors.get(&stream).filter(|_| !it.cut_pages.is_empty()) {
+                it.oldest = it.oldest.min(floor.referred_to.max(floor.kept));
+            }
+            it.in_use().into_iter().map(move |numbers| (stream, numbers))
+        };
+        all.into_iter().flat_map(in_use).collect()
+    }
+
+    pub(crate) fn has_cut_pages(&self) -> bool {
+        self.inspect(References::of_every_stream).values().any(|it| !it.cut_pages.is_empty())
+    }
+
+    /// Makes [`Container::surely_in_use`] complete, but for what lies behind pages that are damaged or missing.
+    pub(crate) async fn open_cut_pages(&self) -> Result<()> {
+        for (stream, mut references) in self.inspect(References::of_every_stream) {
+            self.open_pages_of(stream, &mut references).await?;
+        }
+        Ok(())
+    }
+
+    /// A page that cannot be read keeps all that it ever referred to. It is a failure if another try may read it.
+    async fn open_pages_of(&self, stream: StreamId, references: &mut References) -> Result<()> {
+        let (mut outcome, mut perhaps) = (Ok(()), references.next);
+        while let Some((page, head)) = references.cut_pages.pop() {
+            match self.page(stream, page).await {
+                Ok(items) => references.note(&items, head),
+                Err(_) if self.inspect(|state| !state.shelves().contains_key(&stream)) => {
+                    references.oldest = ObjectNumber(0);
+                    return Ok(());
+                }
+                Err(error) => {
+                    tracing::warn!(container = %self.id, %stream, %error, "keeping old objects, since an index page cannot be read");
+                    self.env.count("index_page_unreadable");
+                    perhaps = perhaps.min(page.oldest);
+                    if !error.is_refusal() {
+                        outcome = Err(error);
+                    }
+                }
+            }
+        }
+        let (referred_to, kept) = (references.oldest, references.oldest.min(perhaps));
+        references.oldest = kept;
+        let mut floors = self.floors.lock();
+        let floor = floors.entry(stream).or_insert(Floor { referred_to, kept });
+        *floor = Floor { referred_to: floor.referred_to.min(referred_to), kept: floor.kept.max(kept) };
+        outcome
+    }
+}
+
+pub(crate) fn has_objects(state: &State) -> bool {
+    References::of_every_stream(state).values().flat_map(References::in_use).any(|it| !it.is_empty())
+}
+
+/// What one stream refers to, as far as is known without opening pages.
+struct References {
+    /// Retention frees a stream's oldest events first, so all from this one up to `next` count as in use.
+    oldest: ObjectNumber,
+    next: ObjectNumber,
+    /// Detours end in any order, and are in no index. So each of their objects is kept only for its own sake.
+    of_detours: BTreeSet<ObjectNumber>,
+    /// Those that are partly truncated, each with its segment's head. They must be opened, or they would keep all that
+    /// they ever referred to.
+    cut_pages: Vec<(PageRef, Offset)>,
+}
+
+impl References {
+    /// In one pass, since a client can give a container both many streams and many runs.
+    fn of_every_stream(state: &State) -> BTreeMap<StreamId, Self> {
+        let shelves = state.shelves().iter();
+        let none = |next| Self { oldest: next, next, of_detours: BTreeSet::new(), cut_pages: Vec::new() };
+        let mut all = BTreeMap::from_iter(
+            shelves.map(|(&stream, tiering_queue)| (stream, none(tiering_queue.next_object()))),
+        );
+        for segment in state.segments_with_hidden() {
+            all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
+        }
+        for run in state.runs().all() {
+            let (Some(it), Some(first)) = (all.get_mut(&run.stream), run.tiered.front()) else { continue };
+            match run.stream {
+                DETOURS => it.of_detours.extend(run.tiered.iter().map(|extent| extent.within)),
+                _ => it.oldest = it.oldest.min(first.within),
+            }
+        }
+        all
+    }
+
+    /// In order.
+    fn in_use(&self) -> Vec<Range<u64>> {
+        let older = self.of_detours.range(..self.oldest).map(|it| it.0..it.0 + 1);
+        older.chain(std::iter::once(self.oldest.0..self.next.0)).collect()
+    }
+
+    fn note(&mut self, items: &[Archived], head: Offset) {
+        for item in items.iter().filter(|item| item.end() > head) {
+            let cut_page = item.page().filter(|_| item.start < head);
+            self.oldest = self.oldest.min(cut_page.map_or(item.oldest_object(), |page| page.object));
+            self.cut_pages.extend(cut_page.map(|page| (page, head)));
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! Moves events from the log to long-term storage, shadows included, so that nothing pins the log.
+//!
+//! An object counts only when it is durable, the `manifest` lists it, *and* a record names it. The log is truncated only
+//! when that record is durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
+//!
+//! Pages of the index go out with a stream's events. An idle stream has none, and a wide one may never fill a page. So
+//! the index of all streams has a limit, beyond which the largest get objects for their pages alone.
+
+pub mod gc;
+pub mod inventory;
+pub mod manifest;
+pub mod object;
+pub mod object_check;
+pub mod object_set;
+pub mod sizes;
+pub mod spot_check;
+pub mod uploads;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_ledger::Progress;
+use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
+use anabranch_platform::{Backoff, Env};
+use bytes::Bytes;
+use futures::future::{OptionFuture, join};
+
+use self::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
+use self::uploads::Uploads;
+use super::Container;
+use super::core::Core;
+use super::read::cache::BlockId;
+use crate::Settings;
+use crate::state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
+use crate::tuning::{
+    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MANIFEST_PATIENCE, MOST_EARLINESS, POLL_INTERVAL,
+    SMALLEST_OBJECT_SHARE, SPOT_CHECK_LASTS,
+};
+
+/// How far one stream's uploads have been planned.
+struct Cursor {
+    /// The next entry and object to plan.
+    next: (Lsn, ObjectNumber),
+    /// The size of the objects that this owner has planned.
+    planned_bytes: u64,
+    /// An upload with pages of the index is not recorded yet.
+    is_paging: bool,
+    /// Its next object is due now, with all of the index that can be paged out.
+    must_page: bool,
+    /// When it was first seen to have anything to plan.
+    waiting_since: Option<Instant>,
+    /// By what share the next object comes sooner than it must. Hosts with like loads would otherwise upload together.
+    earliness: f64,
+}
+
+impl Cursor {
+    fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
+        let earliness = MOST_EARLINESS * env.random_fraction();
+        Self { next, planned_bytes: 0, is_paging: false, must_page: false, waiting_since: None, earliness }
+    }
+}
+
+/// All that goes into one object.
+struct Ingredients {
+    plan: Plan,
+    /// Events that bypass the log.
+    held: Vec<Bytes>,
+    header: Header,
+}
+
+impl Ingredients {
+    fn bytes(&self) -> u64 {
+        self.plan.event_bytes + self.held.iter().map(|events| events.len() as u64).sum::<u64>()
+    }
+}
+
+/// An object that has been put, and waits for the manifest.
+struct Uploaded {
+    tiered: Tiered,
+    /// For the cache, unless too many are waiting.
+    blocks: Vec<Bytes>,
+    /// To bring the manifest up to date.
+    request: u64,
+    took: Duration,
+    ended: Instant,
+}
+
+pub(super) async fn tier(container: Arc<Container>) {
+    let Container { env, settings, .. } = &*container;
+    let mut progress = container.progress.clone();
+    let mut cursors = BTreeMap::new();
+    let mut uploads = Uploads::new(env, settings);
+    let mut uploaded = VecDeque::<Uploaded>::new();
+    let (mut look_at_index, mut paged_at, mut uploaded_runs) = (env.now(), env.now(), 0);
+    loop {
+        let (log, now) = (progress.borrow_and_update().clone(), env.now());
+        if now >= look_at_index {
+            limit_index(&container, &mut cursors);
+            look_at_index = now + settings.collect_interval;
+        }
+        if uploaded.front().is_some_and(|it| now >= it.ended.max(paged_at) + MANIFEST_PATIENCE)
+            && container.inspect(|state| is_index_crowded(state, settings))
+        {
+            container.page_out_to_log(log.acknowledged, |stream| {
+                cursors.get(&stream).map_or(Lsn(0), |it| it.next.0)
+            });
+            paged_at = now;
+        }
+        // The records that wait for the manifest are an index too, and cannot be paged out.
+        while uploads.has_room()
+            && uploaded_runs < settings.max_logged_extents()
+            && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
+        {
+            let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
+            uploads.begin(stream, bytes, upload(container.clone(), ingredients));
+        }
+        let is_holding = divert_overdue(&container, now);
+        let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
+        let listed = uploaded.front().map(|it| container.manifest_updates.await_done(it.request));
+        tokio::select! {
+            biased;
+            Some(()) = OptionFuture::from(listed) => {
+                let Uploaded { tiered, blocks, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
+                uploaded_runs -= tiered.run_count();
+                cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
+                record(&container, tiered, &blocks, took + (env.now() - ended));
+            }
+            ((tiered, mut blocks), took) = uploads.next() => {
+                let kept_bytes: usize = uploaded.iter().flat_map(|it| &it.blocks).map(Bytes::len).sum();
+                if kept_bytes as u64 >= settings.object_bytes {
+                    blocks = Vec::new();
+                }
+                let request = tiered.object.map_or(0, |(number, _)| {
+                    container.manifest_updates.unrecorded.lock().insert((tiered.stream, number));
+                    container.manifest_updates.ask()
+                });
+                uploaded_runs += tiered.run_count();
+                uploaded.push_back(Uploaded { tiered, blocks, request, took, ended: env.now() });
+            }
+            () = container.held.notified() => {}
+            _ = progress.changed(), if is_idle => {}
+            () = env.sleep_until(look_at_index), if is_idle => {}
+            () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
+        }
+    }
+}
+
+fn is_index_crowded(state: &State, settings: &Settings) -> bool {
+    state.runs().logged_extents() > settings.max_logged_extents() / 2
+}
+
+/// An item of the index takes less of memory and of a snapshot than a shadow does, so it has the same limit.
+fn limit_index(container: &Container, cursors: &mut BTreeMap<StreamId, Cursor>) {
+    let core = container.core.lock();
+    let limit = core.limits().of(ClientId::default(), Resource::Shadows).total;
+    for stream in core.state().streams_to_page(limit) {
+        cursors.entry(stream).and_modify(|cursor| cursor.must_page = !cursor.is_paging);
+    }
+}
+
+/// Sends through the log what no object will store in time. Gives whether anything is still held.
+fn divert_overdue(container: &Container, now: Instant) -> bool {
+    let mut core = container.core.lock();
+    for party in
+        core.bypass.overdue(now, core.room_bytes(), |stream| core.state().shelves().contains_key(&stream))
+    {
+        core.divert(party);
+        container.work.notify_one();
+    }
+    core.bypass.held_bytes() > 0
+}
+
+/// Plans an object for the stream with the oldest backlog, among those that are due. Pages and pulled events come first,
+/// since they may have no backlog that would grow old. Another large event counts as a backlog from when it came.
+fn plan_next(
+    container: &Container,
+    log: &Progress,
+    cursors: &mut BTreeMap<StreamId, Cursor>,
+) -> Option<Ingredients> {
+    let mut core = container.core.lock();
+    let (entries, stream, _) =
+        due(container, &core, log, cursors).min_by_key(|(entries, _, turn)| (*turn, entries.start))?;
+    let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
+    let must_page = cursor.must_page;
+    let page_extents =
+        (!cursor.is_paging).then_some(if must_page { SMALLEST_PAGE } else { settings.page_extents });
+    let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream, container.env.now()).bytes > 0);
+    let has_more = has_held || (must_page && core.state().pageable_items(stream) > 0);
+    let plan = core.state().plan(stream, &entries, (object, container.epoch), page_extents, has_more);
+    let held_at = (plan.event_bytes + plan.pages.len() as u64) as u32;
+    let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
+    let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
+    let is_paging = cursor.is_paging || plan.record.has_pages();
+    let held_bytes: usize = held.iter().map(Bytes::len).sum();
+    let header = Header::new(plan.event_bytes + (plan.pages.len() + held_bytes) as u64, cursor.planned_bytes);
+    let planned_bytes = if plan.record.object.is_some() { header.end() } else { cursor.planned_bytes };
+    *cursor = Cursor { is_paging, planned_bytes, ..Cursor::at((entries.end, next_object), &container.env) };
+    Some(Ingredients { plan, held, header })
+}
+
+/// The streams that should have an object made now, each with the entries that it would take, and its turn.
+fn due(
+    container: &Container,
+    core: &Core,
+    log: &Progress,
+    cursors: &mut BTreeMap<StreamId, Cursor>,
+) -> impl Iterator<Item = (Range<Lsn>, StreamId, Lsn)> {
+    let (settings, state, now) = (&container.settings, core.state(), container.env.now());
+    // Servers are shared, so a shortage of room may be another log's doing.
+    let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
+    let index_is_crowded = is_index_crowded(state, settings);
+    cursors.retain(|stream, _| state.shelves().contains_key(stream));
+    state.shelves().iter().filter_map(move |(&stream, tiering_queue)| {
+        let cursor = cursors
+            .entry(stream)
+            .or_insert_with(|| Cursor::at((Lsn(0), tiering_queue.next_object()), &container.env));
+        let held = core.bypass.waiting(stream, now);
+        let logged = tiering_queue.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes);
+        let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
+            let is_old = now
+                >= *cursor.waiting_since.get_or_insert(now)
+                    + settings.tier_after.mul_f64(1.0 - cursor.earliness);
+            // A small object is worth making early only if it holds the log back. All that do are made together, or each
+            // stream would wait until the object of the one before it had been put, listed and recorded.
+            let blocks_the_log = Some(entries.start) < pinned_before
+                || (index_is_crowded && Some(entries.start) == state.oldest_body());
+            is_old || blocks_the_log
+        });
+        let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
+        let enough_bytes = match held.is_ripe {
+            true => settings.object_bytes / SMALLEST_OBJECT_SHARE,
+            false => (settings.object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
+        };
+        let is_due = is_pressing
+            || held.turn.is_some()
+            || cursor.must_page
+            || logged_bytes + held.bytes >= enough_bytes.max(1);
+        let turn =
+            if cursor.must_page { Lsn(0) } else { entries.start.min(held.turn.unwrap_or(entries.start)) };
+        is_due.then_some((entries, stream, turn))
+    })
+}
+
+/// Tries until the object is durable, or its stream is gone. Gives its record and its blocks.
+async fn upload(
+    container: Arc<Container>,
+    Ingredients { plan, mut held, header }: Ingredients,
+) -> (Tiered, Vec<Bytes>) {
+    let stream = plan.record.stream;
+    let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
+    let name = ObjectName { container: container.id, stream, number, maker };
+    let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
+    let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
+    while container.inspect(|state| state.shelves().contains_key(&stream)) {
+        let attempt = async {
+            may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
+            container.has_heard_others.wait().await;
+            if object.blocks.is_empty() {
+                object = assemble(&container, &plan, &held, Draft::new(name, header)).await?;
+                held.clear();
+            }
+            put(&container, name, &object).await
+        };
+        match attempt.await {
+            Ok(()) => {
+                let bytes = object.blocks.iter().map(|block| block.len() as u64).sum();
+                container.inventory.lock().note_upload(name, bytes);
+                break;
+            }
+            Err(error) => {
+                tracing::warn!(%name, %error, "cannot store an object yet");
+                *container.tiering_error.lock() = Some(error.to_string());
+            }
+        }
+        container.env.count("upload_retried");
+        backoff.wait(&container.env).await;
+    }
+    *container.tiering_error.lock() = None;
+    (plan.record, object.blocks)
+}
+
+/// The log is truncated on the strength of this, so the object must have gone where the container's others are.
+async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<()> {
+    join(container.list_before_put(), container.look_before_put(name.stream)).await.1?;
+    container.require_no_objection()?;
+    let checked = container.env.now();
+    container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;
+    // A put that took long may have waited while the storage was replaced.
+    if container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow() {
+        container.look_before_put(name.stream).await?;
+        container.require_no_objection()?;
+    }
+    container.manifest_updates.unlisted_puts.lock().insert(name.id(), checked);
+    Ok(())
+}
+
+/// Takes a turn for each block's worth of work.
+async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft: Draft) -> Result<Object> {
+    let mut bytes_since_turn = 0;
+    let mut worked_on = async |bytes: usize| {
+        bytes_since_turn += bytes as u64;
+        if bytes_since_turn >= BLOCK_BYTES {
+            container.tiering_turns.wait(std::mem::take(&mut bytes_since_turn)).await;
+        }
+    };
+    let place = |copy: &Located| match copy.location {
+        DataLocation::Log { lsn, at } => (lsn, at),
+        _ => unreachable!("what is tiered is in the log, and its pages have been opened"),
+    };
+    let mut copies = container.open_log_pages(plan.copies.clone()).await?;
+    // The log is read once through, however the object is ordered.
+    copies.sort_by_key(|copy| place(copy).0);
+    let mut logged = Vec::with_capacity(copies.len());
+    for copies in copies.chunk_by(|a, b| place(a).0 == place(b).0) {
+        let body = container.entry_body(place(&copies[0]).0).await?;
+        let used_bytes: usize = copies.iter().map(|copy| copy.bytes as usize).sum();
+        // What is kept here outlives the cache, so an entry that is mostly other streams' is not.
+        let is_worth_keeping = used_bytes >= body.len() / 2;
+        logged.extend(copies.iter().map(|copy| {
+            let events = &body[place(copy).1 as usize..][..copy.bytes as usize];
+            (
+                copy.offset,
+                if is_worth_keeping { body.slice_ref(events) } else { Bytes::copy_from_slice(events) },
+            )
+        }));
+        worked_on(if is_worth_keeping { 0 } else { used_bytes }).await;
+    }
+    logged.sort_unstable_by_key(|(start, _)| *start);
+    let mut parts: Vec<&[u8]> = logged.iter().map(|(_, events)| &events[..]).collect();
+    parts.push(&plan.pages);
+    parts.extend(held.iter().map(|events| &events[..]));
+    for bytes in parts {
+        draft.add(bytes);
+        worked_on(bytes.len()).await;
+    }
+    Ok(draft.finish())
+}
+
+fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duration) {
+    if tiered.has_pages() {
+        container.env.count("index_paged_out");
+    }
+    if let Some((object, _)) = tiered.object {
+        container.env.count("object_tiered");
+        let (mut cache, now) = (container.cache.lock(), container.env.now());
+        for (block, index) in blocks.iter().zip(0..) {
+            cache.add_block(BlockId { stream: tiered.stream, object, index }, contents(block), now);
+        }
+    }
+    let object = tiered.object.map(|(number, _)| (tiered.stream, number));
+    {
+        let mut core = container.core.lock();
+        core.bypass.note_upload_time(took);
+        core.note_tiered(tiered);
+    }
+    if let Some(object) = object {
+        container.sample.lock().note_recorded(object);
+        container.manifest_updates.unrecorded.lock().remove(&object);
+    }
+    container.work.notify_one();
+}

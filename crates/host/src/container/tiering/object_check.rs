@@ -1,0 +1,229 @@
+//! Makes sure that long-term storage has the objects that the log refers to, and lets nothing be put there otherwise.
+//!
+//! The badge cannot tell that a copy of the storage is unfinished, or lacks what was put since the badge was last
+//! replaced. The log can. The check is made after a takeover, whenever the storage has been replaced, and whenever an
+//! object has been missed (`spot_check`).
+//!
+//! An old copy lacks some stream's newest object, so nothing is put until each of those has been found. The older ones
+//! need a listing and their sizes (`sizes`), which may take long or fail. Puts wait a while for that too, and for as long as any is known to be missing.
+//!
+//! The containers share the storage, so each also goes by what the others have found (`verdicts`).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_ledger::SpaceClass;
+use anabranch_model::{Error, Result};
+use anabranch_platform::Backoff;
+use anabranch_registry::records::StorageVerdict;
+use anabranch_wire::calls::orders::ObjectCheck;
+use futures::FutureExt;
+
+use super::object::{ObjectName, is_cut_short};
+use super::object_set::{ObjectId, ObjectSet};
+use super::sizes::{Listed, find_cut_short};
+use crate::container::Container;
+use crate::state::State;
+use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
+
+pub(crate) async fn check_objects(container: Arc<Container>) {
+    let (mut may_put, mut swaps) = (container.may_put.subscribe(), container.verdicts.swaps.clone());
+    loop {
+        swaps.mark_unchanged();
+        let in_use = container.surely_in_use();
+        container.sample.lock().note_in_use(&in_use, &ObjectSet::default());
+        let mut check =
+            Check { container: &container, began: container.env.now(), in_use, logged: BTreeSet::new() };
+        check.await_newest().await;
+        tokio::select! {
+            biased;
+            () = check.await_all() => {}
+            () = allow_puts_meanwhile(&container) => {}
+        }
+        // What was found before the missing ones came may have been in other storage.
+        if !check.logged.is_empty() || !container.sample.lock().missed.is_empty() {
+            continue;
+        }
+        check.report(ObjectCheck::NoneKnownMissing);
+        container.may_put.send_replace(true);
+        tokio::select! {
+            biased;
+            _ = may_put.wait_for(|may_put| !may_put).map(drop) => {}
+            Ok(()) = swaps.changed() => drop(container.may_put.send_replace(false)),
+        }
+        // A later owner may have collected the object. This one finds out that there is one only by writing to its log.
+        let barrier = container.durably(SpaceClass::Control, |_| Ok(()));
+        container.env.timeout(container.settings.rpc_timeout, barrier).await;
+    }
+}
+
+pub(crate) async fn exchange_verdicts(container: Arc<Container>) {
+    let Container { id, epoch, env, verdicts, .. } = &*container;
+    let hear = async {
+        env.timeout(LONGEST_WAIT_FOR_CHECK, verdicts.await_others(*id)).await;
+        container.has_heard_others.set(()).expect("they are waited for once");
+    };
+    let tell = async {
+        let (mut own, mut told) = (container.verdict.subscribe(), None);
+        loop {
+            told = *own.wait_for(|it| *it != told).await.expect("the container has the sender");
+            let lacks_objects = told == Some(true);
+            verdicts.publish(*id, StorageVerdict { epoch: *epoch, lacks_objects }).await;
+        }
+    };
+    futures::join!(hear, tell);
+}
+
+/// Never ends.
+async fn allow_puts_meanwhile(container: &Container) {
+    container.env.sleep(LONGEST_WAIT_FOR_CHECK).await;
+    if !matches!(*container.object_check.lock(), ObjectCheck::Missing(_)) {
+        container.may_put.send_replace(true);
+    }
+    std::future::pending().await
+}
+
+/// Those of `wanted` that are not among the `listed`, or have a size that no whole object has.
+pub(crate) fn unlisted(container: &Container, wanted: &ObjectSet, listed: &[Listed]) -> Vec<ObjectId> {
+    let whole = those_that_count(container, wanted, listed).into_iter().filter(|it| !is_cut_short(it.1));
+    let whole = BTreeSet::from_iter(whole.map(|(name, _)| name.id()));
+    wanted.objects().filter(|object| !whole.contains(object)).collect()
+}
+
+/// Leaves out what replaced owners have put under the same numbers.
+fn those_that_count(container: &Container, wanted: &ObjectSet, listed: &[Listed]) -> Vec<Listed> {
+    container.inspect(|state| {
+        let counts = |name: &ObjectName| container.object_name(state, name.stream, name.number) == Ok(*name);
+        listed.iter().filter(|(name, _)| wanted.contains(&name.id()) && counts(name)).copied().collect()
+    })
+}
+
+struct Check<'a> {
+    container: &'a Container,
+    began: Instant,
+    /// The objects that were in use when the check began.
+    in_use: ObjectSet,
+    /// The missing objects that the host's log has named.
+    logged: BTreeSet<ObjectId>,
+}
+
+impl Check<'_> {
+    /// Also waits for any that have been missed.
+    async fn await_newest(&mut self) {
+        let missed = std::mem::take(&mut self.container.sample.lock().missed);
+        let objects = BTreeSet::from_iter(self.in_use.newest_of_each_stream().into_iter().chain(missed));
+        self.await_objects(Vec::from_iter(objects), &[]).await;
+    }
+
+    async fn await_all(&mut self) {
+        let container = self.container;
+        if self.in_use.is_empty() {
+            return;
+        }
+        let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
+        let examine = async || {
+            container.open_cut_pages().await?;
+            container.manifest_updates.ask();
+            let in_use = container.surely_in_use();
+            let listed = ObjectName::list(&*container.storage, container.id).await?;
+            let listed = those_that_count(container, &in_use, &listed);
+            let cut_short = find_cut_short(&*container.storage, &listed).await?;
+            Ok((unlisted(container, &in_use, &listed), cut_short))
+        };
+        let (unlisted, cut_short) = loop {
+            match examine().await {
+                Ok(found) => break found,
+                Err(error) => self.report_failure(&error),
+            }
+            backoff.wait(&container.env).await;
+        };
+        let unfound = BTreeSet::from_iter(unlisted.into_iter().chain(cut_short.iter().map(ObjectName::id)));
+        self.await_objects(Vec::from_iter(unfound), &cut_short).await;
+    }
+
+    async fn await_objects(&mut self, mut unfound: Vec<ObjectId>, cut_short: &[ObjectName]) {
+        let container = self.container;
+        let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
+        while let Err(error) = self.look_for(&mut unfound, cut_short).await {
+            let has_backlog = container.inspect(State::oldest_body).is_some();
+            *container.tiering_error.lock() = has_backlog.then(|| error.to_string());
+            backoff.wait(&container.env).await;
+        }
+        *container.tiering_error.lock() = None;
+    }
+
+    /// Takes out those that are there, or are no longer in use. Fails if any is left.
+    async fn look_for(&mut self, objects: &mut Vec<ObjectId>, cut_short: &[ObjectName]) -> Result<()> {
+        let container = self.container;
+        let (mut failures, mut to_read) = (Vec::new(), BTreeSet::from_iter(objects.iter().copied()));
+        for name in cut_short {
+            let object = (name.stream, name.number);
+            let counts = container.inspect(|state| container.object_name(state, name.stream, name.number));
+            if counts == Ok(*name) && to_read.remove(&object) {
+                failures.extend(self.require_whole(name).await.err().map(|error| (object, error)));
+            }
+        }
+        failures.extend(container.failures_to_find(&Vec::from_iter(to_read)).await);
+        // Retention may have released some meanwhile.
+        let in_use = container.surely_in_use();
+        failures.retain(|(object, _)| in_use.contains(object));
+        *objects = failures.iter().map(|(object, _)| *object).collect();
+
+        let missing = failures.iter().filter(|(_, error)| matches!(error, Error::NotFound(_)));
+        let names = container.inspect(|state| {
+            Vec::from_iter(
+                missing
+                    .filter_map(|&((stream, number), _)| container.object_name(state, stream, number).ok()),
+            )
+        });
+        self.report_missing(&names)?;
+        failures.pop().map_or(Ok(()), |(_, error)| {
+            self.report_failure(&error);
+            Err(error)
+        })
+    }
+
+    /// A read of its first byte would not tell.
+    async fn require_whole(&self, name: &ObjectName) -> Result<()> {
+        let (storage, path) = (&*self.container.storage, name.to_string());
+        match storage.list(&path).await?.remove(&path) {
+            Some(bytes) if find_cut_short(storage, &[(*name, bytes)]).await?.is_empty() => Ok(()),
+            _ => Err(Error::NotFound(path)),
+        }
+    }
+
+    fn report_missing(&mut self, missing: &[ObjectName]) -> Result<()> {
+        let Some(first) = missing.first() else { return Ok(()) };
+        self.container.may_put.send_replace(false);
+        for name in missing.iter().filter(|name| self.logged.insert((name.stream, name.number))) {
+            tracing::error!(%name, "an object is missing or cut short; see \"Missing objects\" in the runbook");
+        }
+        self.container.env.count("objects_missing");
+        let what = match missing.len() - 1 {
+            0 => first.to_string(),
+            others => format!("{first} and {others} more"),
+        };
+        self.report(ObjectCheck::Missing(what.clone()));
+        Err(Error::Unavailable(format!(
+            "long-term storage lacks {what}, so it may be an old or unfinished copy"
+        )))
+    }
+
+    /// Nodes must be restarted in turn during an outage of storage too, so a failure that lasts is not waited for.
+    fn report_failure(&self, error: &Error) {
+        let has_lasted = self.container.env.now() - self.began > LONGEST_WAIT_FOR_CHECK;
+        if has_lasted && *self.container.object_check.lock() == ObjectCheck::UnderWay {
+            self.report(ObjectCheck::Failing(error.to_string()));
+        }
+    }
+
+    fn report(&self, check: ObjectCheck) {
+        if matches!(check, ObjectCheck::Missing(_) | ObjectCheck::NoneKnownMissing) {
+            self.container.verdict.send_replace(Some(check != ObjectCheck::NoneKnownMissing));
+        }
+        if std::mem::replace(&mut *self.container.object_check.lock(), check.clone()) != check {
+            self.container.report_due.notify_waiters();
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Finds the objects that are shorter than their headers say, as an interrupted copy leaves them.
+//!
+//! A header also says how many bytes its maker had put for the stream before. So two headers give the total size of all
+//! the objects between them, and the others are read only if a listing does not add up to that.
+
+use anabranch_model::{Error, Result};
+use anabranch_storage::LongTerm;
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt};
+
+use super::object::{HEADER_BYTES, Header, ObjectName, begins_like_an_object, is_cut_short};
+use crate::tuning::BLOCK_FETCHES;
+
+/// An object, and its size in a listing.
+pub(crate) type Listed = (ObjectName, u64);
+
+/// Also gives any that have gone since. `listed` is in the order of the names.
+pub(crate) async fn find_cut_short(storage: &dyn LongTerm, listed: &[Listed]) -> Result<Vec<ObjectName>> {
+    let follows = |(a, _): &Listed, (b, _): &Listed| {
+        (a.stream, a.maker, a.number.0.checked_add(1)) == (b.stream, b.maker, Some(b.number.0))
+    };
+    let searches = Vec::from_iter(listed.chunk_by(follows).map(|series| search(storage, series)));
+    futures::stream::iter(searches).buffered(BLOCK_FETCHES / 2).try_concat().await
+}
+
+/// Halves the series for as long as it does not add up.
+async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectName>> {
+    let (mut cut_short, mut parts) = (Vec::new(), vec![series]);
+    while let Some(part) = parts.pop() {
+        if let [(name, bytes)] = part {
+            if is_cut_short(*bytes) || read_start(storage, &part[0]).await?.is_cut_short(*bytes) {
+                cut_short.push(*name);
+            }
+            continue;
+        }
+        let ends =
+            try_join(read_start(storage, &part[0]), read_start(storage, &part[part.len() - 1])).await?;
+        let listed_bytes: u64 = part.iter().map(|(_, bytes)| bytes).sum();
+        if !matches!(ends, (Start::Header(first), Start::Header(last)) if first.bytes_before + listed_bytes == last.end())
+        {
+            let (older, newer) = part.split_at(part.len() / 2);
+            parts.extend([newer, older]);
+        }
+    }
+    Ok(cut_short)
+}
+
+enum Start {
+    Header(Header),
+    /// The object ends within its header, or has gone.
+    Lacking,
+    /// It is damaged, or an operator has put it in the place of a lost one. Readers get an error.
+    Other,
+}
+
+impl Start {
+    fn is_cut_short(&self, listed_bytes: u64) -> bool {
+        match self {
+            Self::Header(header) => listed_bytes < header.object_bytes,
+            Self::Lacking => true,
+            Self::Other => false,
+        }
+    }
+}
+
+async fn read_start(storage: &dyn LongTerm, (name, listed_bytes): &Listed) -> Result<Start> {
+    let read = async || storage.get(&name.to_string(), 0..HEADER_BYTES).await;
+    let start = match read().await {
+        Err(Error::NotFound(_)) => return Ok(Start::Lacking),
+        start => start?,
+    };
+    if let Some(header) = Header::decode(name, &start) {
+        return Ok(Start::Header(header));
+    }
+    // One bad read must neither accuse an object nor clear it.
+    if start.len() as u64 != HEADER_BYTES.min(*listed_bytes) || read().await? != start {
+        return Err(Error::Unavailable(format!(
+            "the long-term object {name} changes from one read to the next"
+        )));
+    }
+    Ok(if *listed_bytes < HEADER_BYTES && begins_like_an_object(&start) {
+        Start::Lacking
+    } else {
+        Start::Other
+    })
+}

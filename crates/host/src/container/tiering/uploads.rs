@@ -1,0 +1,104 @@
+//! The uploads that a container has under way.
+//!
+//! What bypasses the log makes small objects, which are in a hurry. So more of those go at once, and one that is slow
+//! holds up only its own stream's.
+
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use anabranch_model::StreamId;
+use anabranch_platform::{Env, Task};
+use futures::FutureExt;
+
+use crate::Settings;
+use crate::tuning::SMALL_OBJECT_SHARE;
+
+pub(crate) struct Uploads<T> {
+    env: Env,
+    most_large: usize,
+    object_bytes: u64,
+    /// Oldest first.
+    all: Vec<Upload<T>>,
+}
+
+struct Upload<T> {
+    stream: StreamId,
+    bytes: u64,
+    began: Instant,
+    task: Task<T>,
+}
+
+impl<T: Send + 'static> Uploads<T> {
+    pub fn new(env: &Env, &Settings { uploads, object_bytes, .. }: &Settings) -> Self {
+        Self { env: env.clone(), most_large: uploads, object_bytes, all: Vec::new() }
+    }
+
+    pub fn has_room(&self) -> bool {
+        let bytes: u64 = self.all.iter().map(|upload| upload.bytes).sum();
+        let large_would_fit = bytes + self.object_bytes <= self.most_large as u64 * self.object_bytes;
+        self.all.len() < self.most_large * if large_would_fit { SMALL_OBJECT_SHARE } else { 1 }
+    }
+
+    pub fn begin(&mut self, stream: StreamId, bytes: u64, upload: impl Future<Output = T> + Send + 'static) {
+        self.all.push(Upload { stream, bytes, began: self.env.now(), task: self.env.spawn(upload) });
+    }
+
+    /// Waits for the oldest upload of any stream to end. Safe to cancel.
+    ///
+    /// Also gives how long a small one would have taken. Judged by a large one's time, nothing would be held for an
+    /// object. It would all take the log, from which objects are large, and so the mistake would never be found.
+    pub async fn next(&mut self) -> (T, Duration) {
+        let (index, output) = poll_fn(|cx| {
+            for index in 0..self.all.len() {
+                let is_oldest = self.all[..index].iter().all(|older| older.stream != self.all[index].stream);
+                if is_oldest && let Poll::Ready(output) = self.all[index].task.poll_unpin(cx) {
+                    return Poll::Ready((index, output));
+                }
+            }
+            Poll::Pending
+        })
+        .await;
+        let Upload { bytes, began, .. } = self.all.remove(index);
+        let in_small_ones = (bytes * SMALL_OBJECT_SHARE as u64) as f64 / self.object_bytes as f64;
+        (output, (self.env.now() - began).div_f64(in_small_ones.max(1.0)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+
+    use super::*;
+
+    const MEGABYTE: u64 = 1 << 20;
+
+    #[test]
+    fn a_slow_upload_holds_up_only_its_own_stream_and_a_large_one_is_timed_as_if_small() {
+        World::run(0, async |world| {
+            let mut uploads = Uploads::new(&world.env(), &Settings::default());
+            for (stream, megabytes, seconds) in [(0, 16, 8), (0, 1, 1), (1, 1, 3)] {
+                let upload = world.sleep(Duration::from_secs(seconds)).map(move |()| seconds);
+                uploads.begin(StreamId(stream), megabytes * MEGABYTE, upload);
+            }
+            for expected in [(3, 3), (8, 2), (1, 8)] {
+                let (which, took) = uploads.next().await;
+                assert_eq!((which, took.as_secs()), expected);
+            }
+        });
+    }
+
+    #[test]
+    fn more_go_at_once_if_they_are_small() {
+        let at_once = |megabytes| {
+            World::run(0, async |world| {
+                let mut uploads = Uploads::new(&world.env(), &Settings::default());
+                while uploads.has_room() {
+                    uploads.begin(StreamId(0), megabytes * MEGABYTE, async {});
+                }
+                uploads.all.len()
+            })
+        };
+        assert_eq!([1, 4, 16, 24].map(at_once), [8, 5, 2, 2]);
+    }
+}

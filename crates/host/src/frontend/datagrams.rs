@@ -1,0 +1,317 @@
+//! Takes the small writes that clients send straight here as datagrams, and answers each with another.
+//!
+//! Anything doubtful is dropped without a word, since its sender will try a connection. In a secure cluster each packet
+//! first passes through [`super::tickets`], and each answer passes through it last.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Address, ClientId, ClusterId, OwnerEpoch, Result};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env};
+use anabranch_wire::calls::events::{Append, Outcome, Written};
+use anabranch_wire::datagram::{
+    Answer, Datagram, DatagramId, MAX_AMPLIFICATION, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named,
+    is_rejection, suits,
+};
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+
+use super::tickets::Bearer;
+use super::write::{Relaying, record_latency, require_whole, with_their_events};
+use crate::server::Host;
+use crate::state::Holdings;
+use crate::tuning::{DATAGRAMS_PER_TURN, PENDING_OVERHEAD_BYTES};
+
+pub(crate) struct Datagrams {
+    udp: Box<dyn DatagramSocket>,
+    cluster: ClusterId,
+    seen: Mutex<Seen>,
+    unanswered: Mutex<Unanswered>,
+    watches: Mutex<Holdings>,
+}
+
+#[derive(Default)]
+struct Unanswered {
+    ids: BTreeSet<DatagramId>,
+    by_client: Holdings,
+}
+
+struct Sender {
+    address: SocketAddr,
+    /// `None` without security.
+    bearer: Option<Bearer>,
+    request_bytes: usize,
+}
+
+/// What is needed to answer a write, a probe or a watch.
+struct Request {
+    from: Sender,
+    id: DatagramId,
+    arrived: Instant,
+    known_routes: u64,
+}
+
+impl Sender {
+    fn client(&self) -> ClientId {
+        self.bearer.as_ref().map(Bearer::client).unwrap_or_default()
+    }
+
+    /// What this host calls one of the sender's datagrams.
+    fn own_id(&self, id: DatagramId) -> DatagramId {
+        self.bearer.as_ref().map_or(id, |bearer| bearer.own_id(id))
+    }
+}
+
+impl Datagrams {
+    /// `None` if the port cannot be had. Clients then use connections alone.
+    pub fn open(env: &Env, address: &Address, cluster: ClusterId) -> Option<Arc<Self>> {
+        let udp = env.open_datagram_socket(DatagramRole::Serving(address));
+        let udp = udp.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
+        let seen = Seen::new(env.now()).into();
+        Some(Arc::new(Self {
+            udp: udp.ok()?,
+            cluster,
+            seen,
+            unanswered: Mutex::default(),
+            watches: Mutex::default(),
+        }))
+    }
+
+    /// `None` if it is too large an answer for its request.
+    fn send(&self, to: &Sender, datagram: &Datagram) -> Option<()> {
+        let bytes = datagram.encode(&[])?;
+        match &to.bearer {
+            Some(bearer) => bearer.encrypt(&bytes, |packet| self.udp.send(to.address, packet)),
+            None => (bytes.len() <= to.request_bytes * MAX_AMPLIFICATION)
+                .then(|| self.udp.send(to.address, &bytes)),
+        }
+    }
+}
+
+impl Host {
+    /// Takes datagrams as they come, or just before each write to the log while the host is busy.
+    pub async fn serve_datagrams(self: Arc<Self>) {
+        let Some(datagrams) = &self.datagrams else { return };
+        let mut arrivals = None;
+        loop {
+            while self.take_datagrams() {
+                tokio::task::yield_now().await;
+            }
+            if let Some(look) = self.context.rounds.lull.next_look() {
+                arrivals = None;
+                look.await;
+                continue;
+            }
+            arrivals = arrivals.or_else(|| datagrams.udp.arrivals().ok());
+            match &mut arrivals {
+                Some(arrivals) => _ = arrivals.next().await,
+                None => self.env.sleep(self.settings.rpc_timeout).await,
+            }
+        }
+    }
+
+    /// Gives whether there may be more.
+    pub fn take_datagrams(self: &Arc<Self>) -> bool {
+        let Some(datagrams) = &self.datagrams else { return false };
+        let mut room = [0; MAX_DATAGRAM_BYTES];
+        for _ in 0..DATAGRAMS_PER_TURN {
+            let Some((bytes, address)) = datagrams.udp.take(&mut room) else { return false };
+            let packet = &mut room[..bytes];
+            let (bearer, bytes) = match &self.tickets {
+                Some(tickets) => match tickets.decrypt(packet) {
+                    Some((bearer, bytes)) => (Some(bearer), bytes),
+                    None => continue,
+                },
+                None => (None, &*packet),
+            };
+            self.take_datagram(datagrams, Sender { address, bearer, request_bytes: bytes.len() }, bytes);
+        }
+        true
+    }
+
+    fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: Sender, bytes: &[u8]) {
+        let request = |from, id, known_routes| Request { from, id, arrived: self.env.now(), known_routes };
+        match Datagram::decode(bytes) {
+            Ok((Datagram::Probe(id), events)) => {
+                self.write_datagram(datagrams, request(from, id, u64::MAX), Vec::new(), events)
+            }
+            Ok((Datagram::Write { id, cluster, known_routes, appends }, events))
+                if cluster == datagrams.cluster && appends.iter().all(suits) =>
+            {
+                self.write_datagram(datagrams, request(from, id, known_routes), appends, events)
+            }
+            Ok((Datagram::Enquiry(id), _)) if datagrams.unanswered.lock().ids.contains(&from.own_id(id)) => {
+                self.env.count("datagram_held");
+                datagrams.send(&from, &Datagram::Held(id));
+            }
+            Ok((Datagram::Enquiry(id), _)) => _ = datagrams.send(&from, &Datagram::NotHeld(id)),
+            Ok((Datagram::WatchRoutes { id, cluster, known_routes }, _)) if datagrams.cluster == cluster => {
+                self.watch_routes_by_datagram(datagrams, request(from, id, known_routes))
+            }
+            _ => {}
+        }
+    }
+
+    fn watch_routes_by_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, request: Request) {
+        if !self.has_room_for(&datagrams.watches.lock(), &request.from) {
+            return;
+        }
+        datagrams.watches.lock().change(request.from.client(), 0, 1);
+        let (host, datagrams) = (self.clone(), datagrams.clone());
+        let watch = async move {
+            if host.routes.watch(&host.env, request.known_routes).await {
+                let stamp = host.env.wall_clock();
+                let nothing = Written { outcomes: Vec::new(), stamp, later_stamps: Vec::new() };
+                host.answer_datagram(&datagrams, &request, nothing);
+            }
+            datagrams.watches.lock().change(request.from.client(), 1, 0);
+        };
+        self.env.spawn(watch).detach();
+    }
+
+    /// The hosts that have changed are left out if they do not fit. The digest then tells the client whether to ask.
+    fn answer_datagram(&self, datagrams: &Datagrams, request: &Request, written: Written) {
+        let Request { ref from, id, arrived, known_routes } = *request;
+        let held_ms = (self.env.now() - arrived).as_millis() as u32;
+        let (routes_version, route_changes) = self.routes.changes_since(known_routes);
+        let answer = Datagram::Answer(Answer {
+            id,
+            cluster: datagrams.cluster,
+            held_ms,
+            routes_version,
+            route_changes,
+            written,
+        });
+        if let (None, Datagram::Answer(mut answer)) = (datagrams.send(from, &answer), answer) {
+            answer.route_changes.iter_mut().for_each(|changes| changes.hosts.clear());
+            datagrams.send(from, &Datagram::Answer(answer));
+        }
+    }
+
+    /// A rejection is sent only for a datagram of which no earlier copy can have been stored.
+    fn write_datagram(
+        self: &Arc<Self>,
+        datagrams: &Arc<Datagrams>,
+        request: Request,
+        appends: Vec<Append>,
+        events: &[u8],
+    ) {
+        let Request { ref from, id, arrived, .. } = request;
+        let (own_id, client) = (from.own_id(id), from.client());
+        if !self.has_room_for(&datagrams.unanswered.lock().by_client, from) {
+            return self.env.count("datagram_turned_away");
+        }
+        let novelty = datagrams.seen.lock().note(own_id, arrived);
+        let may_reject = match novelty {
+            Novelty::First => true,
+            Novelty::Unknown => appends.iter().all(|append| self.is_first_owner(append)),
+            Novelty::Repeat => return self.env.count("datagram_repeated"),
+        };
+        if require_whole(&appends, events).is_err() {
+            return;
+        }
+        datagrams.unanswered.lock().add(own_id, client);
+        let (events, rights) = (Bytes::copy_from_slice(events), from.bearer.as_ref().map(Bearer::rights));
+        let (host, datagrams) = (self.clone(), datagrams.clone());
+        let (count, is_named) = (appends.len(), are_named(&appends));
+        let deliver = move |written: Written| {
+            datagrams.unanswered.lock().remove(own_id, client);
+            record_latency(&host.env, &written, arrived);
+            if may_reject || !written.outcomes.iter().any(|outcome| is_rejection(outcome, is_named)) {
+                host.answer_datagram(&datagrams, &request, written);
+            }
+        };
+        let write = move |host: &Arc<Self>, screened: Result<Vec<Append>>| match screened
+            .and_then(|appends| with_their_events(appends, events))
+        {
+            Ok(appends) => host.write(appends, Relaying::Forbidden, Duration::ZERO, deliver),
+            Err(error) => {
+                let (outcomes, stamp) = (vec![Outcome::Failed(error); count], host.env.wall_clock());
+                deliver(Written { outcomes, stamp, later_stamps: Vec::new() });
+            }
+        };
+        match rights {
+            Some(rights) => self.screen_datagram(rights, appends, write),
+            None => write(self, Ok(appends)),
+        }
+    }
+
+    /// In a secure cluster one client cannot take all the room, and so keep the others' datagrams out.
+    fn has_room_for(&self, unanswered: &Holdings, from: &Sender) -> bool {
+        let most = self.settings.queue_bytes() / (MAX_DATAGRAM_BYTES as u64 + PENDING_OVERHEAD_BYTES) + 1;
+        match from.bearer {
+            Some(_) => !unanswered.has_its_share(from.client(), most),
+            None => unanswered.total() < most,
+        }
+    }
+
+    /// If so, no earlier process can have stored a copy.
+    fn is_first_owner(&self, append: &Append) -> bool {
+        self.container(append.container).is_ok_and(|container| container.epoch == OwnerEpoch(1))
+    }
+}
+
+impl Unanswered {
+    fn add(&mut self, id: DatagramId, client: ClientId) {
+        self.ids.insert(id);
+        self.by_client.change(client, 0, 1);
+    }
+
+    fn remove(&mut self, id: DatagramId, client: ClientId) {
+        self.ids.remove(&id);
+        self.by_client.change(client, 1, 0);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Novelty {
+    First,
+    Repeat,
+    /// The process that had this port a moment ago may have seen it.
+    Unknown,
+}
+
+/// The datagrams of the last [`REPEATS_IGNORED_FOR`], and some earlier ones. Without security a client chooses these
+/// ids, and could make them collide in a hash table.
+struct Seen {
+    newer: BTreeSet<DatagramId>,
+    newer_since: Instant,
+    /// `None` until this process has run for that long.
+    older: Option<BTreeSet<DatagramId>>,
+}
+
+impl Seen {
+    fn new(now: Instant) -> Self {
+        Self { newer: BTreeSet::new(), newer_since: now, older: None }
+    }
+
+    fn note(&mut self, id: DatagramId, now: Instant) -> Novelty {
+        if now >= self.newer_since + REPEATS_IGNORED_FOR {
+            (self.older, self.newer_since) = (Some(std::mem::take(&mut self.newer)), now);
+        }
+        match (self.newer.insert(id), &self.older) {
+            (true, None) => Novelty::Unknown,
+            (true, Some(older)) if !older.contains(&id) => Novelty::First,
+            _ => Novelty::Repeat,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Novelty::{First, Repeat, Unknown};
+    use super::*;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_datagram_is_known_to_be_the_first_only_if_none_like_it_can_have_come_in_the_last_second() {
+        let start = Instant::now();
+        let mut seen = Seen::new(start);
+        let arrivals = [(1, 900), (1, 950), (2, 1000), (1, 1899), (2, 1999), (3, 2000), (3, 9000), (2, 9000)];
+        let novelties = arrivals.map(|(id, ms)| seen.note(DatagramId(id), start + Duration::from_millis(ms)));
+        assert_eq!(novelties, [Unknown, Repeat, First, Repeat, Repeat, First, Repeat, First]);
+    }
+}

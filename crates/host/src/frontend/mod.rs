@@ -1,0 +1,14 @@
+//! What clients talk to: it checks their rights, and takes each request to its container, on this host or another.
+
+pub mod access;
+pub mod datagrams;
+pub mod delivery;
+pub mod delivery_pacer;
+pub mod forward;
+pub mod relay;
+pub mod relay_timer;
+pub mod routes;
+pub mod subscription;
+pub mod tickets;
+pub mod unsent;
+pub mod write;

@@ -1,0 +1,185 @@
+//! Tells clients where containers are, and tells those that are waiting as soon as that changes.
+//!
+//! A client whose request is late or has failed leaves a *watch* at a few hosts. So thousands of clients hear of a
+//! move within a round trip, at the cost of a packet or two each, and none of them polls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_model::{Address, Error, Result};
+use anabranch_platform::Env;
+use anabranch_wire::calls::events::{GetRoutes, RouteRefresh, WATCH_LASTS, WatchRoutes};
+use anabranch_wire::calls::orders::Assign;
+use anabranch_wire::routes::{RouteChanges, RouteMap, Routes};
+use anabranch_wire::rpc::{Inbound, Peer};
+use tokio::sync::watch;
+
+use crate::server::Host;
+
+/// It has a lock of its own, since writes are answered while the host's assignments are locked.
+#[derive(Clone, Default)]
+pub(crate) struct RouteTable(watch::Sender<Table>);
+
+#[derive(Default)]
+struct Table {
+    routes: Routes,
+    map: RouteMap,
+    /// The version of the last assignment that is known of, which may be later than that of the routes.
+    assigned: u64,
+    /// Every host that has ever been in the routes, with the version in which its entry last changed.
+    changed_in: BTreeMap<Address, u64>,
+}
+
+impl RouteTable {
+    pub fn publish(&self, Assign { version, hosts, master_keys, .. }: &Assign, is_secure: bool) {
+        let listed = || hosts.iter().filter(|host| host.is_listed());
+        let boots = listed().map(|host| host.boot.unwrap_or_default()).filter(|_| is_secure).collect();
+        let hosts =
+            listed().map(|it| (it.address.clone(), it.containers.iter().map(|(id, _)| *id).collect()));
+        let (hosts, oldest_master_key) = (hosts.collect(), master_keys.oldest());
+        self.replace(Routes { version: *version, hosts, boots, oldest_master_key, ..Routes::default() });
+    }
+
+    /// An assignment that changes nothing for clients leaves the version as it is, and so wakes none of them.
+    ///
+    /// That holds only if none was skipped. A client may have the routes of one in between, and must be told of later ones.
+    fn replace(&self, routes: Routes) {
+        self.0.send_if_modified(|table| {
+            if routes.version <= table.assigned {
+                return false;
+            }
+            let changes = table.map.changes_to(&routes);
+            let has_skipped = std::mem::replace(&mut table.assigned, routes.version) + 1 != routes.version;
+            let is_changed = has_skipped
+                || !changes.hosts.is_empty()
+                || routes.oldest_master_key != table.routes.oldest_master_key;
+            if is_changed {
+                table.map.apply(&changes);
+                table.changed_in.extend(changes.hosts.into_iter().map(|(host, _)| (host, routes.version)));
+                table.routes = routes;
+            }
+            is_changed
+        });
+    }
+
+    pub fn version(&self) -> u64 {
+        self.0.borrow().routes.version
+    }
+
+    /// Fetches another host's routes, if their `version` is later than any that the leader has sent here.
+    ///
+    /// A host that is cut off from the leader alone is left out of the routes, and nothing else would tell its clients.
+    pub fn catch_up_with(&self, env: &Env, other: &Peer, version: u64) {
+        if version > self.0.borrow().assigned {
+            let (table, answer) = (self.clone(), other.call(&GetRoutes));
+            env.spawn(async move { answer.await.into_iter().for_each(|routes| table.replace(routes)) })
+                .detach();
+        }
+    }
+
+    pub fn get(&self, env: &Env) -> Result<Routes> {
+        let routes = Routes { stamp: env.wall_clock(), ..self.0.borrow().routes.clone() };
+        match routes.hosts.is_empty() {
+            true => Err(Error::Unavailable("the host has not heard from a controller yet".into())),
+            false => Ok(routes),
+        }
+    }
+
+    /// Returns the latest version, and what has changed if that is later than `known`.
+    pub fn changes_since(&self, known: u64) -> (u64, Option<RouteChanges>) {
+        let Table { routes, map, changed_in, .. } = &*self.0.borrow();
+        let changes = (routes.version > known).then(|| {
+            let changed = changed_in.iter().filter(|(_, version)| **version > known);
+            let hosts = changed.map(|(host, _)| (host.clone(), map.hosts().get(host).cloned())).collect();
+            RouteChanges { hosts, oldest_master_key: routes.oldest_master_key, digest: map.digest() }
+        });
+        (routes.version, changes)
+    }
+
+    /// Returns whether there were routes later than `known` before a watch would end.
+    pub async fn watch(&self, env: &Env, known: u64) -> bool {
+        let mut table = self.0.subscribe();
+        let later = async { table.wait_for(|table| table.routes.version > known).await.is_ok() };
+        env.timeout(WATCH_LASTS, later).await == Some(true)
+    }
+}
+
+impl Host {
+    pub async fn watch_routes(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<WatchRoutes>) {
+        let stamp = self.env.wall_clock();
+        if request.wait {
+            self.routes.watch(&self.env, request.known).await;
+        }
+        let is_later = self.routes.0.borrow().routes.version > request.known;
+        let routes = is_later.then(|| self.routes.get(&self.env).ok()).flatten();
+        responder.reply(&RouteRefresh { routes, stamp });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::ContainerId;
+
+    use super::*;
+
+    fn routes(version: u64, hosts: &[(&str, &[u32])]) -> Routes {
+        let entry = |(name, owned): &(&str, &[u32])| {
+            (format!("{name}:1").parse().unwrap(), owned.iter().copied().map(ContainerId).collect())
+        };
+        Routes { version, hosts: hosts.iter().map(entry).collect(), ..Routes::default() }
+    }
+
+    fn history() -> [Routes; 3] {
+        [
+            routes(1, &[("a", &[0]), ("b", &[1]), ("c", &[2])]),
+            routes(2, &[("b", &[0, 1]), ("c", &[2])]),
+            routes(3, &[("a", &[0]), ("b", &[1]), ("c", &[2])]),
+        ]
+    }
+
+    fn map_of(routes: &Routes) -> RouteMap {
+        let mut map = RouteMap::default();
+        map.apply(&map.changes_to(routes));
+        map
+    }
+
+    #[test]
+    fn changes_name_only_the_hosts_concerned_and_lead_from_any_earlier_version_to_the_latest() {
+        let (table, history) = (RouteTable::default(), history());
+        for (index, latest) in history.iter().enumerate() {
+            table.replace(latest.clone());
+            assert_eq!(table.changes_since(latest.version), (latest.version, None));
+            for known in &history[..index] {
+                let (mut map, changes) = (map_of(known), table.changes_since(known.version).1.unwrap());
+                assert!(changes.hosts.len() == 2 && map.is_completed_by(&changes));
+                map.apply(&changes);
+                assert_eq!(map, map_of(latest));
+            }
+        }
+    }
+
+    #[test]
+    fn an_assignment_that_moves_nothing_is_no_news() {
+        let (table, [first, _, same]) = (RouteTable::default(), history());
+        table.replace(first);
+        table.replace(Routes { version: 2, ..same });
+        assert_eq!(table.changes_since(1), (1, None));
+    }
+
+    #[test]
+    fn a_client_hears_of_a_move_back_from_a_host_that_missed_the_move_away() {
+        let (table, [first, skipped, same]) = (RouteTable::default(), history());
+        table.replace(first);
+        table.replace(same);
+        let (version, changes) = table.changes_since(skipped.version);
+        assert!(version == 3 && !map_of(&skipped).is_completed_by(&changes.unwrap()));
+    }
+
+    #[test]
+    fn changes_from_a_host_that_skipped_the_clients_version_are_not_taken_for_the_whole_truth() {
+        let (table, [first, skipped, _]) = (RouteTable::default(), history());
+        table.replace(first);
+        table.replace(routes(3, &[("a", &[0]), ("b", &[1]), ("c", &[2]), ("d", &[3])]));
+        assert!(!map_of(&skipped).is_completed_by(&table.changes_since(skipped.version).1.unwrap()));
+    }
+}

@@ -1,0 +1,210 @@
+//! Takes a batch of appends apart, and puts their outcomes together again.
+//!
+//! Each append holds a slot in its batch's answer. The answer leaves when the last slot is filled or dropped, so
+//! nothing can be left unanswered.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
+use anabranch_platform::{Env, Timing};
+use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
+use anabranch_wire::rpc::Inbound;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::access::unchecked;
+use crate::server::Host;
+use crate::tuning::{PENDING_OVERHEAD_BYTES, SMALL_BYTES};
+
+/// Whether an append for another host's container may be passed on to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Relaying {
+    Allowed,
+    /// Its call is large and all for other hosts, so its events take no room here once they have been sent.
+    PassingThrough,
+    /// Its sender takes this host for the owner, and must find out if that is wrong.
+    Forbidden,
+}
+
+pub(crate) struct Pending {
+    pub append: Append,
+    pub events: Bytes,
+    pub slot: Slot,
+}
+
+impl Pending {
+    pub fn held_bytes(&self) -> u64 {
+        self.events.len() as u64 + PENDING_OVERHEAD_BYTES
+    }
+}
+
+/// Dropping it says that the outcome is unknown.
+pub(crate) struct Slot {
+    answer: Arc<Mutex<Answer>>,
+    index: usize,
+}
+
+impl Slot {
+    #[cfg(test)]
+    pub fn unheard() -> Self {
+        Self { answer: Answer::new(1, Timestamp(0), drop), index: 0 }
+    }
+
+    pub fn fill(self, outcome: Outcome) {
+        self.answer.lock().outcomes[self.index] = Some(outcome);
+    }
+
+    pub fn fail(self, error: Error) {
+        self.fill(Outcome::Failed(error));
+    }
+
+    /// Passes on the time at the host that the append was relayed to.
+    pub fn raise_clock(&self, stamp: Timestamp) {
+        let mut answer = self.answer.lock();
+        answer.stamp = answer.stamp.max(stamp);
+    }
+
+    /// Says that the container takes no earlier stamp from this append's caller.
+    pub fn raise_stamp(&self, stamp: Timestamp) {
+        let mut answer = self.answer.lock();
+        if stamp > answer.stamp {
+            answer.later_stamps.push((self.index as u32, stamp));
+        }
+    }
+}
+
+struct Answer {
+    outcomes: Vec<Option<Outcome>>,
+    stamp: Timestamp,
+    later_stamps: Vec<(u32, Timestamp)>,
+    deliver: Option<Box<dyn FnOnce(Written) + Send>>,
+}
+
+impl Answer {
+    fn new(
+        appends: usize,
+        stamp: Timestamp,
+        deliver: impl FnOnce(Written) + Send + 'static,
+    ) -> Arc<Mutex<Self>> {
+        let (outcomes, later_stamps) = (vec![None; appends], Vec::new());
+        Arc::new(Mutex::new(Self { outcomes, stamp, later_stamps, deliver: Some(Box::new(deliver)) }))
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        let unknown =
+            || Outcome::Failed(Error::Interrupted("the container lost its log's quorum, or moved".into()));
+        let outcomes = self.outcomes.drain(..).map(|outcome| outcome.unwrap_or_else(unknown)).collect();
+        let written =
+            Written { outcomes, stamp: self.stamp, later_stamps: std::mem::take(&mut self.later_stamps) };
+        self.deliver.take().expect("an answer is dropped once")(written);
+    }
+}
+
+impl Host {
+    pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, mut responder }: Inbound<Write>) {
+        // The takeover buffer and the container limit what waits, and turn away only those that have their share.
+        if request.from_relay && request.relayed {
+            responder.hold_up_no_others();
+        }
+        if is_a_trickle(&request, &body) {
+            responder.lull(&self.context.rounds.lull);
+        }
+        if request.appends.iter().any(may_follow_a_datagram) {
+            self.take_datagrams();
+        }
+        let relaying = self.relaying_of(&request, &body);
+        if relaying == Relaying::PassingThrough {
+            body = responder.count_while_held(body);
+        }
+        let appends = match with_their_events(request.appends, body) {
+            Ok(appends) => appends,
+            Err(error) => return responder.fail(&error),
+        };
+        let (env, arrived, from_relay) = (self.env.clone(), self.env.now(), request.from_relay);
+        let leisure = Duration::from_millis(request.leisure_ms.into());
+        self.write(appends, relaying, leisure, move |written| {
+            responder.reply(&written);
+            if !from_relay {
+                record_latency(&env, &written, arrived);
+            }
+        });
+    }
+
+    fn relaying_of(&self, write: &Write, body: &Bytes) -> Relaying {
+        let is_for_others = || write.appends.iter().all(|append| self.container(append.container).is_err());
+        match write.relayed {
+            true => Relaying::Forbidden,
+            false if body.len() >= SMALL_BYTES as usize && is_for_others() => Relaying::PassingThrough,
+            false => Relaying::Allowed,
+        }
+    }
+
+    /// Hands each append to its container, here or elsewhere.
+    pub fn write(
+        self: &Arc<Self>,
+        appends: impl ExactSizeIterator<Item = (Append, Bytes)>,
+        relaying: Relaying,
+        leisure: Duration,
+        deliver: impl FnOnce(Written) + Send + 'static,
+    ) {
+        let answer = Answer::new(appends.len(), self.env.wall_clock(), deliver);
+        for (index, (mut append, events)) in appends.enumerate() {
+            append.caller = self.believe(append.caller);
+            let pending = Pending { append, events, slot: Slot { answer: answer.clone(), index } };
+            match self.container(append.container) {
+                _ if append.source == Source::Unchecked => pending.slot.fail(unchecked()),
+                Ok(container) => container.submit(pending, leisure),
+                Err(error) => match self.await_takeover(pending) {
+                    Some(pending) if relaying == Relaying::Forbidden => pending.slot.fail(error),
+                    Some(pending) => self.relay_append(pending, relaying),
+                    None => {}
+                },
+            }
+        }
+    }
+}
+
+/// Times a client's write if it was served. One that is turned away at once would make a failing host look fast.
+/// Transactions are timed apart, because their writes are deferred on purpose while no one is waiting for them.
+pub(crate) fn record_latency(env: &Env, written: &Written, arrived: Instant) {
+    let timing = written.outcomes.iter().find_map(|outcome| match outcome {
+        Outcome::Mark(_) => Some(Timing::Acknowledgement),
+        Outcome::Shadow { .. } => Some(Timing::TransactionWrite),
+        _ => None,
+    });
+    if let Some(timing) = timing {
+        env.metrics().time(timing, env.now() - arrived);
+    }
+}
+
+/// A small call that a writer has brought to the owner. More of the same will follow, and wait for the beat.
+fn is_a_trickle(write: &Write, body: &Bytes) -> bool {
+    let is_direct = |append: &Append| matches!(append.source, Source::Writer(_));
+    write.relayed && body.len() < SMALL_BYTES as usize && write.appends.iter().all(is_direct)
+}
+
+/// If it overtook one that is waiting for the beat, it would have to be sent again.
+fn may_follow_a_datagram(append: &Append) -> bool {
+    matches!(append.source, Source::Writer(Sequenced { previous, .. }) if previous.0 > 0)
+}
+
+pub(crate) fn with_their_events(
+    appends: Vec<Append>,
+    mut body: Bytes,
+) -> Result<impl ExactSizeIterator<Item = (Append, Bytes)>> {
+    require_whole(&appends, &body)?;
+    Ok(appends.into_iter().map(move |append| (append, body.split_to(append.bytes as usize))))
+}
+
+pub(crate) fn require_whole(appends: &[Append], body: &[u8]) -> Result<()> {
+    appends
+        .iter()
+        .try_for_each(|append| Error::require_size("an append", append.bytes as usize, MAX_EVENT_BYTES))?;
+    if appends.iter().map(|append| append.bytes as usize).sum::<usize>() != body.len() {
+        return Err(Error::Malformed("a write's body is not the sum of its appends".into()));
+    }
+    Ok(())
+}

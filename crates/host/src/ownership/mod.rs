@@ -1,0 +1,5 @@
+//! Which containers this host owns, and how it takes one over.
+
+pub mod slots;
+pub mod successor;
+pub mod takeover_buffer;

@@ -1,0 +1,109 @@
+//! Prepares for a container that the controller means to move here, by replaying its log while its owner still serves.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use anabranch_ledger::Preload;
+use anabranch_model::{ContainerId, LogId};
+use anabranch_platform::{Backoff, Task};
+use anabranch_wire::calls::health::Reach;
+use futures::future::try_join;
+use parking_lot::Mutex;
+
+use crate::server::Host;
+use crate::state::State;
+use crate::tuning::POLL_INTERVAL;
+
+/// One that has been ready for long is waiting for a log server. It pauses for one part in this many of that time.
+const POLL_SHARE: u32 = 20;
+
+pub(crate) struct Successor {
+    shared: Arc<Shared>,
+    task: Task,
+    _reach_watch: Task,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Readiness {
+    #[default]
+    Preparing,
+    /// A takeover would be short.
+    Ready,
+    /// See [`anabranch_ledger::LogClient::reaches_promptly`].
+    OutOfReach,
+}
+
+#[derive(Default)]
+struct Shared {
+    preload: tokio::sync::Mutex<Preload<State>>,
+    readiness: Mutex<Readiness>,
+    reach: Mutex<Option<Reach>>,
+}
+
+impl Successor {
+    pub fn start(host: &Arc<Host>, id: ContainerId) -> Self {
+        let shared = Arc::<Shared>::default();
+        let task = host.env.spawn(follow(host.clone(), id, shared.clone()));
+        Self { task, _reach_watch: host.env.spawn(measure_reach(host.clone(), id, shared.clone())), shared }
+    }
+
+    pub fn readiness(&self) -> Readiness {
+        *self.shared.readiness.lock()
+    }
+
+    /// `None` for the first seconds.
+    pub fn reach(&self) -> Option<Reach> {
+        *self.shared.reach.lock()
+    }
+
+    pub async fn stop(self) -> Preload<State> {
+        drop(self.task);
+        std::mem::take(&mut *self.shared.preload.lock().await)
+    }
+}
+
+async fn measure_reach(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
+    loop {
+        let reach = host.logs.steady_reach(LogId::Container(id)).await;
+        *shared.reach.lock() = Some(reach);
+    }
+}
+
+async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
+    let (mut preload, mut backoff, log) =
+        (shared.preload.lock().await, Backoff::default(), LogId::Container(id));
+    let report = |readiness| {
+        if std::mem::replace(&mut *shared.readiness.lock(), readiness) != readiness {
+            host.context.report_due.notify_waiters();
+        }
+    };
+    // The owner must not be given up for a host that can replay the log and not claim it.
+    let prove_writes = || async {
+        let mut probe = pin!(host.logs.probe_registry_writes());
+        if host.env.timeout(host.settings.rpc_timeout / 2, &mut probe).await.is_none() {
+            report(Readiness::OutOfReach);
+            probe.await;
+        }
+        Ok(())
+    };
+    loop {
+        // This lets the controller try another host at once. The replay goes on, since all may be as slow.
+        if !host.logs.reaches_promptly(log).await {
+            report(Readiness::OutOfReach);
+        }
+        // The first round may take long, and so leave a long tail.
+        let mut round = try_join(preload.catch_up(&host.logs, log), prove_writes()).await.map(drop);
+        let caught_up = host.env.now();
+        while round.is_ok() {
+            round = preload.catch_up(&host.logs, log).await;
+            if round.is_ok() {
+                report(Readiness::Ready);
+                let pause = (host.env.now() - caught_up) / POLL_SHARE;
+                host.env.sleep(pause.min(host.settings.rpc_timeout).max(POLL_INTERVAL)).await;
+            }
+        }
+        tracing::info!(container = %id, ?round, "cannot prepare to take a container over");
+        report(Readiness::OutOfReach);
+        backoff.wait(&host.env).await;
+    }
+}

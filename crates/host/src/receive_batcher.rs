@@ -1,0 +1,55 @@
+//! Has a busy host read its writers' sockets once a beat, just before its containers write.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_platform::{Env, Lull};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::flush_timer::FlushTimer;
+use crate::tuning::{BUSY_APPENDS, BUSY_FOR, SOCKET_LEADS_PER_BEAT, TIMER_GRAIN};
+
+pub(crate) struct ReceiveBatcher {
+    pub lull: Arc<Lull>,
+    env: Env,
+    period: Duration,
+    busy_until: Mutex<Instant>,
+    got_busy: Notify,
+}
+
+impl ReceiveBatcher {
+    pub fn new(env: &Env, period: Duration) -> Self {
+        let busy_until = env.now().into();
+        Self { lull: Arc::default(), env: env.clone(), period, busy_until, got_busy: Notify::new() }
+    }
+
+    pub fn note_write(&self, appends: usize) {
+        if appends >= BUSY_APPENDS && self.period >= TIMER_GRAIN {
+            *self.busy_until.lock() = self.env.now() + BUSY_FOR;
+            self.got_busy.notify_one();
+        }
+    }
+
+    /// Lets in all that has been waiting, to go with a write. That may be one between two beats.
+    pub async fn let_in(&self) {
+        self.lull.look();
+        tokio::task::yield_now().await;
+    }
+
+    pub async fn keep_time(&self) -> Infallible {
+        let mut beat = FlushTimer::new(self.period, self.period / SOCKET_LEADS_PER_BEAT);
+        loop {
+            self.got_busy.notified().await;
+            self.lull.begin();
+            while self.env.now() < *self.busy_until.lock() {
+                if beat.take(&self.env) {
+                    self.lull.look();
+                }
+                self.env.sleep_until(beat.next().expect("it has been taken")).await;
+            }
+            self.lull.end();
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! Starts a host, and hands each call to the part that answers it.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+
+use anabranch_ledger::{LogClient, Node};
+use anabranch_model::{BootId, ClientId, Error, NodeName, Resource, Result};
+use anabranch_platform::{Env, Listener};
+use anabranch_registry::records::HostRecord;
+use anabranch_registry::{QuotaStore, Registry};
+use anabranch_storage::LongTerm;
+use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::events::{
+    ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, ListSegments,
+};
+use anabranch_wire::calls::health::HealthCall;
+use anabranch_wire::calls::orders::{ApplyOrders, OrdersCall};
+use anabranch_wire::encryption::Recipient;
+use anabranch_wire::links::answer_probe;
+use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use crate::Settings;
+use crate::container::{BulkScheduler, ContainerContext};
+use crate::frontend::access::Access;
+use crate::frontend::datagrams::Datagrams;
+use crate::frontend::forward::Forwarder;
+use crate::frontend::relay::Relay;
+use crate::frontend::routes::RouteTable;
+use crate::frontend::tickets::Tickets;
+use crate::frontend::unsent::Unsent;
+use crate::health_report::health_report;
+use crate::ownership::slots::ContainerSlots;
+use crate::probes::Probes;
+use crate::receive_batcher::ReceiveBatcher;
+use crate::state::State;
+use crate::storage_identity::badge::Badged;
+use crate::storage_identity::checks::StorageChecks;
+use crate::storage_identity::claim::Claim;
+use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
+
+pub(crate) struct Host {
+    pub env: Env,
+    pub name: NodeName,
+    pub boot: BootId,
+    pub settings: Arc<Settings>,
+    pub context: ContainerContext,
+    pub logs: LogClient,
+    pub slots: Mutex<ContainerSlots>,
+    pub routes: RouteTable,
+    pub relay: Relay,
+    pub unsent: Unsent,
+    pub datagrams: Option<Arc<Datagrams>>,
+    /// Only a secure host has them.
+    pub tickets: Option<Tickets>,
+    pub forwarder: Arc<Forwarder>,
+    pub probes: Probes,
+    peers: PeerSettings,
+}
+
+/// Serves until the process ends. Fails only if the registry refuses it, or `storage` is not the cluster's.
+pub async fn run(
+    env: &Env,
+    node: Node,
+    registry: Registry,
+    storage: Arc<dyn LongTerm>,
+    listener: Box<dyn Listener>,
+    settings: Settings,
+) -> Result<Infallible> {
+    let cluster = registry.cluster().await?;
+    let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
+    let storage = Arc::new(Badged::new(env, storage, cluster));
+    let mut badge_found = pin!(storage.find_badge(&registry).fuse());
+    // A host should not join only to stop, but it is needed most when storage is down.
+    env.timeout(settings.rpc_timeout / 4, &mut badge_found).await.transpose()?;
+    let Node { name, machine, address } = node.clone();
+    let (boot, containers) = (BootId(env.secret()), settings.containers);
+    let record = HostRecord { name, machine, address, boot, containers, draining: false };
+    registry.register(&node.name, record.clone()).await?;
+
+    let peers = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
+    let settings = Arc::new(settings);
+    let quotas = env.is_secure().then(|| QuotaStore::follow(env, registry.clone()));
+    let quota_table = quotas.as_ref().map(QuotaStore::watch);
+    let forwarder = Arc::new(Forwarder::new(logs.registration()));
+    let access = quotas.map(|quotas| Access::new(env, &registry, quotas));
+    if let Some(access) = &access {
+        access.catch_up().await?;
+    }
+    let recipient = Recipient::new(&record.address, boot);
+    let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
+    let routes = RouteTable::default();
+    let host = Arc::new(Host {
+        env: env.clone(),
+        name: record.name,
+        boot: record.boot,
+        context: ContainerContext {
+            env: env.clone(),
+            settings: settings.clone(),
+            registry: registry.clone(),
+            storage: storage.clone(),
+            verdicts: Arc::new(StorageChecks::new(&registry, &storage)),
+            claim: Arc::new(Claim::new(env, &registry, &storage)),
+            cache_bytes: Arc::default(),
+            turns: Arc::new(BulkScheduler::new(env)),
+            rounds: Arc::new(ReceiveBatcher::new(env, settings.gather)),
+            voucher_key: Default::default(),
+            report_due: Arc::default(),
+            quotas: quota_table,
+        },
+        probes: Probes::new(env, logs.links().clone(), routes.clone(), forwarder.clone(), peers),
+        relay: Relay::new(env, peers, logs.registration(), settings.queue_bytes()),
+        logs,
+        peers,
+        datagrams: Datagrams::open(env, &listener.address(), cluster),
+        unsent: Unsent::new(settings.unsent_bytes()),
+        settings,
+        slots: Mutex::default(),
+        routes,
+        tickets,
+        forwarder,
+    });
+    access.iter().for_each(|access| access.attach(&host));
+    let examined = Arc::downgrade(&host);
+    env.metrics().examine_with(move || {
+        examined.upgrade().map(|host| health_report(&host.host_report(), host.is_drained()))
+    });
+    let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
+    let for_health = host.clone();
+    let server = Server::new(env, Some(cluster))
+        .with_boot(boot)
+        .with_membership(host.logs.membership())
+        .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
+    let connections = server.connection_counter();
+    let server = server
+        .serve(move |call| for_events.take_events_call(call))
+        .serve(move |call| for_orders.take_orders_call(call, &connections))
+        .serve(move |call| match call {
+            HealthCall::Probe(probe) => {
+                answer_probe(&for_health.env, for_health.probes.routes_summary(boot), probe)
+            }
+            HealthCall::Observe(call) => for_health.env.spawn(for_health.clone().report_links(call)).detach(),
+        })
+        .serve_unparsed::<ControlCall>(move |call| {
+            let host = for_control.clone();
+            for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
+        });
+    let server = Access::guard(server, access);
+    let rounds = host.context.rounds.clone();
+    let _timekeeper = env.spawn(async move { rounds.keep_time().await });
+    let _postman = env.spawn(host.clone().serve_datagrams());
+    let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
+    let is_current = || async {
+        host.context.verdicts.require_checked()?;
+        host.logs.require_current_registry().await
+    };
+    tokio::select! {
+        biased;
+        Err(error) = badge_found => Err(error),
+        failed = host.context.claim.keep(&host.logs, boot, is_current) => failed,
+        never = server.run(listener) => Ok(never),
+        never = host.check_relay_links() => Ok(never),
+        never = host.probes.probe_storage(&storage) => Ok(never),
+        never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
+        never = host.context.verdicts.follow(env) => Ok(never),
+        never = host.context.verdicts.check_at_start(env, &storage) => Ok(never),
+        never = host.context.verdicts.stand_in(env, &storage) => Ok(never),
+        never = host.context.verdicts.check_after_swaps(env, &storage) => Ok(never),
+        never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
+    }
+}
+
+impl Host {
+    /// Whom a call says that it is from. Without security nothing has checked that, so all callers count as one.
+    pub fn believe<Id: Default>(&self, caller: Id) -> Id {
+        if self.env.is_secure() { caller } else { Id::default() }
+    }
+
+    fn take_events_call(self: &Arc<Self>, call: EventsCall) {
+        match call {
+            EventsCall::Write(write) => self.take_write(write),
+            EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),
+            EventsCall::GetMarks(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.marks(&request).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&GetMarks { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::GetFinalMarks(Inbound { mut request, responder, .. }) => {
+                request.caller = self.believe(request.caller);
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.final_marks(&request).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&GetFinalMarks { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::FindOldNumbers(call) => self.env.spawn(self.clone().find_old_numbers(call)).detach(),
+            EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
+                request.client = self.believe(request.client);
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.change_writer(&request).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&ChangeWriter { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::ListSegments(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.list_segments(&request),
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&ListSegments { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes.get(&self.env)),
+            EventsCall::WatchRoutes(watch) => self.env.spawn(self.clone().watch_routes(watch)).detach(),
+            EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
+                Some(tickets) => responder.finish(tickets.issue(request.token)),
+                None => responder
+                    .fail(&Error::Invalid("the cluster has no security, so it has no tickets".into())),
+            },
+            EventsCall::IdentifySegment(Inbound { request, responder, .. }) => {
+                responder.finish(self.identify_segment(request.container, request.segment));
+            }
+            EventsCall::Pull(pull) => self.env.spawn(self.clone().answer_pull(pull)).detach(),
+        }
+    }
+
+    fn take_orders_call(
+        self: &Arc<Self>,
+        call: OrdersCall,
+        connections: impl Fn() -> Vec<(ClientId, usize)>,
+    ) {
+        match call {
+            OrdersCall::Assign(Inbound { request, responder, .. }) => {
+                self.assign(request);
+                responder.reply(&());
+            }
+            OrdersCall::Report(report) => {
+                // A host that is replaced for being busy only makes the others busier.
+                report.responder.hasten();
+                let (epoch, address, boot) = report.request.leader.clone();
+                self.forwarder.learn_of_leader(&self.env, epoch, (address, boot), self.peers);
+                self.env.spawn(self.clone().report(report)).detach();
+            }
+            OrdersCall::ApplyOrders(obey) => self.obey(obey),
+            OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
+                responder.finish(self.container(request.container).map(|container| {
+                    let mut usage = container.inspect(State::usage);
+                    for (client, count) in connections() {
+                        usage.entry(client).or_default().0.insert(Resource::Connections, count as u64);
+                    }
+                    usage
+                }));
+            }
+        }
+    }
+
+    fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<ApplyOrders>) {
+        let owned = self.container(request.container).ok().filter(|it| it.epoch >= request.epoch);
+        let obeying =
+            owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));
+        self.answer(responder, |_| async move { obeying?.await });
+    }
+
+    /// It may have any number of pages to read, so it lasts only while its caller waits.
+    async fn find_old_numbers(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindOldNumbers>) {
+        let find = async {
+            match self.container(request.container) {
+                Ok(container) => tokio::select! {
+                    biased;
+                    found = container.find_old_numbers(&request) => found,
+                    () = container.closed() => Err(Error::NotOwner(container.id)),
+                },
+                Err(_) => {
+                    let owner = self.owner(request.container, request.relayed)?;
+                    owner.call_while_wanted(&FindOldNumbers { relayed: true, ..request }).await
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = responder.left() => responder.end(),
+            found = find => responder.finish(found),
+        }
+    }
+
+    fn answer<C: Call, Work>(self: &Arc<Self>, responder: Responder<C>, work: impl FnOnce(Arc<Self>) -> Work)
+    where
+        Work: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let work = work(self.clone());
+        self.env.spawn(async move { responder.finish(work.await) }).detach();
+    }
+}

@@ -1,0 +1,5 @@
+//! Shows that long-term storage is this cluster's own, and up to date, before a host changes anything there.
+
+pub mod badge;
+pub mod checks;
+pub mod claim;
