@@ -13,6 +13,7 @@ mod probes;
 mod pull;
 mod receive_batcher;
 mod server;
+mod service;
 mod settings;
 mod state;
 mod storage_identity;

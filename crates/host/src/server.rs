@@ -11,14 +11,11 @@ use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::events::{
-    ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, ListSegments,
-};
 use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::orders::{ApplyOrders, OrdersCall};
 use anabranch_wire::encryption::Recipient;
 use anabranch_wire::links::answer_probe;
-use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
+use anabranch_wire::rpc::{Inbound, PeerSettings, Server, ServerLimits};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -173,80 +170,6 @@ pub async fn run(
 }
 
 impl Host {
-    /// Whom a call says that it is from. Without security nothing has checked that, so all callers count as one.
-    pub fn believe<Id: Default>(&self, caller: Id) -> Id {
-        if self.env.is_secure() { caller } else { Id::default() }
-    }
-
-    fn take_events_call(self: &Arc<Self>, call: EventsCall) {
-        match call {
-            EventsCall::Write(write) => self.take_write(write),
-            EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),
-            EventsCall::GetMarks(Inbound { request, responder, .. }) => {
-                self.answer(responder, |host| async move {
-                    match host.container(request.container) {
-                        Ok(container) => container.marks(&request).await,
-                        Err(_) => {
-                            host.owner(request.container, request.relayed)?
-                                .call(&GetMarks { relayed: true, ..request })
-                                .await
-                        }
-                    }
-                })
-            }
-            EventsCall::GetFinalMarks(Inbound { mut request, responder, .. }) => {
-                request.caller = self.believe(request.caller);
-                self.answer(responder, |host| async move {
-                    match host.container(request.container) {
-                        Ok(container) => container.final_marks(&request).await,
-                        Err(_) => {
-                            host.owner(request.container, request.relayed)?
-                                .call(&GetFinalMarks { relayed: true, ..request })
-                                .await
-                        }
-                    }
-                })
-            }
-            EventsCall::FindOldNumbers(call) => self.env.spawn(self.clone().find_old_numbers(call)).detach(),
-            EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
-                request.client = self.believe(request.client);
-                self.answer(responder, |host| async move {
-                    match host.container(request.container) {
-                        Ok(container) => container.change_writer(&request).await,
-                        Err(_) => {
-                            host.owner(request.container, request.relayed)?
-                                .call(&ChangeWriter { relayed: true, ..request })
-                                .await
-                        }
-                    }
-                })
-            }
-            EventsCall::ListSegments(Inbound { request, responder, .. }) => {
-                self.answer(responder, |host| async move {
-                    match host.container(request.container) {
-                        Ok(container) => container.list_segments(&request),
-                        Err(_) => {
-                            host.owner(request.container, request.relayed)?
-                                .call(&ListSegments { relayed: true, ..request })
-                                .await
-                        }
-                    }
-                })
-            }
-            EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes.get(&self.env)),
-            EventsCall::WatchRoutes(watch) => self.env.spawn(self.clone().watch_routes(watch)).detach(),
-            EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
-                Some(tickets) => responder.finish(tickets.issue(request.token)),
-                None => responder
-                    .fail(&Error::Invalid("the cluster has no security, so it has no tickets".into())),
-            },
-            EventsCall::IdentifySegment(Inbound { request, responder, .. }) => {
-                responder.finish(self.identify_segment(request.container, request.segment));
-            }
-            EventsCall::Pull(pull) => self.env.spawn(self.clone().answer_pull(pull)).detach(),
-        }
-    }
-
     fn take_orders_call(
         self: &Arc<Self>,
         call: OrdersCall,
@@ -282,35 +205,5 @@ impl Host {
         let obeying =
             owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));
         self.answer(responder, |_| async move { obeying?.await });
-    }
-
-    /// It may have any number of pages to read, so it lasts only while its caller waits.
-    async fn find_old_numbers(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindOldNumbers>) {
-        let find = async {
-            match self.container(request.container) {
-                Ok(container) => tokio::select! {
-                    biased;
-                    found = container.find_old_numbers(&request) => found,
-                    () = container.closed() => Err(Error::NotOwner(container.id)),
-                },
-                Err(_) => {
-                    let owner = self.owner(request.container, request.relayed)?;
-                    owner.call_while_wanted(&FindOldNumbers { relayed: true, ..request }).await
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            () = responder.left() => responder.end(),
-            found = find => responder.finish(found),
-        }
-    }
-
-    fn answer<C: Call, Work>(self: &Arc<Self>, responder: Responder<C>, work: impl FnOnce(Arc<Self>) -> Work)
-    where
-        Work: Future<Output = Result<C::Reply>> + Send + 'static,
-    {
-        let work = work(self.clone());
-        self.env.spawn(async move { responder.finish(work.await) }).detach();
     }
 }

@@ -11,9 +11,9 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 
 use crate::Stopped;
-use crate::log::Shared;
 use crate::ranges::missing_from;
 use crate::settings::quorum;
+use crate::shared::Shared;
 use crate::window::{Follower, Health};
 use crate::witnesses::Testimony;
 

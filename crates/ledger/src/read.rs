@@ -10,7 +10,7 @@ use anabranch_wire::calls::log_server::{Entry, Parts, Read};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::log::Shared;
+use crate::shared::Shared;
 use crate::{LogClient, Stopped};
 
 /// A read gives about this much at most.

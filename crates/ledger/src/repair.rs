@@ -16,9 +16,9 @@ use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
 use crate::ensemble::{is_cramped, on_distinct_machines};
-use crate::log::Shared;
 use crate::ranges::missing_from;
 use crate::settings::quorum;
+use crate::shared::Shared;
 use crate::survey::Answers;
 use crate::{LogClient, LogReader, Stopped};
 

@@ -12,7 +12,7 @@ use anabranch_wire::links::Sample;
 use anabranch_wire::rpc::{Peer, Reply};
 
 use crate::Stopped;
-use crate::log::Shared;
+use crate::shared::Shared;
 use crate::window::{Follower, Health};
 
 /// Feeds every member of `ledger` for as long as the tasks are kept.

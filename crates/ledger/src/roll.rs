@@ -13,8 +13,8 @@ use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord};
 
 use crate::ensemble::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
-use crate::log::Shared;
 use crate::ranges::missing_from;
+use crate::shared::Shared;
 use crate::survey::Answers;
 use crate::takeover::want_of_witness;
 use crate::window::{Follower, Health};

@@ -4,7 +4,7 @@ use anabranch_model::Result;
 use anabranch_platform::Backoff;
 use anabranch_registry::records::Salvage;
 
-use crate::log::Shared;
+use crate::shared::Shared;
 use crate::{LogClient, Stopped};
 
 impl LogClient {

@@ -15,10 +15,11 @@ mod term;
 
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
+use anabranch_model::{ContainerId, Epoch, Error};
 use anabranch_wire::calls::events::{Append, Outcome, Term};
 use bytes::Bytes;
 
+use crate::transport::StoreClock;
 pub use lookup::{LookedUp, Lookup, Searched};
 pub use map_cache::{Layout, SegmentMapCache};
 pub use registration::{Name, Named};
@@ -106,23 +107,5 @@ impl Pass {
     pub fn advance(&mut self) -> Self {
         self.0 += 1;
         *self
-    }
-}
-
-/// The store's time: the last stamp that it gave, and the time since that was asked for. So it errs ahead, since
-/// a stamp that lagged would be too old to check too soon. The client's own wall clock plays no part.
-#[derive(Clone, Copy, Debug)]
-pub struct StoreClock {
-    stamp: Timestamp,
-    asked_at: Instant,
-}
-
-impl StoreClock {
-    pub fn new(stamp: Timestamp, asked_at: Instant) -> Self {
-        Self { stamp, asked_at }
-    }
-
-    pub fn stamp(self, now: Instant) -> Timestamp {
-        self.stamp + now.saturating_duration_since(self.asked_at)
     }
 }

@@ -19,9 +19,10 @@ use tokio::sync::Notify;
 
 use super::term::Contention;
 use super::{
-    Appender, InFlightAppend, Layout, LookedUp, Named, OutgoingAppend, SegmentMapCache, StoreClock, Stored,
-    forgotten, is_throttled,
+    Appender, InFlightAppend, Layout, LookedUp, Named, OutgoingAppend, SegmentMapCache, Stored, forgotten,
+    is_throttled,
 };
+use crate::transport::StoreClock;
 use crate::transport::{Answer, Awaited, Need, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 

@@ -14,12 +14,12 @@ use anabranch_wire::datagram::{
 };
 use bytes::Bytes;
 
+use super::StoreClock;
 use super::datagram_client::Expected;
 use super::enquiry::{Enquiries, Step};
 use super::health::Circuit;
 use super::refresh::Connect;
 use super::{Hosts, State};
-use crate::append::StoreClock;
 use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {

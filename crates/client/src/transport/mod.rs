@@ -20,6 +20,7 @@ mod refresh;
 mod retry;
 mod routing;
 mod search;
+mod store_clock;
 mod waits;
 
 use std::sync::atomic::AtomicU64;
@@ -35,8 +36,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
+pub use self::store_clock::StoreClock;
 use crate::Settings;
-use crate::append::StoreClock;
 use crate::tuning::{NEVER, STALE_AFTER};
 pub use await_reply::Wait;
 use datagram_client::DatagramClient;

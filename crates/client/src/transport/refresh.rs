@@ -15,10 +15,10 @@ use anabranch_wire::calls::events::{RouteRefresh, WATCH_LASTS, WatchRoutes};
 use anabranch_wire::routes::{RouteChanges, Routes};
 use anabranch_wire::rpc::Peer;
 
+use super::StoreClock;
 use super::routing::pick;
 use super::search::Search;
 use super::{Hosts, State};
-use crate::append::StoreClock;
 use crate::tuning::{HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING, TROUBLE_MEMORY};
 
 /// Whether a watch is worth a new connection, if it can go neither as a datagram nor by one that is open.

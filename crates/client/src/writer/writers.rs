@@ -18,8 +18,9 @@ use super::queue::{Failure, Queue, WriterSegments};
 use super::tally::Tally;
 use crate::append::{
     Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Pass, SendLimit, SendWindows,
-    StoreClock, Stored, smaller_append_bytes,
+    Stored, smaller_append_bytes,
 };
+use crate::transport::StoreClock;
 use crate::tuning::BUSY_WRITER_FACTOR;
 
 pub struct Writers {

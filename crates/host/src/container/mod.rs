@@ -41,6 +41,7 @@ use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
+pub(crate) use self::append::pending::{Answer, Pending, Slot};
 pub(crate) use self::bulk_scheduler::BulkScheduler;
 use self::core::{Core, News};
 pub(crate) use self::read::Origin;
@@ -50,7 +51,6 @@ pub(crate) use self::read::select::Selection;
 use self::tiering::inventory::Inventory;
 pub(crate) use self::tiering::manifest::{Finding, look_for_objects};
 use crate::Settings;
-use crate::frontend::write::Pending;
 use crate::receive_batcher::ReceiveBatcher;
 use crate::state::State;
 use crate::storage_identity::checks::StorageChecks;

@@ -27,7 +27,8 @@ use tokio::sync::Notify;
 
 use self::backlog::{Backlog, Flow};
 use super::relay_timer::RelayTimer;
-use super::write::{Pending, Relaying, Slot};
+use super::write::Relaying;
+use crate::container::{Pending, Slot};
 use crate::server::Host;
 use crate::tuning::{DOWN_HOST_CALLED_FOR, LEAST_LINK_CHECK_PAUSE, PENDING_OVERHEAD_BYTES, STEP_BYTES};
 

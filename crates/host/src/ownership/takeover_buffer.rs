@@ -8,7 +8,7 @@ use std::time::Duration;
 use anabranch_model::{ContainerId, OwnerEpoch};
 use bytes::Bytes;
 
-use crate::frontend::write::Pending;
+use crate::container::Pending;
 use crate::server::Host;
 
 #[derive(Default)]

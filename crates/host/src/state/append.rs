@@ -19,7 +19,6 @@ use anabranch_wire::voucher::Voucher;
 use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::{DETOURS, Limits, Record, SegmentState, Shadow, State};
-use crate::frontend::access::unchecked;
 
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;
@@ -29,6 +28,12 @@ pub(crate) struct AppendDecision {
     pub record: Option<Record>,
     /// True once the record, or else a barrier, is durable.
     pub outcome: Outcome,
+}
+
+pub(crate) fn unchecked() -> Error {
+    Error::Unavailable(
+        "rights cannot be checked, since neither the container nor the controller answers".into(),
+    )
 }
 
 impl State {

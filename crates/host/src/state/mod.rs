@@ -35,6 +35,7 @@ use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::AppendDecision;
+pub(crate) use self::append::unchecked;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
 pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};

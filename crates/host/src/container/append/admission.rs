@@ -13,7 +13,7 @@ use anabranch_wire::calls::events::{Append, Source};
 use bytes::Bytes;
 
 use super::fair_queue::FairQueue;
-use crate::frontend::write::Pending;
+use crate::container::Pending;
 use crate::state::State;
 use crate::tuning::{PULL_WEIGHT, PULL_WEIGHT_PER_RIVAL};
 
@@ -242,7 +242,7 @@ mod tests {
     use anabranch_world::World;
 
     use super::*;
-    use crate::frontend::write::Slot;
+    use crate::container::Slot;
 
     const LARGE: Lane = lane(Kind::Writer, 1);
     const SMALL: Lane = lane(Kind::Writer, 2);

@@ -18,7 +18,7 @@ use anabranch_model::{KeyHash, Lsn, Participant, SegmentId, ShadowId, StreamId, 
 use anabranch_wire::calls::events::PieceId;
 use bytes::Bytes;
 
-use crate::frontend::write::Pending;
+use crate::container::Pending;
 use crate::state::ObjectNumber;
 use crate::tuning::{LEAST_WAIT_SHARE, LONGEST_COUNTED_UPLOAD, UPLOAD_SLACK, UPLOADS_AVERAGED};
 

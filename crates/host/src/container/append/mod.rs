@@ -4,5 +4,6 @@ pub mod admission;
 pub mod bypass;
 pub mod fair_queue;
 pub mod group_commit;
+pub mod pending;
 pub mod throttle;
 pub mod window;

@@ -7,8 +7,8 @@ use anabranch_model::{EventHeader, Lsn};
 use anabranch_wire::calls::events::Source;
 
 use super::{Core, load_of};
+use crate::container::Pending;
 use crate::container::append::bypass::{Held, Party, Sender};
-use crate::frontend::write::Pending;
 use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
 

@@ -3,10 +3,10 @@
 use anabranch_ledger::Replicated;
 use anabranch_wire::calls::events::Append;
 
+use crate::container::Pending;
 use crate::container::append::admission::Class;
 use crate::container::append::throttle::Throttle;
 use crate::container::append::window::Window;
-use crate::frontend::write::Pending;
 use crate::state::{Limits, State};
 
 pub(super) struct Capacity<'a> {

@@ -34,7 +34,7 @@ use super::load::Load;
 use super::read::cache::Cache;
 use super::read::tails::Tails;
 use crate::Settings;
-use crate::frontend::write::{Pending, Slot};
+use crate::container::{Pending, Slot};
 use crate::state::{AppendDecision, Limits, Record, State};
 
 pub(super) struct Core {

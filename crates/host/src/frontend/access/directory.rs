@@ -21,6 +21,7 @@ use rustc_hash::FxHashMap;
 
 use super::fair_lock::FairLock;
 use crate::server::Host;
+use crate::state::unchecked;
 use crate::tuning::DIRECTORY_ENTRIES;
 
 /// The controller is asked too if a container takes longer than this.
@@ -122,7 +123,7 @@ impl Directory {
             };
             self.env.spawn(retry).detach();
         }
-        Err(super::unchecked())
+        Err(unchecked())
     }
 
     async fn call(&self, lookups: &Lookups, whom: Option<ContainerId>, part: Identify) -> Result<StreamName> {
@@ -153,9 +154,7 @@ impl Directory {
                 Either::Right((Err(error), first)) => (error, first.await),
             },
         };
-        other.map_err(|other| {
-            [other, error].into_iter().find(Error::is_refusal).unwrap_or_else(super::unchecked)
-        })
+        other.map_err(|other| [other, error].into_iter().find(Error::is_refusal).unwrap_or_else(unchecked))
     }
 
     fn note(&self, part: Identify, Identified { name, segments }: Identified) -> StreamName {
@@ -189,7 +188,7 @@ impl Directory {
     }
 
     fn host(&self) -> Result<Arc<Host>> {
-        self.host.get().and_then(Weak::upgrade).ok_or_else(super::unchecked)
+        self.host.get().and_then(Weak::upgrade).ok_or_else(unchecked)
     }
 }
 

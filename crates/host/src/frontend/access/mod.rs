@@ -248,12 +248,6 @@ fn require_few<T>(items: &[T]) -> Result<()> {
     (items.len() <= MAX_CALL_ITEMS).then_some(()).ok_or_else(error)
 }
 
-pub(crate) fn unchecked() -> Error {
-    Error::Unavailable(
-        "rights cannot be checked, since neither the container nor the controller answers".into(),
-    )
-}
-
 fn only_for_nodes() -> Error {
     Error::Denied("only a node may make this call".into())
 }

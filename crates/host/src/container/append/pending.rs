@@ -1,0 +1,93 @@
+//! An append that waits for its outcome.
+//!
+//! Each append holds a slot in its batch's answer. The answer leaves when the last slot is filled or dropped, so
+//! nothing can be left unanswered.
+
+use std::sync::Arc;
+
+use anabranch_model::{Error, Timestamp};
+use anabranch_wire::calls::events::{Append, Outcome, Written};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::tuning::PENDING_OVERHEAD_BYTES;
+
+pub(crate) struct Pending {
+    pub append: Append,
+    pub events: Bytes,
+    pub slot: Slot,
+}
+
+impl Pending {
+    pub fn held_bytes(&self) -> u64 {
+        self.events.len() as u64 + PENDING_OVERHEAD_BYTES
+    }
+}
+
+/// Dropping it says that the outcome is unknown.
+pub(crate) struct Slot {
+    answer: Arc<Mutex<Answer>>,
+    index: usize,
+}
+
+impl Slot {
+    pub fn new(answer: &Arc<Mutex<Answer>>, index: usize) -> Self {
+        Self { answer: answer.clone(), index }
+    }
+
+    #[cfg(test)]
+    pub fn unheard() -> Self {
+        Self { answer: Answer::new(1, Timestamp(0), drop), index: 0 }
+    }
+
+    pub fn fill(self, outcome: Outcome) {
+        self.answer.lock().outcomes[self.index] = Some(outcome);
+    }
+
+    pub fn fail(self, error: Error) {
+        self.fill(Outcome::Failed(error));
+    }
+
+    /// Passes on the time at the host that the append was relayed to.
+    pub fn raise_clock(&self, stamp: Timestamp) {
+        let mut answer = self.answer.lock();
+        answer.stamp = answer.stamp.max(stamp);
+    }
+
+    /// Says that the container takes no earlier stamp from this append's caller.
+    pub fn raise_stamp(&self, stamp: Timestamp) {
+        let mut answer = self.answer.lock();
+        if stamp > answer.stamp {
+            answer.later_stamps.push((self.index as u32, stamp));
+        }
+    }
+}
+
+pub(crate) struct Answer {
+    outcomes: Vec<Option<Outcome>>,
+    stamp: Timestamp,
+    later_stamps: Vec<(u32, Timestamp)>,
+    deliver: Option<Box<dyn FnOnce(Written) + Send>>,
+}
+
+impl Answer {
+    pub fn new(
+        appends: usize,
+        stamp: Timestamp,
+        deliver: impl FnOnce(Written) + Send + 'static,
+    ) -> Arc<Mutex<Self>> {
+        let (outcomes, later_stamps) = (vec![None; appends], Vec::new());
+        Arc::new(Mutex::new(Self { outcomes, stamp, later_stamps, deliver: Some(Box::new(deliver)) }))
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        let unknown =
+            || Outcome::Failed(Error::Interrupted("the container lost its log's quorum, or moved".into()));
+        let outcomes = self.outcomes.drain(..).map(|outcome| outcome.unwrap_or_else(unknown)).collect();
+        let written =
+            Written { outcomes, stamp: self.stamp, later_stamps: std::mem::take(&mut self.later_stamps) };
+        self.deliver.take().expect("an answer is dropped once")(written);
+    }
+}

@@ -1,0 +1,117 @@
+//! What a client may ask of a host about events, whichever host owns the container.
+
+use std::sync::Arc;
+
+use anabranch_model::{ContainerId, Error, Result};
+use anabranch_wire::calls::events::{
+    ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, ListSegments,
+};
+use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
+
+use crate::container::Container;
+use crate::server::Host;
+
+/// Who answers for a container.
+enum Owner {
+    Local(Arc<Container>),
+    Remote(Peer),
+}
+
+impl Host {
+    /// Whom a call says that it is from. Without security nothing has checked that, so all callers count as one.
+    pub fn believe<Id: Default>(&self, caller: Id) -> Id {
+        if self.env.is_secure() { caller } else { Id::default() }
+    }
+
+    pub fn take_events_call(self: &Arc<Self>, call: EventsCall) {
+        match call {
+            EventsCall::Write(write) => self.take_write(write),
+            EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),
+            EventsCall::GetMarks(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.relayed)? {
+                        Owner::Local(container) => container.marks(&request).await,
+                        Owner::Remote(owner) => owner.call(&GetMarks { relayed: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::GetFinalMarks(Inbound { mut request, responder, .. }) => {
+                request.caller = self.believe(request.caller);
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.relayed)? {
+                        Owner::Local(container) => container.final_marks(&request).await,
+                        Owner::Remote(owner) => owner.call(&GetFinalMarks { relayed: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::FindOldNumbers(call) => self.env.spawn(self.clone().find_old_numbers(call)).detach(),
+            EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
+                request.client = self.believe(request.client);
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.relayed)? {
+                        Owner::Local(container) => container.change_writer(&request).await,
+                        Owner::Remote(owner) => owner.call(&ChangeWriter { relayed: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::ListSegments(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.relayed)? {
+                        Owner::Local(container) => container.list_segments(&request),
+                        Owner::Remote(owner) => owner.call(&ListSegments { relayed: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes.get(&self.env)),
+            EventsCall::WatchRoutes(watch) => self.env.spawn(self.clone().watch_routes(watch)).detach(),
+            EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
+                Some(tickets) => responder.finish(tickets.issue(request.token)),
+                None => responder
+                    .fail(&Error::Invalid("the cluster has no security, so it has no tickets".into())),
+            },
+            EventsCall::IdentifySegment(Inbound { request, responder, .. }) => {
+                responder.finish(self.identify_segment(request.container, request.segment));
+            }
+            EventsCall::Pull(pull) => self.env.spawn(self.clone().answer_pull(pull)).detach(),
+        }
+    }
+
+    /// A call is relayed once at most.
+    fn local_or_relay(&self, container: ContainerId, relayed: bool) -> Result<Owner> {
+        self.container(container)
+            .map(Owner::Local)
+            .or_else(|_| self.owner(container, relayed).map(Owner::Remote))
+    }
+
+    /// It may have any number of pages to read, so it lasts only while its caller waits.
+    async fn find_old_numbers(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindOldNumbers>) {
+        let find = async {
+            match self.local_or_relay(request.container, request.relayed)? {
+                Owner::Local(container) => tokio::select! {
+                    biased;
+                    found = container.find_old_numbers(&request) => found,
+                    () = container.closed() => Err(Error::NotOwner(container.id)),
+                },
+                Owner::Remote(owner) => {
+                    owner.call_while_wanted(&FindOldNumbers { relayed: true, ..request }).await
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = responder.left() => responder.end(),
+            found = find => responder.finish(found),
+        }
+    }
+
+    pub fn answer<C: Call, Work>(
+        self: &Arc<Self>,
+        responder: Responder<C>,
+        work: impl FnOnce(Arc<Self>) -> Work,
+    ) where
+        Work: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let work = work(self.clone());
+        self.env.spawn(async move { responder.finish(work.await) }).detach();
+    }
+}
