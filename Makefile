@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-python audit soak mutants fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -14,6 +14,11 @@ build-kafka:
 # The fraud pipeline in examples/, through a scale-up, a crash and a scale-down, to its audit.
 demo: build
 	target/release/anabranch-demo
+
+# The quick checks: formatting, clippy, unit tests, formats, the mutants' fit, the tests that documents cite, and a few seeds.
+check: lint
+	cargo test --workspace --locked --quiet --lib --bin anabranch-mutants --test guarantees
+	cargo test --workspace --locked --quiet --test seeds one_seed_twice
 
 # Everything is built first, since a build would replace programs that other tests are running.
 test: tools lint lint-python
@@ -51,7 +56,8 @@ soak: build tools
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60
 
-# Plants protocol bugs one at a time, and requires that each is caught. MUTANTS names some to run only those.
+# Plants protocol bugs one at a time, and requires that each is caught. MUTANTS may name some, or give flags such as
+# `--changed main` or `--shard 0 --shards 4`.
 mutants:
 	cargo run --locked -p anabranch-mutants -- $(MUTANTS)
 

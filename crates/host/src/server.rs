@@ -88,7 +88,7 @@ pub async fn run(
     }
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
-    let routes = RouteTable::default();
+    let (routes, rounds) = (RouteTable::default(), Arc::new(ReceiveBatcher::new(env, settings.gather)));
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -102,7 +102,7 @@ pub async fn run(
             claim: Arc::new(Claim::new(env, &registry, &storage)),
             cache_bytes: Arc::default(),
             turns: Arc::new(BulkScheduler::new(env)),
-            rounds: Arc::new(ReceiveBatcher::new(env, settings.gather)),
+            rounds: rounds.clone(),
             voucher_key: Default::default(),
             report_due: Arc::default(),
             quotas: quota_table,
@@ -145,7 +145,6 @@ pub async fn run(
             for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
         });
     let server = Access::guard(server, access);
-    let rounds = host.context.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
     let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);

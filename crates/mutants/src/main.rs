@@ -1,4 +1,4 @@
-//! Plants the bugs of `mutants.toml` one at a time, and requires that each is caught. Name some to run only those.
+//! Plants the bugs in `mutants/` one at a time, and requires that each is caught.
 //!
 //! The bugs exist only in a copy of the tree, so no build of Anabranch has a switch for them. A catch counts only
 //! if the same check passes without the bug, and the copy compiles with it.
@@ -11,30 +11,63 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use anyhow::{Result, bail, ensure};
+use clap::Parser;
 
-use crate::manifest::{Check, Manifest};
+use crate::manifest::{Check, Manifest, Mutant};
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("this crate is in the workspace")
 }
 
-fn main() -> Result<()> {
-    let Manifest { checks, mut mutants } = Manifest::read(root())?;
-    let named: Vec<String> = std::env::args().skip(1).collect();
-    if let Some(name) = named.iter().find(|name| mutants.iter().all(|mutant| mutant.name != **name)) {
-        bail!("there is no mutant {name}");
-    }
-    mutants.retain(|mutant| named.is_empty() || named.contains(&mutant.name));
+/// With no argument, every mutant is run.
+#[derive(Parser)]
+struct Selection {
+    names: Vec<String>,
+    /// Only the mutants of files that differ from this Git revision.
+    #[arg(long, value_name = "REVISION")]
+    changed: Option<String>,
+    /// Only this one of the `--shards` equal parts, counted from 0. Each has its own build, so they can run at once.
+    #[arg(long, default_value_t = 0)]
+    shard: usize,
+    #[arg(long, default_value_t = 1)]
+    shards: usize,
+}
 
-    let copy = Copy::make()?;
-    for name in mutants.iter().map(|mutant| &mutant.check).collect::<BTreeSet<_>>() {
-        let output = copy.run(&checks[name])?;
-        ensure!(output.status.success(), "the check {name} fails with no bug planted:\n{}", text(&output));
-        println!("{name}: passes with no bug planted");
+impl Selection {
+    fn choose<'a>(&self, mutants: &'a [Mutant]) -> Result<Vec<&'a Mutant>> {
+        ensure!(self.shard < self.shards, "--shard must be less than --shards");
+        if let Some(name) = self.names.iter().find(|name| mutants.iter().all(|mutant| mutant.name != **name))
+        {
+            bail!("there is no mutant {name}");
+        }
+        let changed = self.changed.as_deref().map(files_changed_since).transpose()?;
+        let is_wanted = |mutant: &&Mutant| {
+            (self.names.is_empty() || self.names.contains(&mutant.name))
+                && changed.as_ref().is_none_or(|files| files.iter().any(|file| mutant.concerns(file)))
+        };
+        Ok(mutants.iter().filter(is_wanted).skip(self.shard).step_by(self.shards).collect())
+    }
+}
+
+fn files_changed_since(revision: &str) -> Result<Vec<PathBuf>> {
+    let output =
+        Command::new("git").args(["diff", "--name-only", revision, "--"]).current_dir(root()).output()?;
+    ensure!(output.status.success(), "{}", text(&output));
+    Ok(String::from_utf8(output.stdout)?.lines().map(PathBuf::from).collect())
+}
+
+fn main() -> Result<()> {
+    let (selection, manifest) = (Selection::parse(), Manifest::read(root())?);
+    let mutants = selection.choose(&manifest.mutants)?;
+    let copy = Copy::make(selection.shard)?;
+    for check in mutants.iter().map(|mutant| manifest.check_of(mutant)).collect::<Result<BTreeSet<_>>>()? {
+        let output = copy.run(&check)?;
+        ensure!(output.status.success(), "`{}` fails with no bug planted:\n{}", check.run, text(&output));
+        println!("passes with no bug planted: {}", check.run);
     }
     let mut survivors = Vec::new();
     for mutant in &mutants {
-        let check = &checks[&mutant.check];
+        let check = &manifest.check_of(mutant)?;
         let output = copy.run_edited(check, &mutant.edited_files(&copy.0)?)?;
         let said = text(&output);
         match said.lines().rfind(|line| line.contains(&check.caught)).filter(|_| !output.status.success()) {
@@ -54,8 +87,8 @@ fn main() -> Result<()> {
 struct Copy(PathBuf);
 
 impl Copy {
-    fn make() -> Result<Self> {
-        let copy = Self(root().join("target/mutants/tree"));
+    fn make(shard: usize) -> Result<Self> {
+        let copy = Self(root().join(format!("target/mutants/{shard}/tree")));
         let _ = fs::remove_dir_all(&copy.0);
         copy_folder(root(), &copy.0)?;
         Ok(copy)
@@ -111,4 +144,19 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
 
 fn text(output: &Output) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned() + &String::from_utf8_lossy(&output.stdout)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_have_every_mutant_once() {
+        let mutants = Manifest::read(root()).unwrap().mutants;
+        let shard = |shard| {
+            Selection { names: Vec::new(), changed: None, shard, shards: 3 }.choose(&mutants).unwrap()
+        };
+        let names = Vec::from_iter((0..3).flat_map(shard).map(|mutant| &mutant.name));
+        assert_eq!([names.len(), BTreeSet::from_iter(&names).len()], [mutants.len(); 2]);
+    }
 }

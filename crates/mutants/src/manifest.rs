@@ -1,21 +1,23 @@
-//! What `mutants.toml` says.
+//! What the files in `mutants/` say. Each `find` must be in its file exactly once.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+const FOLDER: &str = "crates/mutants/mutants";
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Manifest {
-    pub checks: BTreeMap<String, Check>,
+    checks: BTreeMap<String, Check>,
     pub mutants: Vec<Mutant>,
 }
 
 /// Shell commands, run at the root of the copy.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 #[serde(deny_unknown_fields)]
 pub struct Check {
     pub build: String,
@@ -28,7 +30,13 @@ pub struct Check {
 #[serde(deny_unknown_fields)]
 pub struct Mutant {
     pub name: String,
-    pub check: String,
+    /// The name of the check that catches it, unless it has `test`.
+    check: Option<String>,
+    /// The arguments of the `cargo test` that catches it.
+    test: Option<String>,
+    /// The file that describes it.
+    #[serde(skip)]
+    source: PathBuf,
     edits: Vec<Edit>,
 }
 
@@ -43,16 +51,49 @@ struct Edit {
 impl Manifest {
     /// Fails if any mutant no longer fits the tree.
     pub fn read(root: &Path) -> Result<Self> {
-        let manifest: Self = toml::from_str(&fs::read_to_string(root.join("crates/mutants/mutants.toml"))?)?;
-        for mutant in &manifest.mutants {
-            ensure!(manifest.checks.contains_key(&mutant.check), "{} names an unknown check", mutant.name);
-            mutant.edited_files(root)?;
+        let mut manifest = Self::default();
+        for entry in fs::read_dir(root.join(FOLDER))? {
+            let source = Path::new(FOLDER).join(entry?.file_name());
+            let part: Self = toml::from_str(&fs::read_to_string(root.join(&source))?)
+                .with_context(|| source.display().to_string())?;
+            manifest.checks.extend(part.checks);
+            manifest
+                .mutants
+                .extend(part.mutants.into_iter().map(|mutant| Mutant { source: source.clone(), ..mutant }));
         }
+        manifest.mutants.sort_by(|a, b| a.source.cmp(&b.source));
+        let misfits = manifest
+            .mutants
+            .iter()
+            .filter_map(|mutant| manifest.check_of(mutant).and(mutant.edited_files(root)).err());
+        let misfits = Vec::from_iter(misfits.map(|error| format!("{error:#}")));
+        ensure!(misfits.is_empty(), "{}", misfits.join("\n"));
         Ok(manifest)
+    }
+
+    pub fn check_of(&self, mutant: &Mutant) -> Result<Check> {
+        match (&mutant.check, &mutant.test) {
+            (Some(name), None) => self
+                .checks
+                .get(name)
+                .cloned()
+                .with_context(|| format!("{} names an unknown check", mutant.name)),
+            (None, Some(arguments)) => Ok(Check {
+                build: format!("cargo test --quiet --no-run {arguments}"),
+                run: format!("cargo test --quiet {arguments}"),
+                caught: "--- FAILED".into(),
+            }),
+            _ => bail!("{} needs either a check or a test", mutant.name),
+        }
     }
 }
 
 impl Mutant {
+    /// Whether it is described in `file`, or changes it.
+    pub fn concerns(&self, file: &Path) -> bool {
+        self.source == file || self.edits.iter().any(|edit| edit.file == file)
+    }
+
     /// The new text of each file that it changes.
     pub fn edited_files(&self, root: &Path) -> Result<BTreeMap<PathBuf, String>> {
         let mut files = BTreeMap::new();
@@ -61,7 +102,12 @@ impl Mutant {
             let stale = || format!("the mutant {} no longer fits {}", self.name, file.display());
             let text = text.with_context(stale)?;
             let matches = text.matches(find).count();
-            ensure!(matches == 1, "{}: {find:?} is there {matches} times. Update mutants.toml", stale());
+            ensure!(
+                matches == 1,
+                "{}: {find:?} is there {matches} times. Update {}",
+                stale(),
+                self.source.display()
+            );
             files.insert(file.clone(), text.replace(find, replace));
         }
         Ok(files)
@@ -81,7 +127,13 @@ mod tests {
     fn an_edit_must_match_exactly_once() {
         let fits = |find: &str| {
             let edit = Edit { file: "Cargo.toml".into(), find: find.into(), replace: String::new() };
-            let mutant = Mutant { name: "m".into(), check: "c".into(), edits: vec![edit] };
+            let mutant = Mutant {
+                name: "m".into(),
+                check: None,
+                test: None,
+                source: PathBuf::new(),
+                edits: vec![edit],
+            };
             mutant.edited_files(crate::root()).is_ok()
         };
         assert_eq!(["no such text", "[workspace]", "workspace"].map(fits), [false, true, false]);
