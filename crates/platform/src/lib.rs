@@ -24,6 +24,7 @@ mod real_disk;
 mod task;
 mod time_slices;
 mod tls_layer;
+mod token_bucket;
 mod wakefulness;
 
 pub use backoff::Backoff;
@@ -38,4 +39,5 @@ pub use real_disk::RealDisk;
 pub use task::Task;
 pub use time_slices::{TimeShare, TimeSlices};
 pub use tls_layer::{Caller, TlsLayer};
+pub use token_bucket::TokenBucket;
 pub use wakefulness::note_waking;
