@@ -127,7 +127,8 @@ impl Stream {
                     ListSegments { relayed: route.direct, container, stream: self.id(), name, after };
                 hosts.await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
             };
-            let page = retry_query(&hosts.env, hosts.settings.call_deadline, list).await?;
+            let page =
+                retry_query(hosts.retries(Some(container)), hosts.settings.call_deadline, list).await?;
             segments.extend(&page);
             if page.len() < MAX_CALL_ITEMS {
                 return Ok(segments);

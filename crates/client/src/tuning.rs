@@ -2,6 +2,19 @@
 
 use std::time::Duration;
 
+// The budget for everything beyond first tries. A token pays for one small request.
+
+/// How many tokens a client can save up. That is enough to follow a failover without waiting for any.
+pub const BUDGET_TOKENS: u32 = 20;
+/// Time adds a token this often. That is about a quarter of what a card terminal sends when all is well.
+pub const BUDGET_FLOOR_INTERVAL: Duration = Duration::from_millis(500);
+/// A store that is slow but moving is thus sent at most an eighth more requests, beyond the floor.
+pub const TOKENS_PER_SUCCESS: f64 = 0.125;
+/// How far the most urgent requests may overdraw the budget.
+pub const BUDGET_OVERDRAFT: f64 = 8.0;
+/// A connection costs more packets than a request, and a handshake. At a higher price, the floor would mend too slowly.
+pub const DIAL_TOKENS: f64 = 2.0;
+
 // Health and routes.
 
 /// A request that has waited this long has the routes watched. It is above the p99 of a healthy cluster, and well
@@ -18,8 +31,8 @@ pub const SLOW_PING: Duration = Duration::from_millis(250);
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Slowness or throttling that has not been seen again for this long is over. A host that is avoided sends no news of that.
 pub const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
-/// Requests that keep failing by the same routes have another address asked after this many timeouts, which a failover
-/// does not last, and then ever more seldom, down to once in the second number of them.
+/// Requests that keep failing by the same routes have another address asked after this many timeouts or longest pauses,
+/// which a failover does not last, and then ever more seldom, down to once in the second number of them.
 pub const SEARCH_PAUSE_TIMEOUTS: (u32, u32) = (2, 16);
 /// So many hosts that have left the routes are remembered, since one may be back when no other can be reached.
 pub const FORMER_HOSTS: usize = 8;
@@ -29,14 +42,21 @@ pub const STALE_AFTER: Duration = Duration::from_secs(30);
 pub const MAX_TIMEOUT_FACTOR: u32 = 8;
 /// Two hosts may be sick at once. So this many get a watch or a copy of a commit request, or are compared for lateness.
 pub const HOSTS_CONSULTED: usize = 3;
-/// So many writes or enquiries in a row must be lost before a host's datagrams go by a connection, at three times the packets.
+/// So many writes in a row must be lost before a host's datagrams go by a connection, at three times the packets.
 pub const DATAGRAM_TRIES: u32 = 3;
 /// A firewall that drops datagrams will do so for good, so probing it must cost next to nothing.
 pub const LONGEST_DATAGRAM_PROBE_PAUSE: Duration = Duration::from_secs(64);
-/// How many enquiries may be saved up, for the answers that are lost when a host clears a long backlog at once.
-pub const ENQUIRY_BURST: u32 = 16;
-/// So many answers earn an enquiry, so a store that is slow but moving is sent at most a quarter more packets.
-pub const ANSWERS_PER_ENQUIRY: u32 = 4;
+/// Two enquiries that are this far apart are not lost for the same passing reason.
+pub const ENQUIRY_SPACING: Duration = Duration::from_millis(150);
+/// A wait gets another watch each time it has lasted this much longer, so it has three before a frozen host is replaced.
+pub const FURTHER_WATCH_AFTER: Duration = Duration::from_millis(75);
+/// A watch lasts at least this long, which a failover does not.
+pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
+/// How often a request that waits looks whether a reply is arriving only in part. Looking sends nothing.
+pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Of the clients that have no datagrams to test an owner with, those of about this many gateways may dial it when
+/// their relay fails. So it gets a few times its usual connections at most, however large the cluster is.
+pub const GATEWAYS_BYPASSED: f64 = 4.0;
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
 pub const MAX_UNANSWERED_DATAGRAMS: usize = 256;
 /// Traffic to one container is worth a socket to its owner from this rate on.
@@ -48,11 +68,22 @@ pub const CALL_WORTH_BYTES: usize = 16 << 10;
 
 /// The first pause after a failure. It is about how far apart hosts hear of a move.
 pub const SHORTEST_RETRY_PAUSE: Duration = Duration::from_millis(4);
-/// The longest pause between tries of a call or a subscription. No change of routes tells of a new controller, so a
-/// failover of the controller costs up to this much more.
-pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// The same for appends to a failing container. Tens of thousands of clients may be sending those.
-pub const LONGEST_APPEND_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Pauses grow fourfold up to this, and from then on are half the trouble's age.
+pub const SETTLED_RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Trouble that is younger than this may overdraw the budget. That covers the first three retries.
+pub const FRESH_TROUBLE: Duration = Duration::from_millis(50);
+/// All of a cluster's clients converge on the one host that is in trouble. So the longest pause between tries grows by
+/// this for each host, which keeps that host's load about the same in a cluster of any size.
+pub const LONGEST_PAUSE_PER_HOST: Duration = Duration::from_millis(250);
+/// The limits of that longest pause.
+pub const LONGEST_PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+/// While no controller leads, a gateway holds each call for this long, and sends it on as soon as one does. So the next
+/// try follows at once, and it reaches only the gateway.
+pub const LEADERLESS_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Clients that have waited long for a container return to its new owner within this share of their wait.
+pub const RETURN_SPREAD_DIVISOR: u32 = 8;
+/// A flush that waits looks at least this often whether a container is late. Looking sends nothing.
+pub const LONGEST_LATE_CHECK_PAUSE: Duration = Duration::from_millis(100);
 /// How often an operator's call asks how a drain is getting on. Each question has the controller survey the logs.
 pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A write's deadline is checked this often, since each check looks at every writer.
@@ -142,8 +173,6 @@ pub const FULL_BATCH_BYTES: usize = 256 << 10;
 pub const MIN_READ_WINDOW_BYTES: u32 = 8 << 10;
 /// Enough to keep one connection full.
 pub const MAX_READ_WINDOW_BYTES: u32 = 4 << 20;
-/// A gateway's reader pauses between tries as long again for each so many places, which bounds the tries of all together.
-pub const PLACES_PER_RETRY_PAUSE: usize = 32;
 /// Long enough for a runtime to look at its sockets, and to run what they wake.
 pub const PAUSE_FOR_HEARTBEATS: Duration = Duration::from_millis(1);
 /// A stage may be blocking the thread that sends its heartbeats, so this many batches fit in the member's timeout.

@@ -207,7 +207,7 @@ impl<'a> Scene<'a> {
                     .map(drop)
             }
             2 if caller.dice.pick(&[true, false]) => caller.call(GetRoutes).await.map(drop),
-            2 => caller.call(WatchRoutes { known: 0, wait: true }).await.map(drop),
+            2 => caller.call(WatchRoutes { known: 0, wait_ms: 2000 }).await.map(drop),
             3 | 4 => {
                 let (from, until) = (Offset(0), caller.dice.pick(&[None, Some(Offset(56))]));
                 let ticks = until.map(|until| Ticks { next_in_ms: from.0 as u32, every_ms: until.0 as u32 });

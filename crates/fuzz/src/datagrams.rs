@@ -50,7 +50,7 @@ pub fn datagrams(mut dice: Dice) {
                 4 => Datagram::Held(id),
                 0 => Datagram::Probe(id),
                 1 => Datagram::Answer(answer.clone()),
-                5 => Datagram::WatchRoutes { id, cluster, known_routes: 0 },
+                5 => Datagram::WatchRoutes { id, cluster, known_routes: 0, wait_ms: 2000 },
                 _ => Datagram::Write { id, cluster, known_routes: 0, appends },
             };
             let bytes = dice.bend(datagram).encode(&vec![events; count]).unwrap_or_default();

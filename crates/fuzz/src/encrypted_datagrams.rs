@@ -36,7 +36,7 @@ pub fn encrypted_datagrams(mut dice: Dice) {
             let datagram = match dice.below(8) {
                 5 => {
                     let (id, known_routes) = (DatagramId(dice.edge()), dice.edge());
-                    Datagram::WatchRoutes { id, cluster: deployment.cluster.id, known_routes }
+                    Datagram::WatchRoutes { id, cluster: deployment.cluster.id, known_routes, wait_ms: 2000 }
                 }
                 6 => Datagram::Probe(DatagramId(dice.edge())),
                 7 => Datagram::Enquiry(DatagramId(dice.edge())),

@@ -64,6 +64,9 @@ impl Host {
             }
             EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes.get(&self.env)),
             EventsCall::WatchRoutes(watch) => self.env.spawn(self.clone().watch_routes(watch)).detach(),
+            EventsCall::CheckLeader(Inbound { responder, .. }) => {
+                self.answer(responder, |host| async move { host.forwarder.check_leader(&host.env).await })
+            }
             EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
                 Some(tickets) => responder.finish(tickets.issue(request.token)),
                 None => responder

@@ -58,6 +58,15 @@ pub const RELAY_LEADS_PER_BEAT: u32 = 4;
 pub const MAX_RELAY_LANE_BYTES: u64 = 8 << 20;
 /// While its lanes are full, a relay still takes appends that are within their share, up to this many times its limit.
 pub const RELAY_OVERDRAFT: u64 = 4;
+/// How long a client's call waits here for a controller to lead. It is well under a client's timeout, since it may be
+/// this host that is cut off, and the client leaves it only after errors.
+pub const LEADER_AWAITED_FOR: Duration = Duration::from_millis(500);
+/// The shortest and longest pause between probes of the leader while calls wait. A failover takes up to the longest more.
+pub const LEADER_PROBE_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(80));
+/// A container that has refused no datagram for this long, and for as long as it had been refusing them, has recovered.
+pub const REFUSALS_REMEMBERED_FOR: Duration = Duration::from_secs(1);
+/// A client can name any container, so the refusals of only so many are timed.
+pub const MAX_REFUSING_CONTAINERS: usize = 256;
 /// A relay checks its link to each other host once in a timeout, but in a large cluster only one link in this time.
 pub const LEAST_LINK_CHECK_PAUSE: Duration = Duration::from_millis(100);
 /// It goes on calling a silent host for this long after that was declared down. One that returns may get containers at once.

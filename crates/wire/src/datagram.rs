@@ -54,7 +54,7 @@ pub enum Datagram {
         appends: Vec<Append>,
     },
     Answer(Answer),
-    /// Asks after a write that is slow. A host that is still to answer it says [`Datagram::Held`].
+    /// Asks after a write that is slow, or after a watch. A host that is still to answer it says [`Datagram::Held`].
     Enquiry(DatagramId),
     Held(DatagramId),
     /// The write or its answer has been lost.
@@ -64,6 +64,7 @@ pub enum Datagram {
         id: DatagramId,
         cluster: ClusterId,
         known_routes: u64,
+        wait_ms: u16,
     },
 }
 
@@ -73,6 +74,9 @@ pub struct Answer {
     pub cluster: ClusterId,
     /// How long the host took. The rest of the wait was the round trip.
     pub held_ms: u32,
+    /// If the write was refused, for how long its container has served none. Every client then pauses as if it had been
+    /// trying all that time.
+    pub refusing_for_ms: u32,
     pub routes_version: u64,
     /// Since the sender's version, if that is older. So routes spread with no packets of their own.
     pub route_changes: Option<RouteChanges>,

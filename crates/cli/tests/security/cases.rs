@@ -4,8 +4,9 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket, IdentifySegment,
-    ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write, WriterChange,
+    Append, ChangeWriter, CheckLeader, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket,
+    IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write,
+    WriterChange,
 };
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
@@ -197,7 +198,8 @@ impl Scene {
             ),
             (Request::of(GetRoutes), Holder::ALL),
             (Request::of(GetTicket::default()), Holder::ALL),
-            (Request::of(WatchRoutes { known: 0, wait: true }), Holder::ALL),
+            (Request::of(WatchRoutes { known: 0, wait_ms: 2000 }), Holder::ALL),
+            (Request::of(CheckLeader), Holder::ALL),
         ]
     }
 

@@ -38,9 +38,11 @@ pub struct LookedUp {
 impl Named {
     /// Waits for as long as it takes.
     pub(super) async fn look_up(&self, Lookup { term, numbers, places }: Lookup) -> Result<LookedUp> {
-        let (env, numbers) = (&self.name.hosts().env, &numbers);
-        env.count("named_writer_looked_up");
-        let ask = |&(place, since)| retry_query(env, None, move || self.find_in(place, numbers, since));
+        let (hosts, numbers) = (self.name.hosts(), &numbers);
+        hosts.env.count("named_writer_looked_up");
+        let ask = |&(place @ (container, _), since)| {
+            retry_query(hosts.retries(Some(container)), None, move || self.find_in(place, numbers, since))
+        };
         let answers = try_join_all(places.iter().map(ask).collect::<Vec<_>>()).await?;
         let with_use = |(index, &number): (usize, _)| (number, answers.iter().any(|found| found.used[index]));
         let pages =

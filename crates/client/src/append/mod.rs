@@ -7,6 +7,7 @@
 mod forgotten;
 mod lookup;
 mod map_cache;
+mod pauses;
 mod registration;
 mod send_windows;
 mod sender;
@@ -23,7 +24,7 @@ use crate::transport::StoreClock;
 pub use lookup::{LookedUp, Lookup, Searched};
 pub use map_cache::{Layout, SegmentMapCache};
 pub use registration::{Name, Named};
-pub use send_windows::{SendLimit, SendWindows};
+pub use send_windows::{Probing, SendLimit, SendWindows};
 pub use sender::AppendSender;
 pub use stored::{Number, Stored};
 pub use term::Bid;
@@ -44,8 +45,7 @@ pub trait Appender: Send + 'static {
         None
     }
     fn set_clock(&mut self, _container: ContainerId, _clock: StoreClock) {}
-    /// Containers that were failing may have new owners, which are worth trying at once.
-    fn on_routes_changed(&mut self, now: Instant);
+    fn probing(&mut self) -> &mut dyn Probing;
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;
     fn adopt(&mut self, now: Instant, layout: Layout);

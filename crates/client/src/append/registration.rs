@@ -82,9 +82,11 @@ impl Name {
     pub async fn forget(&self, through: Option<WriterGeneration>) -> Result<()> {
         let next = self.query(|| self.registration(self.primary)).await?.next_generation();
         let before = through.filter(|through| *through < next).map_or(next, WriterGeneration::next);
-        let forget_at = |place| {
-            let Hosts { env, settings, .. } = &**self.hosts();
-            retry(env, settings.call_deadline, move || self.change(place, WriterChange::Forget { before }))
+        let forget_at = |place: Place| {
+            let hosts = self.hosts();
+            retry(hosts.retries(Some(place.0)), hosts.settings.call_deadline, move || {
+                self.change(place, WriterChange::Forget { before })
+            })
         };
         forget_at(self.primary).await?;
         // It is asked only now, so that it has every container that the writer can have registered with.
@@ -133,8 +135,9 @@ impl Name {
     }
 
     async fn query<T, F: Future<Output = Result<T>>>(&self, request: impl FnMut() -> F) -> Result<T> {
-        let Hosts { env, settings, waits, .. } = &**self.hosts();
-        waits.watch(Awaited::Writes, |_| true, retry_query(env, settings.call_deadline, request)).await
+        let (Hosts { settings, waits, .. }, retries) =
+            (&**self.hosts(), self.hosts().retries(Some(self.primary.0)));
+        waits.watch(Awaited::Writes, |_| true, retry_query(retries, settings.call_deadline, request)).await
     }
 
     pub(super) fn hosts(&self) -> &Arc<Hosts> {
@@ -181,14 +184,16 @@ impl Named {
     ) -> Result<()> {
         let (name, change) =
             (&self.name, WriterChange::Flushed { generation: self.generation, opening, through, used });
-        let Hosts { env, settings, waits, .. } = &**name.hosts();
+        let Hosts { settings, waits, .. } = &**name.hosts();
         crowded.retain(|container, _| !is_divided || *container != name.primary.0);
         let relieve = join_all(crowded.into_iter().map(|place| name.change(place, change)));
         if !is_divided {
             relieve.await;
             return Ok(());
         }
-        let record = retry_query(env, settings.write_deadline, || name.change(name.primary, change));
+        let record = retry_query(name.hosts().retries(Some(name.primary.0)), settings.write_deadline, || {
+            name.change(name.primary, change)
+        });
         match join(waits.watch(Awaited::Writes, |_| true, record), relieve).await.0 {
             // A deleted stream has no numbers left to guard, and neither has a generation that is over.
             Ok(_) | Err(Error::NotFound(_)) => Ok(()),
@@ -214,14 +219,20 @@ impl Named {
         current: &Layout,
         deadline: Option<Duration>,
     ) -> Result<Stored> {
-        let (env, containers) = (&self.name.hosts().env, by_container(history.segments.clone()));
+        let (hosts, containers) = (self.name.hosts(), by_container(history.segments.clone()));
         let asks = containers.values().flat_map(|all| all.chunks(MAX_CALL_ITEMS)).map(|segments| {
-            retry_query(env, deadline, move || self.marks_in(segments[0].container, segments, current))
+            let container = segments[0].container;
+            retry_query(hosts.retries(Some(container)), deadline, move || {
+                self.marks_in(container, segments, current)
+            })
         });
         let found = try_join_all(asks.collect::<Vec<_>>()).await?;
         if found.iter().any(Option::is_none) {
             // It may have no marks there only because they have just been dropped.
-            retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
+            retry_query(hosts.retries(Some(self.name.primary.0)), deadline, || {
+                self.name.require_current(self.generation)
+            })
+            .await?;
         }
         Ok(Stored::new(&Vec::from_iter(found.into_iter().flatten()), history))
     }

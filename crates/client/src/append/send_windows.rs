@@ -1,9 +1,9 @@
 //! Decides when lanes may send.
 //!
 //! While a container fails, its lanes are held, and only a *probe* goes out: a copy of one small append, and one at a
-//! time. The pause between probes grows with the trouble's age. Once one is taken, or the routes change, the lanes take
-//! turns within a window that doubles with each round trip. So a host that is throttling is not sent the whole backlog
-//! for each little that it can take. The lane that has waited longest goes first, so none starves.
+//! time. The sender pauses between probes. Once one is taken, or the container has moved, the lanes take turns within a
+//! window that doubles with each round trip. So a host that is throttling is not sent the whole backlog for each little
+//! that it can take. The lane that has waited longest goes first, so none starves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -12,7 +12,14 @@ use anabranch_model::ContainerId;
 use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 
 use super::InFlightAppend;
-use crate::tuning::{LONGEST_APPEND_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
+use crate::transport::Resume;
+
+/// How the sender paces the probes of containers that fail.
+pub trait Probing {
+    /// Holds back the probe that is due, if one is, and gives since when the container has been failing.
+    fn pause(&mut self, container: ContainerId) -> Option<Instant>;
+    fn resume(&mut self, container: ContainerId, why: Resume, now: Instant);
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SendLimit {
@@ -49,7 +56,7 @@ impl<L: Copy + Ord> Held<L> {
 }
 
 enum Gate {
-    /// `next_probe` is `None` while one is unanswered.
+    /// `next_probe` is `None` while one is unanswered, and during the pause after that.
     Shut {
         since: Instant,
         next_probe: Option<Instant>,
@@ -63,8 +70,7 @@ enum Gate {
 
 impl Gate {
     fn shut(since: Instant, now: Instant) -> Self {
-        let pause = ((now - since) / 2).clamp(SHORTEST_RETRY_PAUSE, LONGEST_APPEND_RETRY_PAUSE);
-        Self::Shut { since, next_probe: Some(now + pause) }
+        Self::Shut { since, next_probe: Some(now) }
     }
 
     fn ajar(now: Instant) -> Self {
@@ -136,12 +142,6 @@ impl<L: Copy + Ord> SendWindows<L> {
         }
     }
 
-    /// Lets the lanes of every container that has been failing try again.
-    pub fn reopen(&mut self, now: Instant) {
-        let shut = self.held.values_mut().filter(|held| matches!(held.gate, Gate::Shut { .. }));
-        shut.for_each(|held| held.gate = Gate::ajar(now));
-    }
-
     /// Notes an answer. `served` says that it came from a container that is taking appends.
     pub fn answered(&mut self, ticket: InFlightAppend, served: bool, now: Instant) {
         let Some(Held { gate, .. }) = self.held.get_mut(&ticket.append.container) else { return };
@@ -181,6 +181,21 @@ impl<L: Copy + Ord> SendWindows<L> {
             }
             true
         });
+    }
+}
+
+impl<L> Probing for SendWindows<L> {
+    fn pause(&mut self, container: ContainerId) -> Option<Instant> {
+        let Gate::Shut { since, next_probe } = &mut self.held.get_mut(&container)?.gate else { return None };
+        next_probe.take().map(|_| *since)
+    }
+
+    fn resume(&mut self, container: ContainerId, why: Resume, now: Instant) {
+        if let Some(Held { gate, .. }) = self.held.get_mut(&container)
+            && let Gate::Shut { since, .. } = *gate
+        {
+            *gate = if why == Resume::Moved { Gate::ajar(now) } else { Gate::shut(since, now) };
+        }
     }
 }
 
@@ -227,20 +242,18 @@ mod tests {
     }
 
     #[test]
-    fn a_probe_waits_for_the_last_and_those_that_are_refused_become_rare() {
-        let probes_in_a_second = |is_answered| {
-            let (mut send_windows, start, mut probes) = (SendWindows::new(), some_instant(), 0);
-            send_windows.enqueue(CONTAINER, 'a', start);
-            send_windows.shut(CONTAINER, start);
-            while let Some(now) = send_windows.due().filter(|due| *due < start + SECOND) {
-                probes += turns(&mut send_windows, now).len();
-                if is_answered {
-                    send_windows.answered(ticket(None), false, now);
-                }
-            }
-            probes
-        };
-        assert_eq!([false, true].map(probes_in_a_second), [1, 13]);
+    fn a_probe_waits_for_the_answer_to_the_last_and_then_for_the_end_of_its_pause() {
+        let (mut windows, start) = (SendWindows::new(), some_instant());
+        windows.enqueue(CONTAINER, 'a', start);
+        windows.shut(CONTAINER, start);
+        for now in (1..4).map(|turn| start + SECOND * turn) {
+            assert_eq!((windows.pause(CONTAINER), windows.due()), (Some(start), None));
+            windows.resume(ContainerId(1), Resume::Moved, now);
+            assert_eq!(turns(&mut windows, now), "");
+            windows.resume(CONTAINER, Resume::Retry, now);
+            assert_eq!((turns(&mut windows, now), windows.due()), ("a".into(), None));
+            windows.answered(ticket(None), false, now);
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, Error, Result};
+use anabranch_model::{ContainerId, Epoch, Error, Result};
 use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Term, Write, Written};
 use anabranch_wire::rpc::Peer;
 use bytes::Bytes;
@@ -17,13 +17,13 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use super::pauses::Pauses;
 use super::term::Contention;
 use super::{
     Appender, InFlightAppend, Layout, LookedUp, Named, OutgoingAppend, SegmentMapCache, Stored, forgotten,
     is_throttled,
 };
-use crate::transport::StoreClock;
-use crate::transport::{Answer, Awaited, Need, Wait};
+use crate::transport::{Answer, Awaited, Need, Purpose, Resume, Sent, StoreClock, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
 pub struct AppendSender<A> {
@@ -41,12 +41,6 @@ struct State<A> {
 }
 
 type Flight = BoxFuture<'static, (Vec<InFlightAppend>, Sent, Result<Written>)>;
-
-#[derive(Clone, Copy)]
-struct Sent {
-    at: Instant,
-    routes_version: u64,
-}
 
 impl<A: Appender> AppendSender<A> {
     pub fn new(map_cache: &Arc<SegmentMapCache>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
@@ -111,7 +105,7 @@ impl<A: Appender> AppendSender<A> {
     async fn drive(&self) {
         let hosts = &self.map_cache.hosts;
         let mut flights = FuturesUnordered::new();
-        let (mut later_layout, mut later_routes) = (Fuse::terminated(), Fuse::terminated());
+        let (mut later_layout, mut pauses) = (Fuse::terminated(), Pauses::default());
         let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
         let (mut takeover, mut contention) = (Fuse::terminated(), Contention::default());
         let mut looked_up = Fuse::terminated();
@@ -123,7 +117,9 @@ impl<A: Appender> AppendSender<A> {
                 self.enforce_deadline(now);
                 check_at = next_check(now);
             }
-            let Some((outgoing_appends, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
+            let Some((outgoing_appends, due, outdated)) = self.turn(now, flights.is_empty(), &pauses) else {
+                return;
+            };
             self.send(now, outgoing_appends, &mut flights);
             if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
                 later_layout = self.map_cache.layout_after(epoch, self.named.as_deref()).boxed().fuse();
@@ -152,10 +148,17 @@ impl<A: Appender> AppendSender<A> {
                     self.begin_term(begun);
                 }
                 found = &mut looked_up => self.note_looked_up(found),
-                () = &mut later_routes => self.state.lock().appender.on_routes_changed(hosts.env.now()),
+                Some((container, why)) = pauses.next() => {
+                    self.state.lock().appender.probing().resume(container, why, hosts.env.now());
+                    if why == Resume::Retry {
+                        // The probe may get stuck at a relay.
+                        pauses.set(container, hosts.await_move(container, hosts.routes_version()));
+                    }
+                }
                 Some((tickets, sent, reply)) = flights.next() => {
-                    if self.answer(tickets, sent.at, reply) {
-                        later_routes = hosts.routes_after(sent.routes_version).boxed().fuse();
+                    if let Some((container, since)) = self.answer(tickets, sent.at, reply) {
+                        let retry = Purpose::Retry(Some(container));
+                        pauses.set(container, hosts.await_retry(retry, since, sent, Duration::MAX));
                     }
                 }
                 () = self.nudge.notified() => {}
@@ -169,11 +172,17 @@ impl<A: Appender> AppendSender<A> {
         &self,
         now: Instant,
         all_landed: bool,
+        pauses: &Pauses,
     ) -> Option<(Vec<OutgoingAppend>, Option<Instant>, Option<Epoch>)> {
         let mut state = self.state.lock();
         self.progress.notify_waiters();
         state.running = !(all_landed && state.appender.is_idle());
         let State { appender, running, .. } = &mut *state;
+        if !*running {
+            pauses
+                .containers()
+                .for_each(|container| appender.probing().resume(container, Resume::Retry, now));
+        }
         let hosts = &self.map_cache.hosts;
         appender.detour(now, &mut |slow, waited| {
             hosts.holder_instead_of(slow, waited).inspect(|_| hosts.env.count("shadow_detoured"))
@@ -244,8 +253,13 @@ impl<A: Appender> AppendSender<A> {
         })
     }
 
-    /// Returns whether any append failed.
-    fn answer(&self, tickets: Vec<InFlightAppend>, sent: Instant, reply: Result<Written>) -> bool {
+    /// If the container must now have a pause, returns it, and since when it has been failing.
+    fn answer(
+        &self,
+        tickets: Vec<InFlightAppend>,
+        sent: Instant,
+        reply: Result<Written>,
+    ) -> Option<(ContainerId, Instant)> {
         let env = &self.map_cache.hosts.env;
         let now = env.now();
         // A failure brings no stamp, and the last may be from a clock that has since been put right.
@@ -266,20 +280,26 @@ impl<A: Appender> AppendSender<A> {
             Err(error) => vec![Outcome::Failed(error); tickets.len()],
         };
         let error = outcomes.iter().find_map(failure);
-        let has_failed = error.is_some();
+        let (container, budget) = (tickets[0].append.container, &self.map_cache.hosts.budget);
         if let Some(error) = error {
             env.count("client_append_failed");
             state.last_error = Some(error.clone());
+        } else if !outcomes.contains(&Outcome::Stale) {
+            budget.on_success();
+            if tickets[0].pass.is_none() {
+                budget.refund(Purpose::Retry(Some(container)));
+            }
         }
         for (ticket, outcome) in tickets.into_iter().zip(outcomes) {
             state.appender.answer(now, ticket, outcome);
         }
-        let errand = state.appender.take_errand();
+        let (errand, failing_since) =
+            (state.appender.take_errand(), state.appender.probing().pause(container));
         drop(state);
         if let Some(errand) = errand {
             errand();
         }
-        has_failed
+        failing_since.map(|since| (container, since))
     }
 
     fn adopt(&self, layout: Result<Layout>) {

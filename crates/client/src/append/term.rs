@@ -134,7 +134,7 @@ impl Named {
     async fn fence(&self, place: Place, term: Term) -> Result<(ContainerId, Registration)> {
         let (name, generation) = (&self.name, self.generation);
         let fence = || name.change(place, WriterChange::Fence { generation, term });
-        let found = retry_query(&name.hosts().env, None, fence).await?;
+        let found = retry_query(name.hosts().retries(Some(place.0)), None, fence).await?;
         (found.generation == Some(generation)).then_some((place.0, found)).ok_or(Error::WriterForgotten)
     }
 

@@ -21,7 +21,7 @@ pub use allowance::{Allowance, Room};
 use cursor::{Cursor, Leg};
 use subscription::{Subscription, Tag, VerifiedDelivery};
 
-use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES, PLACES_PER_RETRY_PAUSE};
+use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES};
 
 #[derive(Clone, Debug, Default)]
 pub enum Start {
@@ -309,8 +309,7 @@ impl Reader {
         self.serial += 1;
         let (hosts, tag) = (self.stream.hosts(), Tag { range: leg.from.range, serial: self.serial });
         let (linger_ms, clock, verified_deliveries) = (self.linger_ms, self.clock, self.sender.clone());
-        let (allowance, places) = (self.allowance.clone(), self.cursor.position().places.len());
-        let pause_factor = allowance.as_ref().map_or(1, |_| 1 + (places / PLACES_PER_RETRY_PAUSE) as u32);
+        let allowance = self.allowance.clone();
         let subscription = Subscription {
             hosts: hosts.clone(),
             stream: self.stream.id(),
@@ -320,7 +319,7 @@ impl Reader {
             clock,
             window_bytes,
             allowance,
-            pause_factor,
+            usual_gap: Duration::ZERO,
             verified_deliveries,
         };
         Running { leg, tag, _task: hosts.env.spawn(subscription.run()) }

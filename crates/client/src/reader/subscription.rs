@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment, StreamId};
-use anabranch_platform::Backoff;
+
 use anabranch_wire::calls::control::GetSuccessors;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::Replies;
@@ -19,8 +19,8 @@ use tokio::sync::mpsc;
 use super::StoredEvent;
 use super::allowance::{Allowance, keep_in};
 use super::cursor::Leg;
-use crate::transport::{Awaited, Hosts, Need, Route, Wait};
-use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
+use crate::transport::{Awaited, Hosts, Need, Purpose, Retries, RetryPolicy, Route, Wait};
+
 use crate::worker::TickClock;
 
 /// A delivery that has been checked.
@@ -49,8 +49,8 @@ pub struct Subscription {
     pub clock: Option<TickClock>,
     pub window_bytes: u32,
     pub allowance: Option<Arc<dyn Allowance>>,
-    /// How many times longer than usual it pauses between tries.
-    pub pause_factor: u32,
+    /// How long deliveries have lately been apart, at most.
+    pub usual_gap: Duration,
     pub verified_deliveries: mpsc::Sender<(Tag, Result<VerifiedDelivery>)>,
 }
 
@@ -62,14 +62,14 @@ impl Subscription {
     }
 
     async fn follow_to_the_end(mut self, failing_since: &Mutex<Option<Instant>>) {
-        let (hosts, factor) = (self.hosts.clone(), self.pause_factor);
-        let mut backoff = Backoff::new(SHORTEST_RETRY_PAUSE * factor, LONGEST_RETRY_PAUSE * factor);
+        let hosts = self.hosts.clone();
+        let mut retries = hosts.retries_for(Purpose::Resubscription(self.leg.from.segment.container));
         loop {
-            let (from, version) = (self.leg.from, hosts.routes_version());
+            let from = self.leg.from;
             let followed = tokio::select! {
                 biased;
                 followed = self.follow() => followed,
-                never = notice_recovery(&hosts, from, failing_since) => match never {},
+                never = notice_recovery(&hosts, from, &mut retries, failing_since) => match never {},
             };
             let followed = match followed {
                 Err(Error::NotFound(_)) => self.pass_forgotten_segment().await,
@@ -80,13 +80,17 @@ impl Subscription {
                 Err(error) if error.is_refusal() => {
                     return drop(self.verified_deliveries.send((self.tag, Err(error))).await);
                 }
-                Err(_) if self.leg.from.offset > from.offset => backoff.reset(),
-                Err(_) => _ = failing_since.lock().get_or_insert(hosts.env.now()),
+                Err(error) => {
+                    if self.leg.from.offset > from.offset {
+                        retries.start_afresh();
+                    } else {
+                        failing_since.lock().get_or_insert(hosts.env.now());
+                    }
+                    retries.pause(&error).await;
+                }
             }
             hosts.env.count("client_resubscribed");
-            if hosts.pause_unless_moved(backoff.next_pause(&hosts.env), version).await {
-                backoff.reset();
-            }
+            self.usual_gap = Duration::ZERO;
         }
     }
 
@@ -154,14 +158,23 @@ impl Subscription {
         let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
         let request =
             Subscribe { relayed, container, segment, range, from, until, linger_ms, ticks, preview };
-        let replies = route.peer.subscribe(&request, self.window_bytes);
+        let replies = route.peer.subscribe_at_leisure(&request, self.window_bytes);
         Ok((route, replies))
     }
 
-    async fn next_reply(&self, route: &Route, replies: &mut Replies<Subscribe>) -> Result<(Delivery, Bytes)> {
+    /// A stream that goes quiet for much longer than it has lately has its connection checked, once.
+    async fn next_reply(
+        &mut self,
+        route: &Route,
+        replies: &mut Replies<Subscribe>,
+    ) -> Result<(Delivery, Bytes)> {
         let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));
         let reply = async { replies.next().await.unwrap_or_else(ended_early) };
-        self.hosts.await_reply(route, Wait::Expected, reply).await
+        let began = self.hosts.env.now();
+        let reply = self.hosts.await_reply(route, Wait::Expected(2 * self.usual_gap), reply).await?;
+        self.usual_gap = (self.hosts.env.now() - began).max(self.usual_gap * 7 / 8);
+        self.hosts.budget.on_success();
+        Ok(reply)
     }
 
     /// Breaks if the leg has ended, or the reader has gone.
@@ -177,15 +190,22 @@ impl Subscription {
 }
 
 /// A quiet stream sends nothing, so this asks for an empty stretch, which a host that serves it answers at once.
+///
+/// That answer refunds the try, so that the container's other subscriptions need not wait for the budget. The trouble
+/// counts as over only if the subscription then lasts for a timeout, since its reads may still fail.
 async fn notice_recovery(
     hosts: &Arc<Hosts>,
     from: Place,
+    retries: &mut Retries<'_>,
     failing_since: &Mutex<Option<Instant>>,
 ) -> Infallible {
     let Place { segment: Segment { id: segment, container, .. }, range, offset: from } = from;
-    while failing_since.lock().is_some() {
-        hosts.env.sleep(hosts.settings.patience).await;
-        let Ok(Route { peer, direct: relayed, .. }) = hosts.route(Need::Owner(container)) else { continue };
+    while failing_since.lock().is_some() || retries.is_retrying() {
+        let settled = hosts.env.sleep(hosts.settings.patience);
+        let Ok(Route { peer, direct: relayed, .. }) = hosts.route(Need::Owner(container)) else {
+            settled.await;
+            continue;
+        };
         let request = Subscribe {
             relayed,
             container,
@@ -197,7 +217,13 @@ async fn notice_recovery(
             ticks: None,
             preview: false,
         };
-        if let Some(Ok(_)) = peer.subscribe(&request, 1).next().await {
+        let is_served = matches!(peer.subscribe(&request, 1).next().await, Some(Ok(_)));
+        if is_served && retries.is_retrying() {
+            hosts.budget.refund(Purpose::Resubscription(container));
+        }
+        settled.await;
+        if is_served {
+            retries.start_afresh();
             *failing_since.lock() = None;
         }
     }

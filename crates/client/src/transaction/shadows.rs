@@ -21,11 +21,11 @@ use bytes::Bytes;
 use super::lane::{Lane, MOST_DETOURS, Part};
 use super::pacing::Pacing;
 use crate::append::{
-    Appender, FindHolder, InFlightAppend, Layout, OutgoingAppend, SendLimit, SendWindows, is_throttled,
-    smaller_append_bytes,
+    Appender, FindHolder, InFlightAppend, Layout, OutgoingAppend, Probing, SendLimit, SendWindows,
+    is_throttled, smaller_append_bytes,
 };
 use crate::tuning::{
-    FEW_APPENDS, LATE_FLOOR, LONGEST_RETRY_PAUSE, MAX_GATHERED_BYTES, MAX_HELD_UP, MAX_UNSENT_BYTES,
+    FEW_APPENDS, LATE_FLOOR, LONGEST_LATE_CHECK_PAUSE, MAX_GATHERED_BYTES, MAX_HELD_UP, MAX_UNSENT_BYTES,
     MOST_EXTENDED_IN_CROWD_BYTES, MOST_EXTENSIONS, SCOUTING_TIME, SHORTEST_RETRY_PAUSE, SMALL_APPEND_BYTES,
     WRITE_DETOUR_FACTOR,
 };
@@ -326,7 +326,7 @@ impl Appender for Shadows {
             return;
         }
         self.late_check =
-            Some(now + ((now - awaited_since) / 8).clamp(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE));
+            Some(now + ((now - awaited_since) / 8).clamp(SHORTEST_RETRY_PAUSE, LONGEST_LATE_CHECK_PAUSE));
         let patience = if self.is_flushing { 1 } else { WRITE_DETOUR_FACTOR };
         let movable = self.lanes.values().filter(|lane| lane.part.number < MOST_DETOURS);
         let mut waits = BTreeMap::<_, Duration>::new();
@@ -405,8 +405,8 @@ impl Appender for Shadows {
         }
     }
 
-    fn on_routes_changed(&mut self, now: Instant) {
-        self.send_windows.reopen(now);
+    fn probing(&mut self) -> &mut dyn Probing {
+        &mut self.send_windows
     }
 
     fn outdated(&self) -> Option<Epoch> {

@@ -4,22 +4,23 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Address, Error, Result};
 
+use super::budget::{Priority, Purpose};
 use super::health::Circuit;
-use super::refresh::Connect;
 use super::routing::pick;
+use super::watches::{Connect, Interest};
 use super::{Hosts, Route, State};
-use crate::tuning::{LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER};
 
 /// What a long wait for a reply means.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
     Suspicious,
-    /// It may be waiting for news.
-    Expected,
+    /// It is waiting for news, which usually takes no longer than this. Its call is at leisure, so it costs few heartbeats.
+    Expected(Duration),
     /// The host has been told to take its time. A worker has such calls at every host, so they cause no pings.
     Deferred,
 }
@@ -37,18 +38,14 @@ impl Hosts {
         route.peer.set_timeout_factor(timeout_factor);
         let result = match self.env.timeout(LATE_AFTER, &mut reply).await {
             Some(result) => result,
-            None => tokio::select! {
-                biased;
-                result = reply => result,
-                moved = Box::pin(self.until_moved(route, wait, sent)) => return Err(moved),
-            },
+            None => Box::pin(self.await_late_reply(route, wait, sent, reply)).await?,
         };
         match &result {
             Ok(_) => {
                 let now = self.env.now();
                 self.state.lock().health.record_reply(now - sent, now);
-                // A subscription on a crawling connection is never late, and a long timeout may no longer be needed.
-                if wait == Wait::Expected || (timeout_factor > 1 && !route.direct) {
+                // A long timeout may no longer be needed.
+                if timeout_factor > 1 && !route.direct {
                     self.ping_if_due(&route.peer);
                 }
             }
@@ -57,35 +54,31 @@ impl Hosts {
         result
     }
 
-    /// Returns once a direct request's container has another owner, or a former gateway has left the routes. A relay
+    /// Fails once a direct request's container has another owner, or a former gateway has left the routes. A relay
     /// looks after its own requests, and a connection that is in use is closed when its host leaves.
-    async fn until_moved(self: &Arc<Self>, route: &Route, wait: Wait, sent: Instant) -> Error {
+    async fn await_late_reply<T>(
+        self: &Arc<Self>,
+        route: &Route,
+        wait: Wait,
+        sent: Instant,
+        reply: impl Future<Output = T>,
+    ) -> Result<T> {
         let Route { peer, direct, container } = route;
-        loop {
-            let (version, now) = (self.routes_version(), self.env.now());
-            {
-                let state @ State { routing, health, .. } = &*self.state.lock();
-                if !state.is_in_use(peer) && !routing.lists(peer.address()) {
-                    return Error::Interrupted(format!("{} has left the routes", peer.address()));
-                }
-                if let Some(id) = container.filter(|id| *direct && routing.owner(*id) != Some(peer.address()))
-                {
-                    return Error::Interrupted(format!("container {id} has moved"));
-                }
-                if health.timeout(now) < peer.timeout() {
-                    peer.set_timeout_factor(health.timeout_factor(now));
-                }
+        let is_in_vain = |state: &State| {
+            if !state.is_in_use(peer) && !state.routing.lists(peer.address()) {
+                return Some(Error::Interrupted(format!("{} has left the routes", peer.address())));
             }
-            let is_worth_a_ping = match wait {
-                Wait::Expected => true,
-                // In a wave of commits, a worker's calls to all its owners are a little late at once.
-                Wait::Suspicious => !direct || now >= sent + SLOW_PING,
-                Wait::Deferred => false,
-            };
-            let ping_at = if is_worth_a_ping { self.ping_if_due(peer) } else { now + PROBE_INTERVAL };
-            let due = self.refresh_routes(peer.address(), route.connect_to_watch()).min(ping_at);
-            self.pause_unless_moved(due - now, version).await;
-        }
+            let moved = container.filter(|id| *direct && state.routing.owner(*id) != Some(peer.address()));
+            moved.map(|id| Error::Interrupted(format!("container {id} has moved")))
+        };
+        let reply = async {
+            tokio::select! {
+                biased;
+                reply = reply => reply,
+                never = self.keep_checking(route, wait, sent) => match never {},
+            }
+        };
+        self.unless_moved(route.interest(sent), is_in_vain, reply).await
     }
 
     /// For an append that has failed, in a call that was answered. Being throttled says nothing against a route.
@@ -111,42 +104,78 @@ impl Hosts {
         if is_lost {
             state.on_connection_lost(&route.peer, sent, &self.env);
         } else if !route.direct && state.routing.is_gateway(host) {
+            let mut patience = self.settings.patience;
             if let Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } = error
                 && route.container.is_some()
             {
-                self.env.count("gateway_bypassed");
-                state.health.on_relay_failed(address, sent, self.env.now());
+                // If the client cannot reach the owner either, the gateway is probably not to blame.
+                match state.health.is_silent(address) {
+                    true => patience = patience.max(state.health.longest_pause()),
+                    false => self.consider_bypass(&mut state, address, sent),
+                }
             }
-            self.on_gateway_error(&mut state, route, sent);
+            self.on_gateway_error(&mut state, host, sent, patience);
         }
         drop(state);
-        self.refresh_routes(host, route.connect_to_watch());
+        self.watch_routes(route.interest(sent));
+    }
+
+    /// The gateway has failed to reach an owner. If that is the owner's fault, every client is told the same, and their
+    /// connections would finish it off. So it is dialled only once it has answered a datagram promptly.
+    fn consider_bypass(self: &Arc<Self>, state: &mut State, owner: &Address, sent: Instant) {
+        let bypass = move |hosts: &Self, state: &mut State, owner: &Address| {
+            hosts.env.count("gateway_bypassed");
+            state.health.on_relay_failed(owner, sent, hosts.env.now());
+        };
+        if state.health.cluster().is_some() && self.has_ticket() {
+            let (hosts, host) = (self.clone(), owner.clone());
+            self.spawn_paid(state, Purpose::Ping, owner.clone(), async move {
+                let limit = hosts.state.lock().health.loss_timeout(hosts.env.now());
+                let is_prompt = hosts.env.timeout(limit, hosts.probe(&host)).await == Some(true);
+                let state = &mut *hosts.state.lock();
+                match is_prompt {
+                    true => bypass(&hosts, state, &host),
+                    false => state.health.stop_datagrams(&host, hosts.env.now()),
+                }
+                is_prompt
+            });
+        } else if self.bypass_rank * (state.routing.hosts().count() as f64 - 1.0) < GATEWAYS_BYPASSED {
+            bypass(self, state, owner);
+        }
     }
 
     /// One that the routes leave out, such as a drained seed, is left at its first error.
-    fn on_gateway_error(self: &Arc<Self>, state: &mut State, route: &Route, sent: Instant) {
-        let (State { routing, health, peers, .. }, now) = (&mut *state, self.env.now());
-        let gateway = route.peer.address();
-        if !routing.on_gateway_error(sent, now, self.settings.patience) && routing.lists(gateway) {
+    fn on_gateway_error(
+        self: &Arc<Self>,
+        state: &mut State,
+        gateway: &Address,
+        sent: Instant,
+        patience: Duration,
+    ) {
+        let (State { routing, health, .. }, now) = (&mut *state, self.env.now());
+        if !routing.on_gateway_error(sent, now, patience) && routing.lists(gateway) {
             return;
         }
         let others = || routing.hosts().filter(|host| *host != gateway);
         let sound = pick(others().filter(|host| !health.has_failed(host)), self.env.random());
         if let Some(other) = sound {
-            self.env.count("client_left_home");
-            peers.remove(gateway);
-            routing.leave_erring_gateway(other, now);
-            self.connect_to_gateway(state);
-        } else if let Some(failed) = others().min_by_key(|host| health.next_probe(host))
-            && health.connection(failed, now) == Circuit::HalfOpen
+            if self.budget.try_spend(Purpose::Dial, Priority::Vital) {
+                self.env.count("client_left_home");
+                routing.leave_erring_gateway(other, now);
+                state.close(gateway);
+                self.connect_to_gateway(state);
+            }
+        } else if let Some(failed) = others().min_by_key(|host| health.next_probe(host)).cloned()
+            && health.connection(&failed, now) == Circuit::HalfOpen
         {
-            self.check_routes(self.peer(failed), routing.version());
+            self.dial_for_routes(state, &failed);
         }
     }
 }
 
 impl Route {
-    fn connect_to_watch(&self) -> Connect {
-        if self.direct { Connect::ForGood } else { Connect::Never }
+    fn interest(&self, since: Instant) -> Interest<'_> {
+        let connect = if self.direct { Connect::ForGood } else { Connect::Never };
+        Interest { suspect: self.peer.address(), since, connect }
     }
 }

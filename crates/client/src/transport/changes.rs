@@ -27,7 +27,7 @@ impl Hosts {
     ) -> Result<C::Reply> {
         // The id in use, and whether a try with it may have taken effect.
         let current = Mutex::new(None);
-        let tries = retry(&self.env, deadline, || async {
+        let tries = retry(self.retries(None), deadline, || async {
             let kept = current.lock().take();
             let (id, in_doubt) = match kept {
                 Some(kept) => kept,
@@ -52,7 +52,7 @@ impl Hosts {
     /// As [`Hosts::change`], for a request whose id is someone else's, and so cannot be replaced.
     pub async fn change_as_given<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
         let call = || async { outcome_of_all_copies(self.call_once(request, Wait::Suspicious).await) };
-        let tries = retry(&self.env, self.settings.call_deadline, call);
+        let tries = retry(self.retries(None), self.settings.call_deadline, call);
         self.waits.watch(Awaited::Controller, |_| true, tries).await?
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env, Task};
@@ -12,9 +13,22 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::encryption::Encryption;
+use super::enquiry::Silences;
 use crate::tuning::MAX_UNANSWERED_DATAGRAMS;
 
-type Awaited = Arc<Mutex<FxHashMap<DatagramId, Waiter>>>;
+type Awaited = Arc<Mutex<Waiters>>;
+
+#[derive(Default)]
+struct Waiters {
+    by_id: FxHashMap<DatagramId, Waiter>,
+    silences: Silences,
+}
+
+impl Waiters {
+    fn on_heard(&mut self, id: DatagramId) -> Option<&mut Waiter> {
+        self.by_id.get_mut(&id).inspect(|waiter| self.silences.on_heard(&waiter.host))
+    }
+}
 
 struct Waiter {
     host: Address,
@@ -33,24 +47,29 @@ pub struct DatagramClient {
     udp: Mutex<Option<(Arc<dyn DatagramSocket>, Task)>>,
 }
 
-/// A place among the answers that are awaited, which is given up when this is dropped.
-pub struct Expected {
+/// Which datagram, and to whom.
+#[derive(Clone)]
+pub struct SentDatagram {
     pub id: DatagramId,
     pub host: Address,
+}
+
+/// A place among the answers that are awaited, which is given up when this is dropped.
+pub struct Expected {
+    pub datagram: SentDatagram,
     answer: oneshot::Receiver<Answer>,
     awaited: Awaited,
 }
 
 impl Expected {
-    /// Gives whether the host has said, since this was last asked, that it holds the write.
-    pub fn take_held(&self) -> bool {
-        self.awaited.lock().get_mut(&self.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
+    pub fn sent(&self) -> SentDatagram {
+        self.datagram.clone()
     }
 
     /// Gives word once the host has said that it does not hold the write. Its answer may still be on the way.
     pub fn watch_not_held(&self) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.awaited.lock().entry(self.id).and_modify(|waiter| waiter.not_held = Some(sender));
+        self.awaited.lock().by_id.entry(self.datagram.id).and_modify(|waiter| waiter.not_held = Some(sender));
         receiver
     }
 
@@ -69,30 +88,56 @@ impl DatagramClient {
     /// `None` for a write if too many are unanswered.
     pub fn expect(&self, env: &Env, host: &Address, container: Option<ContainerId>) -> Option<Expected> {
         let (id, (sender, answer)) = (DatagramId(env.random()), oneshot::channel());
-        let mut awaited = self.awaited.lock();
+        let awaited = &mut self.awaited.lock().by_id;
         (container.is_none() || awaited.len() < MAX_UNANSWERED_DATAGRAMS).then(|| {
             awaited.insert(
                 id,
                 Waiter { host: host.clone(), container, answer: sender, is_held: false, not_held: None },
             );
-            Expected { id, host: host.clone(), answer, awaited: self.awaited.clone() }
+            Expected {
+                datagram: SentDatagram { id, host: host.clone() },
+                answer,
+                awaited: self.awaited.clone(),
+            }
         })
     }
 
     /// Sends a datagram, and waits for the answer as [`Expected::answer`] does.
     pub async fn exchange(&self, env: &Env, datagram: &[u8], expected: &mut Expected) -> Option<Answer> {
-        self.send(env, datagram, expected).await?;
+        self.send(env, datagram, &expected.datagram).await?;
         expected.answer().await
     }
 
     /// `None` if it cannot be sent.
-    pub async fn send(&self, env: &Env, datagram: &[u8], expected: &Expected) -> Option<()> {
-        let to = self.endpoint(env, &expected.host).await?;
-        if self.awaited.lock().contains_key(&expected.id) {
+    pub async fn send(
+        &self,
+        env: &Env,
+        bytes: &[u8],
+        SentDatagram { id, host }: &SentDatagram,
+    ) -> Option<()> {
+        let to = self.endpoint(env, host).await?;
+        if self.awaited.lock().by_id.contains_key(id) {
             let buffer = &mut [0; MAX_DATAGRAM_BYTES];
-            self.open(env, to)?.send(to, self.encryption.encrypt(&expected.host, datagram, buffer)?);
+            self.open(env, to)?.send(to, self.encryption.encrypt(host, bytes, buffer)?);
         }
         Some(())
+    }
+
+    /// Asks whether the host still holds a write or a watch.
+    pub async fn enquire(&self, env: &Env, about: &SentDatagram) {
+        env.count("datagram_enquiry");
+        self.awaited.lock().silences.on_enquiry(&about.host, env.now());
+        self.send(env, &Datagram::Enquiry(about.id).encode(&[]).expect("an enquiry is small"), about).await;
+    }
+
+    /// Gives whether the host has said, since this was last asked, that it holds the write or the watch.
+    pub fn take_held(&self, sent: &SentDatagram) -> bool {
+        self.awaited.lock().by_id.get_mut(&sent.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
+    }
+
+    /// See [`Silences::asked_again`].
+    pub fn asked_again(&self, host: &Address) -> Option<Instant> {
+        self.awaited.lock().silences.asked_again(host)
     }
 
     async fn endpoint(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
@@ -106,6 +151,7 @@ impl DatagramClient {
     pub fn abandon(&self, is_in_vain: impl Fn(&Address, ContainerId) -> bool) {
         self.awaited
             .lock()
+            .by_id
             .retain(|_, it| !it.container.is_some_and(|container| is_in_vain(&it.host, container)));
     }
 
@@ -116,7 +162,7 @@ impl DatagramClient {
 
     /// Loses every answer that is on its way.
     pub fn close(&self) {
-        self.awaited.lock().clear();
+        *self.awaited.lock() = Waiters::default();
         self.udp.lock().take();
     }
 
@@ -139,14 +185,17 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
         while let Some((bytes, _)) = udp.take(&mut room) {
             match encryption.decrypt(&mut room[..bytes]).map(Datagram::decode) {
                 Some(Ok((Datagram::Answer(answer), _))) => {
-                    let waiter = awaited.lock().remove(&answer.id);
+                    let mut waiters = awaited.lock();
+                    waiters.on_heard(answer.id);
+                    let waiter = waiters.by_id.remove(&answer.id);
+                    drop(waiters);
                     waiter.map(|waiter| waiter.answer.send(answer));
                 }
                 Some(Ok((Datagram::Held(id), _))) => {
-                    _ = awaited.lock().entry(id).and_modify(|it| it.is_held = true)
+                    awaited.lock().on_heard(id).into_iter().for_each(|it| it.is_held = true)
                 }
                 Some(Ok((Datagram::NotHeld(id), _))) => {
-                    let watcher = awaited.lock().get_mut(&id).and_then(|it| it.not_held.take());
+                    let watcher = awaited.lock().on_heard(id).and_then(|it| it.not_held.take());
                     watcher.map(|watcher| watcher.send(()));
                 }
                 _ => {}
@@ -159,7 +208,7 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
 
 impl Drop for Expected {
     fn drop(&mut self) {
-        self.awaited.lock().remove(&self.id);
+        self.awaited.lock().by_id.remove(&self.datagram.id);
     }
 }
 

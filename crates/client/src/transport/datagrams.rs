@@ -7,20 +7,19 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
-use anabranch_wire::calls::events::{Append, Outcome, WATCH_LASTS, Written};
-use anabranch_wire::datagram::{
-    Answer, Datagram, MAX_DATAGRAM_BYTES, WATCH_PADDING, are_named, is_reliable, suits,
-};
+use anabranch_model::{Address, ContainerId, Error, Result};
+use anabranch_wire::calls::events::{Append, Outcome, Written};
+use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits};
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::StoreClock;
+use super::budget::Purpose;
 use super::datagram_client::Expected;
-use super::enquiry::{Enquiries, Step};
 use super::health::Circuit;
-use super::refresh::Connect;
+use super::watches::{Connect, Interest};
 use super::{Hosts, State};
-use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::DATAGRAM_LATE_AFTER;
 
 impl Hosts {
     /// Takes appends for one container. `None` means that they must go by a connection.
@@ -44,108 +43,90 @@ impl Hosts {
             Circuit::Closed(cluster) => cluster,
             Circuit::Open => return None,
             Circuit::HalfOpen => {
-                self.spawn(self.clone().probe(self.post.expect(&self.env, &owner, None)?));
+                let (hosts, host) = (self.clone(), owner.clone());
+                self.spawn_paid(&mut state, Purpose::Ping, owner, async move { hosts.probe(&host).await });
                 return None;
             }
         };
         let (expected, known_routes) =
             (self.post.expect(&self.env, &owner, Some(container))?, state.routing.version());
-        let datagram = Datagram::Write { id: expected.id, cluster, known_routes, appends: appends.to_vec() }
-            .encode(events)?;
+        let datagram =
+            Datagram::Write { id: expected.datagram.id, cluster, known_routes, appends: appends.to_vec() }
+                .encode(events)?;
         let datagram = self.post.encryption.fits(&datagram).then_some(datagram)?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
         let (hosts, is_named) = (self.clone(), are_named(appends));
         Some(async move {
-            match hosts.exchange(&datagram, expected).await {
+            match hosts.exchange(&datagram, container, expected).await {
                 Some(answer) => Ok(hosts.accept(&owner, container, answer, is_named, now)),
                 None => Err(hosts.on_unanswered(&owner, container, now)),
             }
         })
     }
 
-    async fn probe(self: Arc<Self>, mut expected: Expected) {
-        self.post.look_up_again(&expected.host);
-        let probe = Datagram::Probe(expected.id).encode(&[]).expect("a probe is small");
+    /// Returns whether the host has answered.
+    pub(super) async fn probe(&self, host: &Address) -> bool {
+        let Some(mut expected) = self.post.expect(&self.env, host, None) else { return false };
+        self.post.look_up_again(host);
+        let probe = Datagram::Probe(expected.datagram.id).encode(&[]).expect("a probe is small");
         let timeout = self.state.lock().health.timeout(self.env.now());
-        let exchange = self.post.exchange(&self.env, &probe, &mut expected);
-        if let Some(Some(answer)) = self.env.timeout(timeout, exchange).await
-            && answer.cluster == self.cluster()
-        {
-            self.state.lock().health.on_probe_answered(&expected.host, answer.cluster);
-        }
+        let answer = self.env.timeout(timeout, self.post.exchange(&self.env, &probe, &mut expected)).await;
+        let answer = answer.flatten().filter(|answer| answer.cluster == self.cluster());
+        answer.map(|answer| self.state.lock().health.on_probe_answered(host, answer.cluster)).is_some()
     }
 
-    pub(super) fn watch_by_datagram(self: &Arc<Self>, host: &Address, cluster: ClusterId, known_routes: u64) {
-        let (hosts, Some(mut expected)) = (self.clone(), self.post.expect(&self.env, host, None)) else {
-            return;
-        };
-        self.spawn(async move {
-            let watch = Datagram::WatchRoutes { id: expected.id, cluster, known_routes };
-            let watch = watch.encode(&[WATCH_PADDING]).expect("a watch is small");
-            let exchange = hosts.post.exchange(&hosts.env, &watch, &mut expected);
-            if let Some(Some(answer)) = hosts.env.timeout(WATCH_LASTS + SLOW_PING, exchange).await
-                && !hosts.learn_from_answer(&answer)
-            {
-                hosts.fetch_later_routes(&expected.host);
-            }
-        });
-    }
-
-    async fn exchange(self: &Arc<Self>, datagram: &[u8], mut expected: Expected) -> Option<Answer> {
+    async fn exchange(
+        self: &Arc<Self>,
+        datagram: &[u8],
+        container: ContainerId,
+        mut expected: Expected,
+    ) -> Option<Answer> {
         let sent = self.env.now();
-        match self
-            .env
-            .timeout(DATAGRAM_LATE_AFTER, self.post.exchange(&self.env, datagram, &mut expected))
-            .await
-        {
+        let exchange = self.post.exchange(&self.env, datagram, &mut expected);
+        match self.env.timeout(DATAGRAM_LATE_AFTER, exchange).await {
             Some(answer) => answer,
-            None => Box::pin(self.await_late_answer(expected, sent)).await,
+            None => Box::pin(self.await_late_answer(expected, container, sent)).await,
         }
     }
 
-    async fn await_late_answer(self: &Arc<Self>, mut expected: Expected, sent: Instant) -> Option<Answer> {
-        let Self { env, post, .. } = &**self;
-        let enquiry = Datagram::Enquiry(expected.id).encode(&[]).expect("an enquiry is small");
-        let (mut enquiries, mut not_held) = (Enquiries::new(sent), expected.watch_not_held());
-        loop {
-            let (version, now, is_held) = (self.routes_version(), env.now(), expected.take_held());
-            let step = {
-                let State { health, enquiry_budget, .. } = &mut *self.state.lock();
-                enquiries.step(is_held, health, enquiry_budget, now)
-            };
-            match step {
-                Step::Ask => _ = env.timeout(LATE_AFTER, post.send(env, &enquiry, &expected)).await,
-                Step::GiveUp => {
-                    let State { health, watches, .. } = &mut *self.state.lock();
-                    watches.discount(&expected.host);
-                    health.record_round_trip(health.timeout(now), now);
-                    health.stop_datagrams(&expected.host, now);
-                    post.abandon(|host, _| *host == expected.host);
-                    return None;
-                }
-                Step::WaitUntil(due) => {
-                    // The round trip may be found to be shorter meanwhile.
-                    let due = self
-                        .refresh_routes(&expected.host, Connect::Never)
-                        .min(due)
-                        .min(now + PROBE_INTERVAL);
-                    let answer = tokio::select! {
-                        biased;
-                        answer = expected.answer() => answer,
-                        _ = &mut not_held => {
-                            let window = enquiries.reordering_window(&self.state.lock().health, env.now());
-                            env.timeout(window, expected.answer()).await.flatten()
-                        }
-                        _ = self.pause_unless_moved(due - now, version) => continue,
-                    };
+    async fn await_late_answer(
+        self: &Arc<Self>,
+        mut expected: Expected,
+        container: ContainerId,
+        sent: Instant,
+    ) -> Option<Answer> {
+        let (env, write, asked_at) = (&self.env, expected.sent(), Mutex::new(sent));
+        let (owner, not_held) = (&write.host, expected.watch_not_held());
+        let answer = async {
+            tokio::select! {
+                biased;
+                answer = expected.answer() => answer,
+                _ = not_held => {
+                    // A host no longer holds a write that it has answered, and its word of that can overtake the answer. So
+                    // the answer gets half a round trip more. The enquiry's own says nothing if either side was paused in it.
+                    let (now, asked_at) = (env.now(), *asked_at.lock());
+                    let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
+                    let answer = env.timeout(window, expected.answer()).await.flatten();
                     if answer.is_none() {
-                        enquiries.refund(&mut self.state.lock().enquiry_budget);
+                        self.refund_if_prompt(Purpose::Enquiry, asked_at);
                     }
-                    return answer;
+                    answer
                 }
+                () = self.until_silent(owner, sent) => {
+                    let (State { health, watches, .. }, now) = (&mut *self.state.lock(), env.now());
+                    watches.discount(owner, now);
+                    health.on_timeout(owner, health.timeout(now), now);
+                    health.stop_datagrams(owner, now);
+                    self.post.abandon(|host, _| host == owner);
+                    None
+                }
+                never = self.keep_enquiring(&write, sent, &asked_at) => match never {},
             }
-        }
+        };
+        let has_moved = |state: &State| (state.routing.owner(container) != Some(owner)).then_some(());
+        let interest = Interest { suspect: owner, since: sent, connect: Connect::Never };
+        self.unless_moved(interest, has_moved, answer).await.ok().flatten()
     }
 
     fn on_unanswered(&self, owner: &Address, container: ContainerId, sent: Instant) -> Error {
@@ -166,7 +147,7 @@ impl Hosts {
         sent: Instant,
     ) -> Written {
         let is_up_to_date = self.learn_from_answer(&answer);
-        let (Answer { held_ms, mut written, .. }, now) = (answer, self.env.now());
+        let (Answer { held_ms, refusing_for_ms, mut written, .. }, now) = (answer, self.env.now());
         let round_trip = (now - sent).saturating_sub(Duration::from_millis(held_ms.into()));
         let (mut has_failed, mut needs_connection) = (false, false);
         let not_owner = Error::NotOwner(container);
@@ -193,9 +174,11 @@ impl Hosts {
             false => state.health.on_datagram_answered(owner),
         }
         state.health.record_round_trip(round_trip, now);
-        state.enquiry_budget.on_answer();
         if has_failed {
             state.clock = StoreClock::new(written.stamp, sent);
+            state.refusing_for.insert(container, Duration::from_millis(refusing_for_ms.into()));
+        } else {
+            state.refusing_for.remove(&container);
         }
         let is_misrouted = has_failed && state.routing.owner(container) == Some(owner);
         drop(state);
@@ -204,13 +187,16 @@ impl Hosts {
             self.post.look_up_again(owner);
         }
         if is_misrouted || !is_up_to_date {
-            self.refresh_routes(owner, Connect::Never);
+            self.watch_routes(Interest { suspect: owner, since: sent, connect: Connect::Never });
         }
         written
     }
 
     /// Returns whether the client's routes are now as late as the host's.
-    fn learn_from_answer(self: &Arc<Self>, Answer { routes_version, route_changes, .. }: &Answer) -> bool {
+    pub(super) fn learn_from_answer(
+        self: &Arc<Self>,
+        Answer { routes_version, route_changes, .. }: &Answer,
+    ) -> bool {
         if let Some(changes) = route_changes.as_ref().filter(|_| *routes_version > self.routes_version()) {
             self.env.count("datagram_told_of_new_routes");
             self.learn_changes(&mut self.state.lock(), *routes_version, changes);

@@ -1,96 +1,100 @@
-//! Decides when to ask a host whether it still holds a write that was sent as a datagram, and when to give up.
+//! Decides when to ask a host whether it still holds a write that was sent as a datagram, and when it is silent.
 //!
-//! A lost packet should be found out within a tenth of a second. But a throttled store holds every write for
-//! seconds, and asking after them all would fill the network. So each write is asked after at doubling intervals,
-//! and enquiries that find a write held are paid for from a budget.
+//! A lost packet should be found out within a tenth of a second. But a slow host makes every write late, and asking after
+//! them all would make it slower still. So each write is asked after once early, and then seldom, from the budget.
 
-use std::time::{Duration, Instant};
+use std::convert::Infallible;
+use std::time::Instant;
 
-use super::health::Health;
-use crate::tuning::{ANSWERS_PER_ENQUIRY, DATAGRAM_TRIES, ENQUIRY_BURST, PROBE_INTERVAL};
+use anabranch_model::Address;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
-/// A token bucket for all a client's writes. Time refills it slowly, and so do answers. So a client asks seldom while
-/// nothing moves, and at once about the rest when a backlog is being answered.
+use super::Hosts;
+use super::budget::{Priority, Purpose, jittered};
+use super::datagram_client::SentDatagram;
+use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+
+/// The enquiries that have gone unanswered since each host was last heard, and since any was.
 #[derive(Default)]
-pub struct EnquiryBudget {
-    full_at: Option<Instant>,
+pub struct Silences {
+    by_host: FxHashMap<Address, Silence>,
+    /// A network that has begun to drop all datagrams must not have to be found out host by host.
+    of_all: Option<Silence>,
 }
 
-impl EnquiryBudget {
-    pub fn on_answer(&mut self) {
-        self.earn(PROBE_INTERVAL / ANSWERS_PER_ENQUIRY);
-    }
+#[derive(Clone, Copy)]
+struct Silence {
+    first_asked: Instant,
+    /// Long enough after the first that one burst of loss cannot explain both.
+    asked_again: Option<Instant>,
+}
 
-    fn try_spend(&mut self, now: Instant) -> bool {
-        let full_at = self.full_at.map_or(now, |at| at.max(now)) + PROBE_INTERVAL;
-        let is_allowed = full_at <= now + PROBE_INTERVAL * ENQUIRY_BURST;
-        if is_allowed {
-            self.full_at = Some(full_at);
+impl Silences {
+    pub fn on_enquiry(&mut self, host: &Address, now: Instant) {
+        let fresh = Silence { first_asked: now, asked_again: None };
+        for silence in [self.by_host.entry(host.clone()).or_insert(fresh), self.of_all.get_or_insert(fresh)] {
+            if now >= silence.first_asked + ENQUIRY_SPACING {
+                silence.asked_again.get_or_insert(now);
+            }
         }
-        is_allowed
     }
 
-    fn earn(&mut self, credit: Duration) {
-        self.full_at = self.full_at.and_then(|at| at.checked_sub(credit));
+    pub fn on_heard(&mut self, host: &Address) {
+        if !self.by_host.is_empty() {
+            self.by_host.remove(host);
+        }
+        self.of_all = None;
+    }
+
+    /// When an enquiry was sent that confirms the host's silence if it stays unanswered.
+    pub fn asked_again(&self, host: &Address) -> Option<Instant> {
+        self.by_host.get(host).into_iter().chain(&self.of_all).filter_map(|it| it.asked_again).min()
     }
 }
 
-/// Those about one write.
-pub struct Enquiries {
-    sent: Instant,
-    /// When the host was last known to hold it.
-    held_at: Instant,
-    /// When it was last asked after, or would have been but for the budget.
-    asked_at: Instant,
-    unanswered: u32,
-    /// The last has been paid for, and has not found the write held.
-    is_refundable: bool,
-}
-
-pub enum Step {
-    Ask,
-    WaitUntil(Instant),
-    /// The host is silent.
-    GiveUp,
-}
-
-impl Enquiries {
-    pub fn new(sent: Instant) -> Self {
-        Self { sent, held_at: sent, asked_at: sent, unanswered: 0, is_refundable: false }
+impl Hosts {
+    /// Keeps the time of the latest enquiry in `asked_at`.
+    pub(super) async fn keep_enquiring(
+        &self,
+        write: &SentDatagram,
+        sent: Instant,
+        asked_at: &Mutex<Instant>,
+    ) -> Infallible {
+        let (mut priority, mut is_held) = (Priority::Fresh, false);
+        let share = jittered(PROBE_INTERVAL, &self.env).div_duration_f64(PROBE_INTERVAL);
+        loop {
+            let (now, last) = (self.env.now(), *asked_at.lock());
+            is_held |= self.post.take_held(write);
+            let due = {
+                let health = &self.state.lock().health;
+                let pause = match is_held {
+                    true => (last - sent).min(health.longest_pause()).max(PROBE_INTERVAL),
+                    false => (3 * (last - sent)).min(health.timeout(now) / 2),
+                };
+                last + pause.mul_f64(share).max(health.loss_timeout(now))
+            };
+            if now < due {
+                // The round trip may be found to be shorter meanwhile.
+                self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await;
+                continue;
+            }
+            self.budget.spend(Purpose::Enquiry, priority).await;
+            (priority, is_held, *asked_at.lock()) = (Priority::Normal, false, self.env.now());
+            self.env.timeout(LATE_AFTER, self.post.enquire(&self.env, write)).await;
+        }
     }
 
-    /// `is_held` tells whether the host has said so since the last step.
-    pub fn step(&mut self, is_held: bool, health: &Health, budget: &mut EnquiryBudget, now: Instant) -> Step {
-        if is_held {
-            (self.held_at, self.unanswered, self.is_refundable) = (self.asked_at, 0, false);
-        }
-        let answered_by = self.asked_at + health.loss_timeout(now);
-        let is_last = self.unanswered >= DATAGRAM_TRIES;
-        let due = answered_by.max(match is_last {
-            true => self.held_at + health.timeout(now),
-            false => self.asked_at + (self.asked_at - self.sent).min(PROBE_INTERVAL),
-        });
-        if now < due {
-            return Step::WaitUntil(due);
-        }
-        self.refund(budget);
-        if is_last {
-            return Step::GiveUp;
-        }
-        (self.asked_at, self.is_refundable) = (now, budget.try_spend(now));
-        self.unanswered += u32::from(self.is_refundable);
-        if self.is_refundable { Step::Ask } else { self.step(false, health, budget, now) }
-    }
-
-    /// A host no longer holds a write that it has answered, and its word of that can overtake the answer. So the answer gets
-    /// half a round trip more. The enquiry's own says nothing if either side was paused in it.
-    pub fn reordering_window(&self, health: &Health, now: Instant) -> Duration {
-        ((now - self.asked_at) / 2).min(health.loss_timeout(now))
-    }
-
-    pub fn refund(&mut self, budget: &mut EnquiryBudget) {
-        if std::mem::take(&mut self.is_refundable) {
-            budget.earn(PROBE_INTERVAL);
+    /// Returns once a write that was `sent` then has waited for a timeout, and its host has ignored enquiries for long.
+    pub(super) async fn until_silent(&self, host: &Address, sent: Instant) {
+        loop {
+            let now = self.env.now();
+            let timeout = self.state.lock().health.timeout(now);
+            let confirmed_at = self.post.asked_again(host).map_or(now + SLOW_PING, |at| at + timeout / 2);
+            match confirmed_at.max(sent + timeout) {
+                due if due <= now => return,
+                due => self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await,
+            }
         }
     }
 }

@@ -14,8 +14,8 @@ use anabranch_model::{Address, ClusterId};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{
-    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LONGEST_DATAGRAM_PROBE_PAUSE, MAX_TIMEOUT_FACTOR,
-    PROBE_INTERVAL, TROUBLE_MEMORY,
+    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LONGEST_DATAGRAM_PROBE_PAUSE, LONGEST_PAUSE,
+    LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL, TROUBLE_MEMORY,
 };
 
 pub struct Health {
@@ -23,6 +23,9 @@ pub struct Health {
     base_timeout: Duration,
     round_trip: Duration,
     round_trip_expires: Option<Instant>,
+    /// The host whose silence last made the round trip seem longer.
+    last_timed_out: Option<Address>,
+    longest_pause: Duration,
     hosts: FxHashMap<Address, HostHealth>,
     /// Known from the first datagram that is answered. Until then, all hosts share one breaker.
     cluster: Option<ClusterId>,
@@ -38,7 +41,7 @@ struct HostHealth {
     /// The gateway has failed to reach it, so during this time it gets a connection of its own.
     direct: Option<Range<Instant>>,
     is_pinged: bool,
-    next_ping: Option<Instant>,
+    last_ping: Option<Instant>,
     /// How many fresh connections have been tried against one that is slow, and when it was last found slow.
     races: (u32, Option<Instant>),
 }
@@ -83,6 +86,8 @@ impl Health {
             base_timeout,
             round_trip: Duration::ZERO,
             round_trip_expires: None,
+            last_timed_out: None,
+            longest_pause: LONGEST_PAUSE.0,
             hosts: FxHashMap::default(),
             cluster: None,
             first_datagrams: Breaker::default(),
@@ -111,7 +116,29 @@ impl Health {
         self.timeout(now).div_duration_f32(self.base_timeout) as u32
     }
 
+    /// The longest pause between tries at a host that is in trouble.
+    pub fn longest_pause(&self) -> Duration {
+        self.longest_pause
+    }
+
+    pub fn set_cluster_size(&mut self, hosts: usize) {
+        self.longest_pause = (LONGEST_PAUSE_PER_HOST * hosts as u32).clamp(LONGEST_PAUSE.0, LONGEST_PAUSE.1);
+    }
+
     /// A timeout counts as a round trip of that length, so each one in a row doubles the next.
+    pub fn on_timeout(&mut self, host: &Address, timeout: Duration, now: Instant) {
+        self.last_timed_out = Some(host.clone());
+        self.record_round_trip(timeout, now);
+    }
+
+    /// If the last timeout was this host's, it was due to a real failure, and not to congestion.
+    pub fn on_host_left(&mut self, host: &Address, now: Instant) {
+        if self.last_timed_out.take_if(|it| it == host).is_some() {
+            self.set_round_trip(Duration::ZERO, now);
+        }
+        self.on_connection_lost(host, now);
+    }
+
     pub fn record_round_trip(&mut self, took: Duration, now: Instant) {
         self.set_round_trip(took.max(self.round_trip_limit(now) / 4), now);
     }
@@ -137,6 +164,11 @@ impl Health {
         self.next_probe(host).is_some()
     }
 
+    /// Whether the client has itself found the host silent, by either transport.
+    pub fn is_silent(&self, host: &Address) -> bool {
+        self.hosts.get(host).is_some_and(|it| !it.connection.is_closed() || !it.datagrams.is_closed())
+    }
+
     /// `None` for a host that has not failed.
     pub fn next_probe(&self, host: &Address) -> Option<Instant> {
         self.hosts.get(host)?.connection.next_probe
@@ -144,7 +176,7 @@ impl Health {
 
     pub fn connection(&mut self, host: &Address, now: Instant) -> Circuit {
         match self.hosts.get_mut(host).filter(|it| !it.connection.is_closed()) {
-            Some(failed) => failed.connection.admit_probe(now, self.base_timeout),
+            Some(failed) => failed.connection.admit_probe(now, self.base_timeout.max(self.longest_pause)),
             None => Circuit::Closed(()),
         }
     }
@@ -172,15 +204,22 @@ impl Health {
         Some(direct.take_if(|it| now >= it.end).is_none())
     }
 
-    /// Returns whether a ping is due, in which case [`Health::end_ping`] must follow, and when the next may be.
-    pub fn begin_ping(&mut self, host: &Address, now: Instant) -> (bool, Instant) {
-        let host = self.host(host);
-        match host.next_ping.filter(|at| *at > now) {
-            Some(later) => (false, later),
-            None => {
-                (!std::mem::replace(&mut host.is_pinged, true), *host.next_ping.insert(now + PROBE_INTERVAL))
-            }
+    /// When a ping may next be sent. `None` if one is under way, or has been sent since it was `wanted_at`.
+    pub fn next_ping(&self, host: &Address, wanted_at: Instant) -> Option<Instant> {
+        match self.hosts.get(host).and_then(|it| Some((it.is_pinged, it.last_ping?))) {
+            Some((is_pinged, last)) => (!is_pinged && last < wanted_at).then(|| last + PROBE_INTERVAL),
+            None => Some(wanted_at),
         }
+    }
+
+    /// Returns whether a ping is due, in which case [`Health::end_ping`] must follow.
+    pub fn begin_ping(&mut self, host: &Address, now: Instant) -> bool {
+        let is_due = self.next_ping(host, now).is_some_and(|at| at <= now);
+        if is_due {
+            let host = self.host(host);
+            (host.is_pinged, host.last_ping) = (true, Some(now));
+        }
+        is_due
     }
 
     pub fn end_ping(&mut self, host: &Address) {

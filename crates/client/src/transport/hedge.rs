@@ -3,23 +3,26 @@
 //! A call goes through a host that has just answered. If it is late, that may be the gateway's doing, or the
 //! controller's, or the commit may be waiting for other participants. So the gateway is probed, and the call is repeated
 //! only if another answers a later probe first. Receipts are large, and are not multiplied at a busy controller.
+//!
+//! A probe goes no further than the gateway, which knows whether it hears the controller. Probes and copies are paid for
+//! from the budget, and are left out when that has run out, since hedging cannot help where everything is slow.
 
 use std::sync::Arc;
 
-use anabranch_model::{Address, Result, TxnId};
-use anabranch_wire::calls::control::GetOutcome;
-use anabranch_wire::calls::events::GetRoutes;
+use anabranch_model::{Address, Result};
+use anabranch_wire::calls::events::{CheckLeader, WatchRoutes};
 use anabranch_wire::rpc::Call;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
+use super::budget::{Priority, Purpose};
 use super::{Awaited, Hosts, Need, Route, Wait, retry};
 use crate::tuning::{GATEWAY_HEAD_START, HOSTS_CONSULTED, SHORTEST_RETRY_PAUSE, SLOW_PING};
 
 /// How far a probe goes.
 #[derive(Clone, Copy)]
 pub enum Probe {
-    /// For one of a crowd, whose probes would themselves load the controller.
+    /// For one of a crowd, which may be waiting for its other members.
     Gateway,
     /// This also finds out a gateway that is cut off.
     Controller,
@@ -32,7 +35,8 @@ impl Hosts {
         request: &C,
         probe: Probe,
     ) -> Result<C::Reply> {
-        let tries = retry(&self.env, self.settings.write_deadline, || self.call_hedged(request, probe));
+        let tries =
+            retry(self.retries(None), self.settings.write_deadline, || self.call_hedged(request, probe));
         self.waits.watch(Awaited::Controller, |_| true, tries).await
     }
 
@@ -71,22 +75,27 @@ impl Hosts {
         let mut pause = self.state.lock().lateness.limit(self.env.now()).min(SLOW_PING);
         loop {
             self.env.sleep(pause).await;
-            tokio::select! {
-                biased;
-                _ = self.probe_through(gateway, probe) => pause = SLOW_PING.min(pause * 2),
-                other = Box::pin(self.find_other(gateway.peer.address(), probe)) => return other,
+            pause = SLOW_PING.min(pause * 2);
+            if self.budget.try_spend(Purpose::Hedge, Priority::Normal) {
+                tokio::select! {
+                    biased;
+                    _ = self.probe_through(gateway, probe) => {}
+                    other = Box::pin(self.find_other(gateway.peer.address(), probe)) => return other,
+                }
             }
         }
     }
 
-    /// Gives a host, other than `gateway`, that has answered a probe.
+    /// Gives a host, other than `gateway`, that has answered a probe. That probe has also paid for the copy.
     async fn find_other(self: &Arc<Self>, gateway: &Address, probe: Probe) -> Route {
         let mut pause = GATEWAY_HEAD_START;
         loop {
             self.env.sleep(pause).await;
+            let priority = if pause == GATEWAY_HEAD_START { Priority::Fresh } else { Priority::Normal };
             pause = self.settings.patience.min(pause * 2);
             if let Ok(other) = self.route(Need::Gateway(Some(gateway)))
                 && other.peer.address() != gateway
+                && self.budget.try_spend(Purpose::Hedge, priority)
                 && self.env.timeout(pause, self.probe_through(&other, probe)).await == Some(true)
             {
                 // A controller that has just woken answers both probes, in either order.
@@ -99,9 +108,8 @@ impl Hosts {
     async fn probe_through(&self, route: &Route, probe: Probe) -> bool {
         self.env.count("gateway_probed");
         let error = match probe {
-            Probe::Gateway => route.peer.call(&GetRoutes).await.err(),
-            // Any question would do, and so would a refusal to answer it.
-            Probe::Controller => route.peer.call(&GetOutcome { txn: TxnId(0) }).await.err(),
+            Probe::Gateway => route.peer.call(&WatchRoutes { known: u64::MAX, wait_ms: 0 }).await.err(),
+            Probe::Controller => route.peer.call(&CheckLeader).await.err(),
         };
         error.is_none_or(|error| error.is_refusal())
     }

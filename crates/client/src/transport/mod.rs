@@ -1,12 +1,18 @@
 //! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
 //!
 //! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
-//! While either is late, `refresh` watches for later routes, and `ping` checks the connection. If failures
-//! last, `search` asks every known address. Those files share
-//! [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. The datagram socket is in `post`.
-//! A long wait is logged by `waits`. Transactions avoid slow hosts, which `lateness` finds, with detours and by `hedge`.
+//! One that has failed waits in `backoff`. All three wait in the one loop of `attempt`, while `watches` bring news of
+//! moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
+//!
+//! Everything beyond a request's first try is paid for from `budget`, so trouble makes a client's traffic fall.
+//!
+//! Those files share [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. A long wait
+//! is logged by `waits`. Transactions avoid slow hosts, which `lateness` finds, with detours and by `hedge`.
 
+mod attempt;
 mod await_reply;
+mod backoff;
+mod budget;
 mod changes;
 mod datagram_client;
 mod datagrams;
@@ -22,6 +28,7 @@ mod routing;
 mod search;
 mod store_clock;
 mod waits;
+mod watches;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -33,29 +40,35 @@ use anabranch_wire::calls::control::Attempt;
 use anabranch_wire::calls::events::{GetRoutes, Routes};
 use anabranch_wire::rpc::{Call, ClusterPin, Peer};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
 
 pub use self::store_clock::StoreClock;
 use crate::Settings;
-use crate::tuning::{NEVER, STALE_AFTER};
+use crate::tuning::{NEVER, SLOW_PING, STALE_AFTER};
 pub use await_reply::Wait;
+pub use backoff::{Resume, Retries, Sent};
+pub use budget::Purpose;
+use budget::{Budget, Priority};
 use datagram_client::DatagramClient;
-use enquiry::EnquiryBudget;
 use health::{Circuit, Health};
 pub use hedge::Probe;
 pub use lateness::Answer;
 use lateness::Lateness;
-use refresh::{Connect, Watches};
-pub use retry::{retry, retry_query};
+pub use retry::{RetryPolicy, retry, retry_query};
 use routing::Routing;
+use search::Search;
 pub use waits::Awaited;
 use waits::Waits;
+use watches::{Connect, Interest, Watches};
 
 pub struct Hosts {
     pub env: Env,
     pub settings: Settings,
     pub waits: Waits,
+    pub budget: Budget,
+    /// Between 0 and 1. Clients with a lower one are the first to dial an owner that their gateway cannot reach.
+    bypass_rank: f64,
     state: Mutex<State>,
     post: DatagramClient,
     /// Every cluster numbers its streams and segments alike, so another's host would take any request for its own.
@@ -75,7 +88,13 @@ struct State {
     routes_checked_at: Instant,
     health: Health,
     watches: Watches,
-    enquiry_budget: EnquiryBudget,
+    /// When the routes were last asked for because their changes did not fit in a datagram.
+    routes_fetched_at: Option<Instant>,
+    search: Option<Search>,
+    /// The probes and dials that are under way, or are waiting for the budget.
+    paid_tasks: FxHashSet<(Purpose, Address)>,
+    /// For how long each container that has just refused a datagram says that it has been refusing all.
+    refusing_for: FxHashMap<ContainerId, Duration>,
     lateness: Lateness,
     /// The last that was slow or failed with a call on a commit's path.
     slow_gateway: Option<Address>,
@@ -107,6 +126,12 @@ impl State {
         }
     }
 
+    /// Lets a connection close once its calls have ended.
+    fn close(&mut self, host: &Address) {
+        self.peers.remove(host);
+        self.watches.end_on_connection_to(host);
+    }
+
     fn is_in_use(&self, peer: &Peer) -> bool {
         self.peers.get(peer.address()).is_some_and(|open| open.shares_connection_with(peer))
     }
@@ -120,7 +145,7 @@ impl State {
         }
         env.count("client_lost_host");
         if peer.is_slow(now - sent) {
-            self.health.record_round_trip(peer.timeout(), now);
+            self.health.on_timeout(host, peer.timeout(), now);
         }
         self.health.on_connection_lost(host, now);
         if self.routing.is_gateway(host) {
@@ -168,7 +193,10 @@ impl Hosts {
             routes_checked_at: now,
             health: Health::new(settings.patience),
             watches: Watches::default(),
-            enquiry_budget: EnquiryBudget::default(),
+            routes_fetched_at: None,
+            search: None,
+            paid_tasks: FxHashSet::default(),
+            refusing_for: FxHashMap::default(),
             lateness: Lateness::default(),
             slow_gateway: None,
         };
@@ -178,6 +206,8 @@ impl Hosts {
             cluster: Arc::new(settings.cluster.map_or_else(OnceLock::new, OnceLock::from)),
             settings,
             waits,
+            budget: Budget::new(env),
+            bypass_rank: env.random_fraction(),
             state,
             post: DatagramClient::new(env),
             routes_version: AtomicU64::new(0),
@@ -193,6 +223,7 @@ impl Hosts {
         state.routing.replace_gateway(None);
         let gateway = state.gateway(env);
         state.peers.retain(|address, _| *address == gateway);
+        state.watches.end_all();
         drop(state);
         Ok(hosts)
     }
@@ -219,7 +250,9 @@ impl Hosts {
     pub fn disconnect_for(&self, span: Duration) {
         let mut state = self.state.lock();
         state.offline_until = state.offline_until.max(self.env.now() + span.min(NEVER));
-        state.watches = Watches::default();
+        state.watches.end_all();
+        state.paid_tasks.clear();
+        (state.search, state.routes_fetched_at) = (None, None);
         state.health.end_pings();
         self.disconnected.send_replace(());
         state.peers.drain().for_each(|(_, peer)| peer.disconnect());
@@ -254,7 +287,7 @@ impl Hosts {
         request: &C,
         deadline: Option<Duration>,
     ) -> Result<C::Reply> {
-        let tries = retry(&self.env, deadline, || self.call_once(request, Wait::Suspicious));
+        let tries = retry(self.retries(None), deadline, || self.call_once(request, Wait::Suspicious));
         self.waits.watch(Awaited::Controller, |_| true, tries).await
     }
 
@@ -269,13 +302,14 @@ impl Hosts {
         deadline: Option<Duration>,
         wait: Wait,
     ) -> Result<C::Reply> {
-        let tries = retry_query(&self.env, deadline, || self.call_once(request, wait));
+        let tries = retry_query(self.retries(None), deadline, || self.call_once(request, wait));
         self.waits.watch(Awaited::Controller, |_| wait == Wait::Suspicious, tries).await
     }
 
     async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {
         let route = self.route(Need::Controller)?;
-        self.await_reply(&route, wait, route.peer.call(request)).await
+        let call = if wait == Wait::Suspicious { Peer::call_with } else { Peer::call_at_leisure };
+        Ok(self.await_reply(&route, wait, call(&route.peer, request, &[])).await?.0)
     }
 
     pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {
@@ -290,20 +324,20 @@ impl Hosts {
             Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
             Need::Owner(id) => (Some(id), true),
         };
-        let known = state.routing.version();
+
         let owner = container.and_then(|id| state.routing.owner(id)).cloned();
         let is_unknown = container.is_some() && owner.is_none();
         let is_direct = |owner: &Address| {
             let is_needed = state.health.needs_direct_connection(owner, now);
             if is_needed == Some(false) && !heavy && !state.routing.is_gateway(owner) {
-                state.peers.remove(owner);
+                state.close(owner);
             }
             heavy || is_needed == Some(true)
         };
         let owner = owner.filter(is_direct).filter(|owner| {
             let circuit = state.health.connection(owner, now);
             if circuit == Circuit::HalfOpen {
-                self.check_routes(self.peer(owner), known);
+                self.dial_for_routes(&mut state, owner);
             }
             circuit == Circuit::Closed(())
         });
@@ -320,9 +354,9 @@ impl Hosts {
         }
         drop(state);
         if is_unknown {
-            self.refresh_routes(peer.address(), Connect::Never);
+            self.watch_routes(Interest { suspect: peer.address(), since: now, connect: Connect::Never });
         } else if is_stale {
-            self.check_routes(peer.clone(), known);
+            self.check_routes(peer.clone());
         }
         Ok(Route { peer, direct, container })
     }
@@ -345,7 +379,8 @@ impl Hosts {
             &state.routing.apart_from(slow, &state.health),
             self.env.now(),
         );
-        (!holders.is_empty()).then(|| holders[self.env.random() as usize % holders.len()])
+        (!holders.is_empty() && self.budget.try_spend(Purpose::Hedge, Priority::Fresh))
+            .then(|| holders[self.env.random() as usize % holders.len()])
     }
 
     /// Does `work` in the background, unless the client is told to stay off the network meanwhile.
@@ -359,6 +394,35 @@ impl Hosts {
             }
         };
         self.env.spawn(work).detach();
+    }
+
+    /// Has a probe or a dial sent once the budget allows, unless the host is due one already. `work` gives whether it
+    /// has found a way that works again.
+    fn spawn_paid(
+        self: &Arc<Self>,
+        state: &mut State,
+        purpose: Purpose,
+        host: Address,
+        work: impl Future<Output = bool> + Send + 'static,
+    ) {
+        if state.paid_tasks.insert((purpose, host.clone())) {
+            let hosts = self.clone();
+            self.spawn(async move {
+                hosts.budget.spend(purpose, Priority::Normal).await;
+                let sent = hosts.env.now();
+                if work.await {
+                    hosts.refund_if_prompt(purpose, sent);
+                }
+                hosts.state.lock().paid_tasks.remove(&(purpose, host));
+            });
+        }
+    }
+
+    /// A host that answers promptly is not overloaded, so asking it has done no harm.
+    fn refund_if_prompt(&self, purpose: Purpose, sent: Instant) {
+        if self.env.now() < sent + SLOW_PING {
+            self.budget.refund(purpose);
+        }
     }
 
     fn open_peer(&self, state: &mut State, address: Address) -> Peer {

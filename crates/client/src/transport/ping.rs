@@ -3,6 +3,8 @@
 //! Heartbeats show only that some bytes get through. After a spell of loss, TCP can keep a connection at a trickle
 //! for a minute, while a new one to the same host would be fast. A ping waits behind all that is queued, so it shows
 //! that. It is also how a client without datagrams tells a frozen gateway from a slow store.
+//!
+//! A connection is pinged only for a reason: a reply is overdue, or has arrived only in part. An idle wait causes none.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,31 +13,95 @@ use std::time::{Duration, Instant};
 use anabranch_wire::calls::events::WatchRoutes;
 use anabranch_wire::rpc::Peer;
 
-use super::Hosts;
-use super::refresh::Connect;
-use crate::tuning::{LATE_AFTER, SLOW_PING};
+use super::budget::{Priority, Purpose, jittered};
+use super::watches::{Connect, Interest};
+use super::{Hosts, Route, Wait};
+use crate::tuning::{CRAWL_CHECK_INTERVAL, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {
-    /// Does nothing if the host has been pinged lately. Returns when the next ping may be due.
-    pub(super) fn ping_if_due(self: &Arc<Self>, peer: &Peer) -> Instant {
-        let (is_due, next) = self.state.lock().health.begin_ping(peer.address(), self.env.now());
-        if is_due {
-            let (hosts, peer) = (self.clone(), peer.clone());
-            self.spawn(async move {
-                hosts.check_connection(&peer).await;
-                hosts.state.lock().health.end_ping(peer.address());
-            });
+    pub(super) async fn keep_checking(
+        self: &Arc<Self>,
+        route: &Route,
+        wait: Wait,
+        sent: Instant,
+    ) -> Infallible {
+        let mut due = match wait {
+            // In a wave of commits, a worker's calls to all its owners are a little late at once.
+            Wait::Suspicious => Some(if route.direct { sent + SLOW_PING } else { sent }),
+            Wait::Expected(usual) => Some(sent + usual + SLOW_PING),
+            Wait::Deferred => None,
+        };
+        loop {
+            let (peer, now) = (&route.peer, self.env.now());
+            let longest_pause = {
+                let health = &self.state.lock().health;
+                if health.timeout(now) < peer.timeout() {
+                    peer.set_timeout_factor(health.timeout_factor(now));
+                }
+                health.longest_pause()
+            };
+            if let Some(wanted_at) = due.take_if(|due| *due <= now) {
+                self.ping_once(peer, wanted_at, now < sent + PROBE_INTERVAL).await;
+                let pause = jittered(((now - sent) / 2).min(longest_pause), &self.env).max(PROBE_INTERVAL);
+                due = (wait == Wait::Suspicious).then(|| self.env.now() + pause);
+            } else if peer.is_mid_frame() {
+                self.ping_once(peer, now, false).await;
+            }
+            let check_at = self.env.now() + CRAWL_CHECK_INTERVAL;
+            self.env.sleep_until(due.map_or(check_at, |due| due.min(check_at))).await;
         }
-        next
+    }
+
+    /// Returns once the host has been sent a ping since `wanted_at`, for this request or for another.
+    async fn ping_once(self: &Arc<Self>, peer: &Peer, wanted_at: Instant, is_fresh: bool) {
+        loop {
+            let Some(due) = self.state.lock().health.next_ping(peer.address(), wanted_at) else { return };
+            if self.env.now() < due {
+                self.env.sleep_until(due).await;
+            } else {
+                self.budget
+                    .spend(Purpose::Ping, if is_fresh { Priority::Fresh } else { Priority::Normal })
+                    .await;
+                self.begin_paid_ping(peer);
+            }
+        }
+    }
+
+    /// Does nothing if the host has been pinged lately, or the budget has run out.
+    pub(super) fn ping_if_due(self: &Arc<Self>, peer: &Peer) {
+        let now = self.env.now();
+        let is_due = self.state.lock().health.next_ping(peer.address(), now).is_some_and(|at| at <= now);
+        if is_due && self.budget.try_spend(Purpose::Ping, Priority::Normal) {
+            self.begin_paid_ping(peer);
+        }
+    }
+
+    fn begin_paid_ping(self: &Arc<Self>, peer: &Peer) {
+        if !self.state.lock().health.begin_ping(peer.address(), self.env.now()) {
+            return self.budget.refund(Purpose::Ping);
+        }
+        let (hosts, peer) = (self.clone(), peer.clone());
+        self.spawn(async move {
+            hosts.check_connection(&peer).await;
+            hosts.state.lock().health.end_ping(peer.address());
+        });
     }
 
     async fn check_connection(self: &Arc<Self>, peer: &Peer) {
         let began = self.env.now();
+        let crawl_limit = {
+            let health = &mut self.state.lock().health;
+            // Unless a reply is seen to trickle in, the host may merely be slow, and all its clients must not dial it.
+            let least = if peer.is_mid_frame() { Duration::ZERO } else { health.longest_pause() };
+            health.crawl_limit(peer.address(), began).max(jittered(least, &self.env))
+        };
         // A connection that is wholly silent fails by itself before this.
-        let race_at = began + self.state.lock().health.crawl_limit(peer.address(), began) + SLOW_PING;
+        let race_at = began + crawl_limit + SLOW_PING;
         let pings = async {
             // A slow one may have waited out trouble that is now over, and must not leave the timeouts long.
-            if self.ping(peer).await.is_some_and(|took| took > SLOW_PING) {
+            if self.ping(peer).await.is_some_and(|took| took > SLOW_PING)
+                && self.budget.try_spend(Purpose::Ping, Priority::Fresh)
+            {
                 self.ping(peer).await;
             }
         };
@@ -54,19 +120,22 @@ impl Hosts {
     /// `None` if the connection is lost, or has been given up, in which case a call would only open it again.
     async fn ping(self: &Arc<Self>, peer: &Peer) -> Option<Duration> {
         self.state.lock().is_in_use(peer).then_some(())?;
-        let (sent, request) = (self.env.now(), WatchRoutes { known: self.routes_version(), wait: false });
+        let (sent, request) = (self.env.now(), self.routes_request());
+        self.env.count("connection_pinged");
         self.ask_for_routes(peer, request).await.then_some(())?;
         let now = self.env.now();
         self.state.lock().health.set_round_trip(now - sent, now);
+        self.refund_if_prompt(Purpose::Ping, sent);
         Some(now - sent)
     }
 
     /// Returns only if it has replaced the connection, whose calls then fail and are sent again.
     async fn replace_if_crawling(&self, peer: &Peer, race_at: Instant) {
         self.env.sleep_until(race_at).await;
+        self.budget.spend(Purpose::Dial, Priority::Normal).await;
         let fresh = self.peer(peer.address());
         fresh.set_timeout_factor(self.state.lock().health.timeout_factor(self.env.now()));
-        if fresh.call(&WatchRoutes { known: u64::MAX, wait: false }).await.is_err() {
+        if fresh.call(&WatchRoutes { known: u64::MAX, wait_ms: 0 }).await.is_err() {
             return std::future::pending().await;
         }
         // A host or a network that has just recovered answers both, in either order.
@@ -80,20 +149,13 @@ impl Hosts {
     }
 
     async fn watch_elsewhere_if_silent(self: &Arc<Self>, peer: &Peer) -> Infallible {
-        let began = self.env.now();
-        loop {
-            let (version, now) = (self.routes_version(), self.env.now());
-            let silent_at = began + self.state.lock().health.loss_timeout(now);
-            let due = if now < silent_at {
-                silent_at
-            } else {
-                // If connecting takes long, the network may be congested, and more connections would not help.
-                if peer.has_connected() {
-                    self.state.lock().watches.discount(peer.address());
-                }
-                self.refresh_routes(peer.address(), Connect::ForThisWatch)
-            };
-            self.pause_unless_moved(due - now, version).await;
+        let (since, suspect) = (self.env.now(), peer.address());
+        let loss_timeout = self.state.lock().health.loss_timeout(since);
+        self.env.sleep(loss_timeout).await;
+        // If connecting takes long, the network may be congested, and more connections would not help.
+        if peer.has_connected() {
+            self.state.lock().watches.discount(suspect, self.env.now());
         }
+        self.keep_watching(Interest { suspect, since, connect: Connect::ForThisWatch }).await
     }
 }

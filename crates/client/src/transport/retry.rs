@@ -1,29 +1,38 @@
-//! Trying again: how often, for how long, and what can truthfully be said on giving up.
+//! Trying again: for how long, and what can truthfully be said on giving up.
 
 use std::time::Duration;
 
 use anabranch_model::{Error, Result};
-use anabranch_platform::{Backoff, Env};
+use anabranch_platform::Env;
 use futures::TryFutureExt;
 
 use crate::doubt::Doubt;
-use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
+
+/// Decides when a request is tried again.
+pub trait RetryPolicy {
+    fn env(&self) -> &Env;
+    fn pause(&mut self, error: &Error) -> impl Future<Output = ()> + Send;
+    /// The latest try got a final answer.
+    fn on_served(&mut self) {}
+}
 
 /// Repeats a request until it succeeds, is refused, or has taken `deadline`. An error is true of all the tries.
 pub async fn retry<T, F: Future<Output = Result<T>>>(
-    env: &Env,
+    mut policy: impl RetryPolicy,
     deadline: Option<Duration>,
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
-    let (doubt, mut last) = (Doubt::default(), None);
+    let (env, doubt, mut last) = (policy.env().clone(), Doubt::default(), None);
     let tries = async {
-        let mut backoff = Backoff::new(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE);
         loop {
             match doubt.count(request()).await {
                 Err(error) if !error.is_refusal() => last = Some(error),
-                settled => return settled,
+                settled => {
+                    policy.on_served();
+                    return settled;
+                }
             }
-            backoff.wait(env).await;
+            policy.pause(last.as_ref().expect("it has failed")).await;
         }
     };
     let result = match deadline {
@@ -38,7 +47,7 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
 
 /// As [`retry`], for a request that changes nothing, and whose outcome is therefore never in doubt.
 pub async fn retry_query<T, F: Future<Output = Result<T>>>(
-    env: &Env,
+    policy: impl RetryPolicy,
     deadline: Option<Duration>,
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
@@ -49,7 +58,7 @@ pub async fn retry_query<T, F: Future<Output = Result<T>>>(
         )),
         error => error.without_effect(),
     };
-    retry(env, deadline, || request().map_err(of_a_query)).await.map_err(Error::without_effect)
+    retry(policy, deadline, || request().map_err(of_a_query)).await.map_err(Error::without_effect)
 }
 
 #[cfg(test)]
@@ -59,6 +68,16 @@ mod tests {
 
     use super::*;
     use crate::testing::SECOND;
+
+    impl RetryPolicy for &Env {
+        fn env(&self) -> &Env {
+            self
+        }
+
+        async fn pause(&mut self, _: &Error) {
+            self.sleep(SECOND / 10).await;
+        }
+    }
 
     fn kind_after(errors: Vec<Error>) -> ErrorKind {
         World::run(1, |world| async move {

@@ -12,7 +12,9 @@ use anabranch_wire::routes::{RouteChanges, RouteMap};
 use rustc_hash::FxHashMap;
 
 use super::health::Health;
-use crate::tuning::{CALL_WORTH_BYTES, FORMER_HOSTS, HEAVY_BYTES_PER_SECOND, MAX_TIMEOUT_FACTOR};
+use crate::tuning::{
+    CALL_WORTH_BYTES, FORMER_HOSTS, HEAVY_BYTES_PER_SECOND, LONGEST_PAUSE, MAX_TIMEOUT_FACTOR,
+};
 
 pub struct Routing {
     seeds: Vec<Address>,
@@ -21,6 +23,10 @@ pub struct Routing {
     version: u64,
     routes: RouteMap,
     owners: FxHashMap<ContainerId, Address>,
+    /// The version in which each container last got another owner, or its owner another boot. Most never have.
+    moved_in: FxHashMap<ContainerId, u64>,
+    /// The version in which a gateway last left the routes.
+    gateway_left_in: u64,
     gateway: Option<Address>,
     gateway_errors: Option<Errors>,
     traffic: FxHashMap<ContainerId, Traffic>,
@@ -47,6 +53,8 @@ impl Routing {
             version: 0,
             routes: RouteMap::default(),
             owners: FxHashMap::default(),
+            moved_in: FxHashMap::default(),
+            gateway_left_in: 0,
             gateway: None,
             gateway_errors: None,
             traffic: FxHashMap::default(),
@@ -118,7 +126,24 @@ impl Routing {
         version > self.version && self.routes.is_completed_by(changes)
     }
 
+    /// Whether routes later than `version` have given a request to a container, or to the controller, another way to go.
+    pub fn has_new_way(&self, container: Option<ContainerId>, version: u64) -> bool {
+        self.gateway_left_in > version || container.and_then(|id| self.moved_in.get(&id)) > Some(&version)
+    }
+
     pub fn learn(&mut self, version: u64, changes: &RouteChanges) {
+        for (host, route) in changes.hosts.iter().filter(|_| self.version > 0) {
+            let Some(route) = route else {
+                if self.gateway.take_if(|gateway| gateway == host).is_some() {
+                    self.gateway_left_in = version;
+                }
+                continue;
+            };
+            let former = self.routes.hosts().get(host).filter(|former| former.boot == route.boot);
+            let gained =
+                route.containers.iter().filter(|id| former.is_none_or(|it| !it.containers.contains(id)));
+            self.moved_in.extend(gained.map(|&id| (id, version)));
+        }
         for former in changes.hosts.iter().filter_map(|(host, _)| self.routes.hosts().get(host)) {
             former.containers.iter().for_each(|container| _ = self.owners.remove(container));
         }
@@ -152,7 +177,10 @@ impl Routing {
     /// One that answers, but for a `timeout` with one error after another, may be cut off from what the others can
     /// reach. If the next is no better, the trouble is probably everyone's, so each gets as long as all before it.
     pub fn on_gateway_error(&mut self, sent: Instant, now: Instant, timeout: Duration) -> bool {
-        let earlier = self.gateway_errors.filter(|run| sent < run.latest + timeout);
+        // Tries come further apart as trouble lasts.
+        let goes_on =
+            |run: &Errors| sent < run.latest + timeout + (run.latest - run.first).min(LONGEST_PAUSE.1);
+        let earlier = self.gateway_errors.filter(goes_on);
         let fresh = Errors { first: sent, at_this_gateway_since: sent, latest: now };
         let run = self.gateway_errors.insert(Errors { latest: now, ..earlier.unwrap_or(fresh) });
         let allowed = (run.at_this_gateway_since - run.first).clamp(timeout, timeout * MAX_TIMEOUT_FACTOR);

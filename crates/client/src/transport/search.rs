@@ -45,8 +45,9 @@ impl Hosts {
             return false;
         }
         let (state, now) = (&mut *self.state.lock(), self.env.now());
-        let search = &mut state.watches.search;
-        if now < state.offline_until || !Search::is_due(search, now, state.health.timeout(now)) {
+        let (search, timeout) =
+            (&mut state.search, state.health.timeout(now).max(state.health.longest_pause()));
+        if now < state.offline_until || !Search::is_due(search, now, timeout) {
             return false;
         }
         let addresses = Vec::from_iter(state.routing.known_addresses());
@@ -56,7 +57,8 @@ impl Hosts {
         let next = first + usize::from(turn.is_none() && addresses[first] == suspect);
         *turn = Some(next + 1);
         self.env.count("routes_searched_for");
-        self.check_routes(self.peer(addresses[next % addresses.len()]), state.routing.version());
+        let address = addresses[next % addresses.len()].clone();
+        self.dial_for_routes(state, &address);
         true
     }
 }

@@ -10,6 +10,7 @@ use anabranch_wire::calls::control::{
 use tokio::sync::watch;
 
 use crate::transport::{Hosts, Wait};
+use crate::tuning::NEVER;
 
 pub struct Member {
     hosts: Arc<Hosts>,
@@ -21,11 +22,13 @@ pub struct Member {
 
 impl Member {
     pub async fn join(hosts: &Arc<Hosts>, request: impl Fn(RequestId) -> JoinGroup) -> Result<(Self, Share)> {
+        // The controller answers a poll after this long, if it has no news sooner.
+        let wait = Wait::Expected(request(RequestId::default()).timeout.min(NEVER) / 3);
         let membership =
             hosts.change_until(hosts.settings.write_deadline, request).await.map_err(cut_short)?;
         let share = share_now(hosts, &membership).await.map_err(|error| cut_short(error.in_doubt()))?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
-        let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, sender));
+        let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, wait, sender));
         let last_attempt = Attempt(hosts.attempt().0 / 2);
         Ok((Self { hosts: hosts.clone(), membership, shares, last_attempt, _polling: polling }, share))
     }
@@ -77,12 +80,15 @@ async fn share_now(hosts: &Arc<Hosts>, member: &Membership) -> Result<Share> {
     hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await
 }
 
-async fn poll(hosts: Arc<Hosts>, member: Membership, mut seen: u64, shares: watch::Sender<Result<Share>>) {
+async fn poll(
+    hosts: Arc<Hosts>,
+    member: Membership,
+    mut seen: u64,
+    wait: Wait,
+    shares: watch::Sender<Result<Share>>,
+) {
     loop {
-        match hosts
-            .query_until(&Poll { member: member.clone(), seen: Some(seen) }, None, Wait::Expected)
-            .await
-        {
+        match hosts.query_until(&Poll { member: member.clone(), seen: Some(seen) }, None, wait).await {
             Ok(share) if share.version <= seen => {}
             Ok(share) => {
                 seen = share.version;

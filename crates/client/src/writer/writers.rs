@@ -17,8 +17,8 @@ use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, WriterSegments};
 use super::tally::Tally;
 use crate::append::{
-    Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Pass, SendLimit, SendWindows,
-    Stored, smaller_append_bytes,
+    Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Pass, Probing, SendLimit,
+    SendWindows, Stored, smaller_append_bytes,
 };
 use crate::transport::StoreClock;
 use crate::tuning::BUSY_WRITER_FACTOR;
@@ -256,8 +256,8 @@ impl Appender for Writers {
         self.clocks.insert(container, clock);
     }
 
-    fn on_routes_changed(&mut self, now: Instant) {
-        self.send_windows.reopen(now);
+    fn probing(&mut self) -> &mut dyn Probing {
+        &mut self.send_windows
     }
 
     fn outdated(&self) -> Option<Epoch> {

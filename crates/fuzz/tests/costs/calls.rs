@@ -43,7 +43,7 @@ fn a_small_call_that_waits_does_not_keep_the_buffer_of_the_large_frame_before_it
         let attack = async {
             for _ in 0..50 {
                 let answered = host.call_with(&GetRoutes, &large);
-                drop(host.call_with(&WatchRoutes { known: u64::MAX, wait: true }, &small));
+                drop(host.call_with(&WatchRoutes { known: u64::MAX, wait_ms: 2000 }, &small));
                 answered.await.unwrap();
             }
         };
@@ -57,14 +57,16 @@ fn tiny_calls_that_arrive_one_by_one_and_wait_do_not_each_keep_a_read_buffer() {
     World::run(0, async |world| {
         let gateway = Gateway::start(&world).await;
         let host = owner_of(&gateway, &fill(&gateway, 1, 0, b"").await).await;
-        let attack = async {
-            for _ in 0..3000 {
-                drop(
-                    host.call_with(&WatchRoutes { known: u64::MAX, wait: true }, &[Bytes::from_static(b"x")]),
-                );
-                world.sleep(Duration::from_micros(200)).await;
-            }
-        };
+        let attack =
+            async {
+                for _ in 0..3000 {
+                    drop(host.call_with(
+                        &WatchRoutes { known: u64::MAX, wait_ms: 2000 },
+                        &[Bytes::from_static(b"x")],
+                    ));
+                    world.sleep(Duration::from_micros(200)).await;
+                }
+            };
         assert!(growth_mib(attack).await < 8);
     });
 }

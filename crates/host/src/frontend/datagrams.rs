@@ -1,5 +1,6 @@
 //! Takes the small writes that clients send straight here as datagrams, and answers each with another.
 //!
+//! A host that is behind says so at once, and keeps nothing of that write, so it goes on serving those that it has accepted.
 //! Anything doubtful is dropped without a word, since its sender will try a connection. In a secure cluster each packet
 //! first passes through [`super::tickets`], and each answer passes through it last.
 
@@ -8,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ClientId, ClusterId, OwnerEpoch, Result};
+use anabranch_model::{Address, ClientId, ClusterId, ContainerId, Error, OwnerEpoch, Result};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 
+use super::refusals::Refusals;
 use super::tickets::Bearer;
 use super::write::{Relaying, record_latency, require_whole, with_their_events};
 use crate::server::Host;
@@ -30,7 +32,8 @@ pub(crate) struct Datagrams {
     cluster: ClusterId,
     seen: Mutex<Seen>,
     unanswered: Mutex<Unanswered>,
-    watches: Mutex<Holdings>,
+    watches: Mutex<Unanswered>,
+    refusals: Mutex<Refusals>,
 }
 
 #[derive(Default)]
@@ -52,6 +55,8 @@ struct Request {
     id: DatagramId,
     arrived: Instant,
     known_routes: u64,
+    /// `None` unless it is a write.
+    container: Option<ContainerId>,
 }
 
 impl Sender {
@@ -77,7 +82,22 @@ impl Datagrams {
             seen,
             unanswered: Mutex::default(),
             watches: Mutex::default(),
+            refusals: Mutex::default(),
         }))
+    }
+
+    fn holds(&self, id: DatagramId) -> bool {
+        self.unanswered.lock().ids.contains(&id) || self.watches.lock().ids.contains(&id)
+    }
+
+    /// Notes a write's outcome, and gives for how long its container has been refusing all.
+    fn time_refusal(&self, container: ContainerId, written: &Written, now: Instant) -> Duration {
+        let is_put_off = |it: &Outcome| matches!(it, Outcome::Failed(error) if !error.is_refusal());
+        if written.outcomes.iter().all(is_put_off) {
+            return self.refusals.lock().on_refused(container, now);
+        }
+        self.refusals.lock().on_served(container);
+        Duration::ZERO
     }
 
     /// `None` if it is too large an answer for its request.
@@ -133,7 +153,13 @@ impl Host {
     }
 
     fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: Sender, bytes: &[u8]) {
-        let request = |from, id, known_routes| Request { from, id, arrived: self.env.now(), known_routes };
+        let request = |from, id, known_routes| Request {
+            from,
+            id,
+            arrived: self.env.now(),
+            known_routes,
+            container: None,
+        };
         match Datagram::decode(bytes) {
             Ok((Datagram::Probe(id), events)) => {
                 self.write_datagram(datagrams, request(from, id, u64::MAX), Vec::new(), events)
@@ -141,46 +167,66 @@ impl Host {
             Ok((Datagram::Write { id, cluster, known_routes, appends }, events))
                 if cluster == datagrams.cluster && appends.iter().all(suits) =>
             {
-                self.write_datagram(datagrams, request(from, id, known_routes), appends, events)
+                let container = appends.first().map(|append| append.container);
+                self.write_datagram(
+                    datagrams,
+                    Request { container, ..request(from, id, known_routes) },
+                    appends,
+                    events,
+                )
             }
-            Ok((Datagram::Enquiry(id), _)) if datagrams.unanswered.lock().ids.contains(&from.own_id(id)) => {
+            Ok((Datagram::Enquiry(id), _)) if datagrams.holds(from.own_id(id)) => {
                 self.env.count("datagram_held");
                 datagrams.send(&from, &Datagram::Held(id));
             }
             Ok((Datagram::Enquiry(id), _)) => _ = datagrams.send(&from, &Datagram::NotHeld(id)),
-            Ok((Datagram::WatchRoutes { id, cluster, known_routes }, _)) if datagrams.cluster == cluster => {
-                self.watch_routes_by_datagram(datagrams, request(from, id, known_routes))
+            Ok((Datagram::WatchRoutes { id, cluster, known_routes, wait_ms }, _))
+                if datagrams.cluster == cluster =>
+            {
+                self.watch_routes_by_datagram(datagrams, request(from, id, known_routes), wait_ms)
             }
             _ => {}
         }
     }
 
-    fn watch_routes_by_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, request: Request) {
-        if !self.has_room_for(&datagrams.watches.lock(), &request.from) {
+    fn watch_routes_by_datagram(
+        self: &Arc<Self>,
+        datagrams: &Arc<Datagrams>,
+        request: Request,
+        wait_ms: u16,
+    ) {
+        if !self.has_room_for(&datagrams.watches.lock().by_client, &request.from) {
             return;
         }
-        datagrams.watches.lock().change(request.from.client(), 0, 1);
+        let (own_id, client) = (request.from.own_id(request.id), request.from.client());
+        datagrams.watches.lock().add(own_id, client);
         let (host, datagrams) = (self.clone(), datagrams.clone());
         let watch = async move {
-            if host.routes.watch(&host.env, request.known_routes).await {
+            if host.routes.watch(&host.env, request.known_routes, wait_ms).await {
                 let stamp = host.env.wall_clock();
                 let nothing = Written { outcomes: Vec::new(), stamp, later_stamps: Vec::new() };
                 host.answer_datagram(&datagrams, &request, nothing);
             }
-            datagrams.watches.lock().change(request.from.client(), 1, 0);
+            datagrams.watches.lock().remove(own_id, client);
         };
         self.env.spawn(watch).detach();
     }
 
     /// The hosts that have changed are left out if they do not fit. The digest then tells the client whether to ask.
     fn answer_datagram(&self, datagrams: &Datagrams, request: &Request, written: Written) {
-        let Request { ref from, id, arrived, known_routes } = *request;
-        let held_ms = (self.env.now() - arrived).as_millis() as u32;
+        let Request { ref from, id, arrived, known_routes, container } = *request;
+        let now = self.env.now();
+        let held_ms = (now - arrived).as_millis() as u32;
         let (routes_version, route_changes) = self.routes.changes_since(known_routes);
+        let refusing_for = container.map(|container| datagrams.time_refusal(container, &written, now));
+        // A client with later routes may know that the container has just been given to this host.
+        let refusing_for_ms =
+            refusing_for.filter(|_| known_routes <= routes_version).map_or(0, |it| it.as_millis() as u32);
         let answer = Datagram::Answer(Answer {
             id,
             cluster: datagrams.cluster,
             held_ms,
+            refusing_for_ms,
             routes_version,
             route_changes,
             written,
@@ -202,7 +248,14 @@ impl Host {
         let Request { ref from, id, arrived, .. } = request;
         let (own_id, client) = (from.own_id(id), from.client());
         if !self.has_room_for(&datagrams.unanswered.lock().by_client, from) {
-            return self.env.count("datagram_turned_away");
+            self.env.count("datagram_turned_away");
+            let (outcomes, stamp) =
+                (vec![Outcome::Failed(Error::Throttled); appends.len()], self.env.wall_clock());
+            return self.answer_datagram(
+                datagrams,
+                &request,
+                Written { outcomes, stamp, later_stamps: Vec::new() },
+            );
         }
         let novelty = datagrams.seen.lock().note(own_id, arrived);
         let may_reject = match novelty {

@@ -1,21 +1,25 @@
 //! Passes clients' calls on to whichever controller leads, so that the controller has one connection for each host.
+//!
+//! While no controller leads, calls wait here, and the host looks for a leader on behalf of them all. So clients need not
+//! keep trying, and a controller that is taking over hears from each host a few times a second, however many clients wait.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 
-use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId};
+use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId, TxnId};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_wire::calls::control::GetMap;
+use anabranch_wire::calls::control::{GetMap, GetOutcome};
 use anabranch_wire::rpc::{
     Call, Encoded, Inbound, OwnRegistration, Peer, PeerSettings, Registration, Unparsed,
 };
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use crate::tuning::MAX_CONTROL_CALL_BYTES;
+use crate::tuning::{LEADER_AWAITED_FOR, LEADER_PROBE_PAUSE, MAX_CONTROL_CALL_BYTES};
 
 /// It is encoded once, however many calls it answers.
 type Map = (Epoch, Encoded<GetMap>);
@@ -25,9 +29,18 @@ pub(crate) struct Forwarder {
     leader: Mutex<Option<(Peer, BootId)>>,
     leader_epoch: Mutex<OwnerEpoch>,
     leader_heard: Mutex<Option<BootId>>,
+    /// Told whenever a leader answers anything.
+    leader_answered: Notify,
+    /// Held by the one call that is probing the leader for all.
+    probes: tokio::sync::Mutex<ProbeSchedule>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
     maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<Map>>>>>,
+}
+
+struct ProbeSchedule {
+    backoff: Backoff,
+    next_at: Option<Instant>,
 }
 
 impl Forwarder {
@@ -38,6 +51,12 @@ impl Forwarder {
             leader: Mutex::default(),
             leader_epoch: Mutex::default(),
             leader_heard: Mutex::default(),
+            leader_answered: Notify::new(),
+            probes: ProbeSchedule {
+                backoff: Backoff::new(LEADER_PROBE_PAUSE.0, LEADER_PROBE_PAUSE.1),
+                next_at: None,
+            }
+            .into(),
             maps: Mutex::default(),
         }
     }
@@ -115,14 +134,23 @@ impl Forwarder {
             .ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
     }
 
-    pub async fn forward(self: &Arc<Self>, env: &Env, call: Unparsed) {
-        let size = Error::require_size("a call to the controller", call.head_bytes(), MAX_CONTROL_CALL_BYTES);
-        let leader = match size.and_then(|()| self.leader()) {
-            Ok(leader) => leader,
-            Err(error) => return call.fail(&error),
-        };
-        if call.method() != GetMap::METHOD {
-            return call.forward(&leader).await.unwrap_or_else(|(call, error)| call.fail(&error));
+    pub async fn forward(self: &Arc<Self>, env: &Env, mut call: Unparsed) {
+        if let Err(error) =
+            Error::require_size("a call to the controller", call.head_bytes(), MAX_CONTROL_CALL_BYTES)
+        {
+            return call.fail(&error);
+        }
+        let deadline = env.now() + LEADER_AWAITED_FOR;
+        while call.method() != GetMap::METHOD {
+            let forwarded = match self.leader() {
+                Ok(leader) => call.forward(&leader).await,
+                Err(error) => Err((call, error)),
+            };
+            let Err((returned, error)) = forwarded else { return self.leader_answered.notify_waiters() };
+            if !self.finds_leader_after(env, &error, deadline).await {
+                return returned.fail(&error);
+            }
+            call = returned;
         }
         if let Some(Inbound { request, responder, .. }) = call.parse::<GetMap>() {
             match self.map(env, request).await {
@@ -132,10 +160,49 @@ impl Forwarder {
         }
     }
 
+    pub async fn check_leader(&self, env: &Env) -> Result<()> {
+        env.timeout(LEADER_AWAITED_FOR, self.until_leader_answers(env)).await.ok_or(Error::NotLeader)
+    }
+
+    /// Whether a call that has failed may be sent again. It must have reached no leader, and one must answer in time.
+    async fn finds_leader_after(&self, env: &Env, error: &Error, deadline: Instant) -> bool {
+        let reached_none = match error {
+            Error::NotLeader | Error::Unreachable { .. } => true,
+            Error::Unavailable(_) => self.leader().is_err(),
+            _ => false,
+        };
+        let left = deadline.saturating_duration_since(env.now());
+        reached_none
+            && !left.is_zero()
+            && env.timeout(left, Box::pin(self.until_leader_answers(env))).await.is_some()
+    }
+
+    async fn until_leader_answers(&self, env: &Env) {
+        let probe = async {
+            let mut schedule = self.probes.lock().await;
+            loop {
+                env.sleep_until(schedule.next_at.unwrap_or(env.now())).await;
+                schedule.next_at = Some(env.now() + schedule.backoff.next_pause(env));
+                env.count("leader_probed");
+                // Any question would do, and so would a refusal to answer it.
+                let answer = async { self.leader()?.call(&GetOutcome { txn: TxnId(0) }).await }.await;
+                if answer.err().is_none_or(|error| error.is_refusal()) {
+                    schedule.backoff.reset();
+                    return self.leader_answered.notify_waiters();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.leader_answered.notified() => {}
+            () = probe => {}
+        }
+    }
+
     async fn map(self: &Arc<Self>, env: &Env, GetMap { stream, after }: GetMap) -> Result<Map> {
         let follow = || {
             let (sender, receiver) = watch::channel(None);
-            env.spawn(self.clone().follow_maps(stream, sender)).detach();
+            env.spawn(self.clone().follow_maps(env.clone(), stream, sender)).detach();
             receiver
         };
         let mut latest = self.maps.lock().entry(stream).or_insert_with(follow).clone();
@@ -146,14 +213,20 @@ impl Forwarder {
 
     /// Asks for each epoch in turn, until the leader has no later one. No caller chooses what is asked, so none can
     /// keep a map from the others, and no map is kept for long.
-    async fn follow_maps(self: Arc<Self>, stream: StreamId, latest: watch::Sender<Option<Result<Map>>>) {
-        let mut after = Epoch(0);
+    async fn follow_maps(
+        self: Arc<Self>,
+        env: Env,
+        stream: StreamId,
+        latest: watch::Sender<Option<Result<Map>>>,
+    ) {
+        let (mut after, deadline) = (Epoch(0), env.now() + LEADER_AWAITED_FOR);
         let error = loop {
             match async { self.leader()?.call(&GetMap { stream, after }).await }.await {
                 Ok(map) => {
                     after = map.epoch;
                     latest.send_replace(Some(Ok((map.epoch, Encoded::new(&map)))));
                 }
+                Err(error) if self.finds_leader_after(&env, &error, deadline).await => {}
                 Err(error) => break error,
             }
         };

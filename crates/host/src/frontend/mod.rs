@@ -5,6 +5,7 @@ pub mod datagrams;
 pub mod delivery;
 pub mod delivery_pacer;
 pub mod forward;
+mod refusals;
 pub mod relay;
 pub mod relay_timer;
 pub mod routes;

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::events::{GetRoutes, RouteRefresh, WATCH_LASTS, WatchRoutes};
+use anabranch_wire::calls::events::{GetRoutes, LONGEST_WATCH, RouteRefresh, WatchRoutes};
 use anabranch_wire::calls::orders::Assign;
 use anabranch_wire::routes::{RouteChanges, RouteMap, Routes};
 use anabranch_wire::rpc::{Inbound, Peer};
@@ -96,19 +97,19 @@ impl RouteTable {
         (routes.version, changes)
     }
 
-    /// Returns whether there were routes later than `known` before a watch would end.
-    pub async fn watch(&self, env: &Env, known: u64) -> bool {
+    /// Returns whether there were routes later than `known` within `wait_ms`.
+    pub async fn watch(&self, env: &Env, known: u64, wait_ms: u16) -> bool {
         let mut table = self.0.subscribe();
         let later = async { table.wait_for(|table| table.routes.version > known).await.is_ok() };
-        env.timeout(WATCH_LASTS, later).await == Some(true)
+        env.timeout(LONGEST_WATCH.min(Duration::from_millis(wait_ms.into())), later).await == Some(true)
     }
 }
 
 impl Host {
     pub async fn watch_routes(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<WatchRoutes>) {
         let stamp = self.env.wall_clock();
-        if request.wait {
-            self.routes.watch(&self.env, request.known).await;
+        if request.wait_ms > 0 {
+            self.routes.watch(&self.env, request.known, request.wait_ms).await;
         }
         let is_later = self.routes.0.borrow().routes.version > request.known;
         let routes = is_later.then(|| self.routes.get(&self.env).ok()).flatten();

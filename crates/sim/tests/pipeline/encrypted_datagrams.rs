@@ -406,7 +406,9 @@ fn a_client_that_leaves_many_watches_leaves_room_for_those_of_others() {
         let mut bob = TicketHolder::new(&scene.rig.deployment, "bob", "pay").await.unwrap();
         let watch = |known_routes| {
             let (id, cluster) = (DatagramId(1), scene.rig.deployment.cluster.id);
-            Datagram::WatchRoutes { id, cluster, known_routes }.encode(&[WATCH_PADDING]).unwrap()
+            Datagram::WatchRoutes { id, cluster, known_routes, wait_ms: 2000 }
+                .encode(&[WATCH_PADDING])
+                .unwrap()
         };
         let packets = [(); 20].map(|()| scene.holder.encrypt(&scene.owner, &watch(u64::MAX)));
         futures::future::join_all(packets.iter().map(|packet| scene.holder.send(&scene.owner, packet))).await;

@@ -29,6 +29,7 @@ crate::service! {
         12: GetFinalMarks -> Written,
         13: FindOldNumbers -> FoundNumbers,
         14: ListSegments -> Vec<Segment>,
+        15: CheckLeader -> (),
     }
 }
 
@@ -445,16 +446,21 @@ pub enum Pulled {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRoutes;
 
-/// How long a host keeps a client's watch for later routes.
-pub const WATCH_LASTS: Duration = Duration::from_secs(2);
+/// The longest that a host keeps a client's watch for later routes. Routers forget a flow of datagrams after about 30 s.
+pub const LONGEST_WATCH: Duration = Duration::from_secs(24);
 
 /// Asks for routes later than the version that the caller has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WatchRoutes {
     pub known: u64,
-    /// If there are none, the host waits up to [`WATCH_LASTS`] for some. Without this, the call serves as a ping.
-    pub wait: bool,
+    /// If there are none, the host waits this long for some, up to [`LONGEST_WATCH`]. With zero, the call serves as a ping.
+    pub wait_ms: u16,
 }
+
+/// Succeeds once the host has heard from the leading controller, after this call arrived. One exchange with the
+/// controller answers all the host's clients.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckLeader;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteRefresh {

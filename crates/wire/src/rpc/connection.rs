@@ -45,6 +45,7 @@ pub(super) struct Connection {
     calls: Mutex<Calls>,
     called: Notify,
     heard: AtomicBool,
+    pub is_mid_frame: AtomicBool,
     connected: AtomicBool,
     pin: Option<ClusterPin>,
     is_cluster_checked: AtomicBool,
@@ -83,6 +84,7 @@ impl Connection {
             calls: Mutex::default(),
             called: Notify::new(),
             heard: AtomicBool::new(false),
+            is_mid_frame: AtomicBool::new(false),
             connected: AtomicBool::new(false),
             pin,
             is_cluster_checked: AtomicBool::new(settings.cluster.is_some()),
@@ -194,7 +196,9 @@ impl Connection {
 
     async fn read_replies(&self, address: &Address, inbox: &mut Inbox) -> Result<Infallible, Broken> {
         loop {
-            let frame = inbox.next(|| self.heard.store(true, Relaxed)).await?;
+            let on_bytes = || [&self.heard, &self.is_mid_frame].iter().for_each(|it| it.store(true, Relaxed));
+            let frame = inbox.next(on_bytes).await?;
+            self.is_mid_frame.store(inbox.has_bytes(), Relaxed);
             let Header { kind, id, .. } = frame.header;
             let mut calls = self.calls.lock();
             let last = match (kind, calls.waiting.get(&id).map(|call| &call.waiter)) {

@@ -71,6 +71,10 @@ impl Inbox {
         Self { reader_bytes: kept_bytes.map(|kept_bytes| (kept_bytes, 0)), ..self }
     }
 
+    pub fn has_bytes(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
     pub async fn take(&mut self, bytes: usize) -> io::Result<Bytes> {
         while self.buffer.len() < bytes {
             self.fill(bytes - self.buffer.len()).await?;

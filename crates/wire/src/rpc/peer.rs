@@ -101,6 +101,11 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
     }
 
+    /// Whether part of a reply has arrived, and the rest has not.
+    pub fn is_mid_frame(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_mid_frame.load(Relaxed))
+    }
+
     /// How much of its calls this process still holds, since the socket has not taken it.
     pub fn unsent_bytes(&self) -> usize {
         self.0.connection.lock().as_ref().map_or(0, |(connection, _)| connection.unsent_bytes())
@@ -156,10 +161,30 @@ impl Peer {
     }
 
     pub fn subscribe_with<C: Call>(&self, request: &C, body: &[Bytes], window_bytes: u32) -> Replies<C> {
+        self.start_stream(request_for(C::METHOD), request, body, window_bytes)
+    }
+
+    /// For a stream that may be quiet for long. See [`Peer::call_at_leisure`].
+    pub fn subscribe_at_leisure<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
+        self.start_stream(
+            Header { is_at_leisure: true, ..request_for(C::METHOD) },
+            request,
+            &[],
+            window_bytes,
+        )
+    }
+
+    fn start_stream<C: Call>(
+        &self,
+        header: Header,
+        request: &C,
+        body: &[Bytes],
+        window_bytes: u32,
+    ) -> Replies<C> {
         let window_bytes = window_bytes.max(1);
         let (sender, frames) = mpsc::unbounded_channel();
         let (connection, id) = self.start(
-            Header { credit_bytes: window_bytes, ..request_for(C::METHOD) },
+            Header { credit_bytes: window_bytes, ..header },
             request,
             body,
             Waiter::Stream(sender),

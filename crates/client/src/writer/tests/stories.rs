@@ -280,7 +280,11 @@ fn the_backlog_does_not_wait_for_a_probe_that_is_stuck_once_the_routes_have_chan
     story.answer(&first, lost());
     let [stuck] = story.send(&[(0, 3)]);
     assert_eq!(stuck.body.len(), 1);
-    story.life.writers.on_routes_changed(story.now);
+    story.life.writers.probing().resume(
+        stuck.ticket.append.container,
+        crate::transport::Resume::Moved,
+        story.now,
+    );
     let [backlog] = story.send(&[(0, 4)]);
     story.deliver(&backlog);
     story.answer(&stuck, lost());

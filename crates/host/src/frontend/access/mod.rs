@@ -17,8 +17,8 @@ use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket,
-    ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
+    Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes,
+    GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
 };
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -223,7 +223,7 @@ impl Gate for Access {
                 let name = principal.own_writer_name(request.name);
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
-            GetRoutes::METHOD | WatchRoutes::METHOD => {}
+            GetRoutes::METHOD | WatchRoutes::METHOD | CheckLeader::METHOD => {}
             GetTicket::METHOD => call.amend(&GetTicket { token: caller.token }),
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {
