@@ -13,6 +13,7 @@ use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 
 use super::InFlightAppend;
 use crate::transport::Resume;
+use crate::tuning::SHORTEST_RETRY_PAUSE;
 
 /// How the sender paces the probes of containers that fail.
 pub trait Probing {
@@ -70,7 +71,7 @@ enum Gate {
 
 impl Gate {
     fn shut(since: Instant, now: Instant) -> Self {
-        Self::Shut { since, next_probe: Some(now) }
+        Self::Shut { since, next_probe: Some(now + SHORTEST_RETRY_PAUSE) }
     }
 
     fn ajar(now: Instant) -> Self {
@@ -194,7 +195,10 @@ impl<L> Probing for SendWindows<L> {
         if let Some(Held { gate, .. }) = self.held.get_mut(&container)
             && let Gate::Shut { since, .. } = *gate
         {
-            *gate = if why == Resume::Moved { Gate::ajar(now) } else { Gate::shut(since, now) };
+            *gate = match why {
+                Resume::Moved => Gate::ajar(now),
+                Resume::Retry => Gate::Shut { since, next_probe: Some(now) },
+            };
         }
     }
 }
@@ -244,8 +248,8 @@ mod tests {
     #[test]
     fn a_probe_waits_for_the_answer_to_the_last_and_then_for_the_end_of_its_pause() {
         let (mut windows, start) = (SendWindows::new(), some_instant());
-        windows.enqueue(CONTAINER, 'a', start);
         windows.shut(CONTAINER, start);
+        windows.enqueue(CONTAINER, 'a', start);
         for now in (1..4).map(|turn| start + SECOND * turn) {
             assert_eq!((windows.pause(CONTAINER), windows.due()), (Some(start), None));
             windows.resume(ContainerId(1), Resume::Moved, now);

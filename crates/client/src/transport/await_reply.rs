@@ -19,7 +19,7 @@ use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
     Suspicious,
-    /// It is waiting for news, which usually takes no longer than this. Its call is at leisure, so it costs few heartbeats.
+    /// It is waiting for news, which usually takes no longer than this. Its call is deferrable, so it costs few heartbeats.
     Expected(Duration),
     /// The host has been told to take its time. A worker has such calls at every host, so they cause no pings.
     Deferred,

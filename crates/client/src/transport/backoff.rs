@@ -122,7 +122,7 @@ impl Hosts {
         // A try that was held for long has had its pause already.
         let due = last.at + jittered(pause_at(age).min(longest_pause).min(longest), &self.env);
         let paid = async {
-            self.env.sleep_until(due.max(now + SHORTEST_RETRY_PAUSE).max(offline_until)).await;
+            self.env.sleep_until(due.max(now.max(offline_until) + SHORTEST_RETRY_PAUSE)).await;
             self.budget
                 .spend(purpose, if age < FRESH_TROUBLE { Priority::Fresh } else { Priority::Normal })
                 .await;

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::Hosts;
 use super::budget::{Priority, Purpose, jittered};
 use super::datagram_client::SentDatagram;
-use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING};
 
 /// The enquiries that have gone unanswered since each host was last heard, and since any was.
 #[derive(Default)]
@@ -79,7 +79,11 @@ impl Hosts {
                 self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await;
                 continue;
             }
-            self.budget.spend(Purpose::Enquiry, priority).await;
+            if !self.budget.try_spend(Purpose::Enquiry, priority) {
+                self.budget.spend(Purpose::Enquiry, priority).await;
+                // The answers that have earned it may be the first of a backlog that is clearing.
+                self.env.sleep(LATE_FLOOR).await;
+            }
             (priority, is_held, *asked_at.lock()) = (Priority::Normal, false, self.env.now());
             self.env.timeout(LATE_AFTER, self.post.enquire(&self.env, write)).await;
         }

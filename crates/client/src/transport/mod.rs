@@ -308,7 +308,7 @@ impl Hosts {
 
     async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {
         let route = self.route(Need::Controller)?;
-        let call = if wait == Wait::Suspicious { Peer::call_with } else { Peer::call_at_leisure };
+        let call = if wait == Wait::Suspicious { Peer::call_with } else { Peer::call_deferrable };
         Ok(self.await_reply(&route, wait, call(&route.peer, request, &[])).await?.0)
     }
 
@@ -362,11 +362,15 @@ impl Hosts {
     }
 
     /// Times a call with a transaction's appends. What it gives must be called with the answer.
-    pub fn time_call(&self, container: ContainerId, leisure: Duration) -> impl FnOnce(&Self, Answer) + use<> {
+    pub fn time_call(
+        &self,
+        container: ContainerId,
+        max_defer: Duration,
+    ) -> impl FnOnce(&Self, Answer) + use<> {
         let sent = self.env.now();
-        self.state.lock().lateness.note_sent(container, sent, leisure);
+        self.state.lock().lateness.note_sent(container, sent, max_defer);
         move |hosts, answer| {
-            hosts.state.lock().lateness.note_answer(container, (sent, leisure), answer, hosts.env.now());
+            hosts.state.lock().lateness.note_answer(container, (sent, max_defer), answer, hosts.env.now());
         }
     }
 

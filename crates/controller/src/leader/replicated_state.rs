@@ -36,7 +36,7 @@ type Answer = Box<dyn FnOnce() + Send>;
 
 /// A part of the servers' reserve that an administrator's calls may use, with one entry at a time.
 struct ReserveShare {
-    urgency: SpaceClass,
+    space_class: SpaceClass,
     /// Such a call is waiting for the entries before this.
     awaited: Option<Lsn>,
     /// The latest entry to be given the share is before this.
@@ -78,8 +78,8 @@ impl ReplicatedState {
             placed: false,
             released: false,
             bytes_while_full: 0,
-            shares: [SpaceClass::Administration, SpaceClass::Listing].map(|urgency| ReserveShare {
-                urgency,
+            shares: [SpaceClass::Administration, SpaceClass::Listing].map(|space_class| ReserveShare {
+                space_class,
                 awaited: None,
                 used: durable,
             }),
@@ -166,8 +166,8 @@ impl ReplicatedState {
     }
 
     /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.
-    pub fn allow_reserve(&mut self, urgency: SpaceClass) {
-        for share in self.shares.iter_mut().filter(|share| share.urgency == urgency) {
+    pub fn allow_reserve(&mut self, space_class: SpaceClass) {
+        for share in self.shares.iter_mut().filter(|share| share.space_class == space_class) {
             share.awaited = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
         }
     }
@@ -177,7 +177,7 @@ impl ReplicatedState {
         let durable = self.durable();
         for share in self.shares.iter_mut().take_while(|share| share.used <= durable) {
             if share.awaited.take().is_some_and(|lsn| lsn > durable) {
-                share.used = self.replicated.barrier_at(share.urgency).next();
+                share.used = self.replicated.barrier_at(share.space_class).next();
                 self.urgent = true;
                 return true;
             }
@@ -212,7 +212,7 @@ impl ReplicatedState {
             if places {
                 (self.placed, self.released) = (false, false);
                 // Only a container that has an owner can free room on the log servers.
-                self.replicated.barrier_at(SpaceClass::Relief);
+                self.replicated.barrier_at(SpaceClass::Reclaim);
             }
             self.replicated.flush();
         }

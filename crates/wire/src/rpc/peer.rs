@@ -144,8 +144,8 @@ impl Peer {
 
     /// For a call that the server may keep for seconds. That costs few heartbeats, and a silent server is noticed
     /// late, unless another call is waiting too.
-    pub fn call_at_leisure<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
-        Reply::new(self.call_once(Header { is_at_leisure: true, ..request_for(C::METHOD) }, request, body))
+    pub fn call_deferrable<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
+        Reply::new(self.call_once(Header { is_deferrable: true, ..request_for(C::METHOD) }, request, body))
     }
 
     /// For a call that may take much work. It is a stream of one reply, so the server hears if this is dropped.
@@ -164,10 +164,10 @@ impl Peer {
         self.start_stream(request_for(C::METHOD), request, body, window_bytes)
     }
 
-    /// For a stream that may be quiet for long. See [`Peer::call_at_leisure`].
+    /// For a stream that may be quiet for long. See [`Peer::call_deferrable`].
     pub fn subscribe_at_leisure<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
         self.start_stream(
-            Header { is_at_leisure: true, ..request_for(C::METHOD) },
+            Header { is_deferrable: true, ..request_for(C::METHOD) },
             request,
             &[],
             window_bytes,
