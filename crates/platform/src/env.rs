@@ -28,6 +28,9 @@ pub trait Platform: Send + Sync + 'static {
     fn awake_for(&self) -> Duration {
         Duration::ZERO
     }
+    fn descriptor_limit(&self) -> Option<u64> {
+        None
+    }
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.sleep_until(deadline)
@@ -97,6 +100,11 @@ impl Env {
     /// How long ago the calling thread was last idle, or zero if its runtime does not [say](crate::note_waking).
     pub fn awake_for(&self) -> Duration {
         self.platform.awake_for()
+    }
+
+    /// How many sockets and files the process may have open.
+    pub fn descriptor_limit(&self) -> Option<u64> {
+        self.platform.descriptor_limit()
     }
 
     pub fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {

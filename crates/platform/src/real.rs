@@ -68,6 +68,10 @@ impl Platform for Real {
         crate::wakefulness::woke().map_or(Duration::ZERO, |woke| woke.elapsed())
     }
 
+    fn descriptor_limit(&self) -> Option<u64> {
+        rustix::process::getrlimit(rustix::process::Resource::Nofile).current
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.runtime.enter();
         tokio::time::sleep_until(deadline.into()).boxed()

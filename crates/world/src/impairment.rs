@@ -9,7 +9,7 @@ use crate::clock::{Micros, micros};
 /// When a packet arrives that its link cannot carry.
 pub(crate) const NEVER: Micros = Micros::MAX;
 /// The least that Linux waits before it sends a lost packet again.
-const RETRANSMIT_AFTER: Micros = 200_000;
+pub(crate) const RETRANSMIT_AFTER: Micros = 200_000;
 
 /// What befalls the packets that go one way between two nodes.
 #[derive(Clone, Copy, Debug, Default)]

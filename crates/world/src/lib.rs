@@ -21,10 +21,12 @@
 //! Set `WORLD_LOG` to a filter such as `debug` to see what the nodes log, with virtual time and node name.
 
 mod clock;
+mod congestion;
 mod disk;
 mod executor;
 mod file;
 mod impairment;
+mod machine;
 mod network;
 mod node;
 mod socket;
@@ -35,6 +37,7 @@ mod world;
 
 pub use disk::{DiskCopy, SimulatedDisk};
 pub use impairment::Impairment;
+pub use machine::{Machine, Traffic};
 pub use network::Conditions;
 pub use node::Node;
 pub use wiretap::{Direction, Verdict, Wiretap};

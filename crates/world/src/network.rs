@@ -19,7 +19,9 @@ use tokio::io::ReadBuf;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::{Clock, Micros, Timer, micros};
+use crate::congestion::Flow;
 use crate::impairment::{Impairment, NEVER};
+use crate::machine::Traffic;
 use crate::state::{NodeId, State};
 use crate::udp::{Mail, Tap};
 use crate::wiretap::{Direction, MakeWiretap, SharedWiretap, Verdict};
@@ -66,7 +68,7 @@ impl Conditions {
 }
 
 /// One end of a connection. The two ends differ in the lowest bit.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct EndId(u64);
 
 impl EndId {
@@ -92,6 +94,7 @@ struct End {
     open_halves: u8,
     packets: VecDeque<Packet>,
     unread_bytes: usize,
+    flow: Flow,
     /// What follows the last packet, and when.
     finish: Option<(Micros, Finish)>,
     reader: Option<Waker>,
@@ -103,6 +106,8 @@ struct End {
 
 struct Packet {
     arrives: Micros,
+    /// Until it has got into the machines' queues: what the rest of its way will take.
+    unsent: Option<Micros>,
     bytes: Vec<u8>,
     read_bytes: usize,
 }
@@ -115,6 +120,7 @@ impl End {
             open_halves: 2,
             packets: VecDeque::new(),
             unread_bytes: 0,
+            flow: Flow::default(),
             finish: None,
             reader: None,
             reader_timer: None,
@@ -148,6 +154,7 @@ impl End {
         let arrived = self.packets.iter().take_while(|packet| packet.arrives <= clock.now).count();
         let can_arrive = self.packets.iter().take_while(|packet| packet.arrives != NEVER).count();
         self.packets.truncate(rng.usize(arrived..=can_arrive));
+        self.flow.unsent_bytes = 0;
         self.unread_bytes = self.packets.iter().map(|packet| packet.bytes.len() - packet.read_bytes).sum();
         self.schedule_reader(clock);
     }
@@ -183,6 +190,8 @@ pub(crate) struct Network {
     pub tap: Option<Tap>,
     pub make_wiretap: Option<MakeWiretap>,
     ends: FxHashMap<EndId, End>,
+    /// When each end that has unsent bytes coming is next sent some.
+    waiting_flows: BTreeSet<(Micros, EndId)>,
     connections_made: u64,
 }
 
@@ -272,14 +281,50 @@ impl State {
         }
         let hash = xxh3_64(&bytes);
         let extra = impairments.get(&(end.node, end.peer)).map_or(0, |it| it.write_delay(sent_bytes, rng));
-        let arrives = (clock.now + conditions.delay(rng)).saturating_add(extra);
-        other.packets.push_back(Packet { arrives, bytes, read_bytes: 0 });
+        let unsent = Some(conditions.delay(rng).saturating_add(extra));
+        other.packets.push_back(Packet { arrives: NEVER, unsent, bytes, read_bytes: 0 });
         other.unread_bytes += sent_bytes;
-        if other.packets.len() == 1 {
-            other.schedule_reader(clock);
+        other.flow.unsent_bytes += sent_bytes;
+        let (from, to) = (end.node, end.peer);
+        if other.flow.unsent_bytes == sent_bytes {
+            self.send_to(id.other());
         }
+        self.count_traffic(from, to, Traffic { writes: 1, bytes: sent_bytes as u64, ..Traffic::default() });
         self.record(hash);
         Poll::Ready(Ok(sent_bytes))
+    }
+
+    /// Sends an end as many of its unsent bytes as the machines on the way take now.
+    fn send_to(&mut self, id: EndId) {
+        let Some(&End { node, peer, mut flow, .. }) = self.network.ends.get(&id) else { return };
+        let sent = flow.send(self, peer, node);
+        let Self { network: Network { ends, waiting_flows, .. }, clock, .. } = self;
+        let end = ends.get_mut(&id).expect("it is open");
+        let awaited_first = end.packets.front().is_some_and(|packet| packet.unsent.is_some());
+        let mut later_bytes = 0;
+        for packet in end.packets.iter_mut().rev().take_while(|packet| packet.unsent.is_some()) {
+            if let Some(delay) = packet.unsent.take_if(|_| later_bytes >= flow.unsent_bytes) {
+                packet.arrives = (clock.now + sent.delay).saturating_add(delay);
+            }
+            later_bytes += packet.bytes.len();
+        }
+        end.flow = flow;
+        if awaited_first {
+            end.schedule_reader(clock);
+        }
+        if let Some(pause) = sent.again_after {
+            waiting_flows.insert((clock.now + pause, id));
+            clock.wake_at(clock.now + pause, Waker::noop().clone());
+        }
+    }
+
+    pub(crate) fn resume_flows(&mut self) {
+        while let Some(&(_, id)) =
+            self.network.waiting_flows.first().filter(|(due, _)| *due <= self.clock.now)
+        {
+            self.network.waiting_flows.pop_first();
+            self.send_to(id);
+        }
     }
 
     /// The bytes vanish. A machine that is on answers them with a reset, and once that is back, writes fail.
@@ -350,7 +395,11 @@ impl State {
         let Network { ends, cuts, impairments, .. } = &mut self.network;
         for end in ends.values_mut().filter(|end| mended(end.peer, end.node)) {
             for packet in end.packets.iter_mut().filter(|packet| packet.arrives == NEVER) {
-                packet.arrives = self.clock.now;
+                match packet.unsent {
+                    None => packet.arrives = self.clock.now,
+                    Some(NEVER) => packet.unsent = Some(0),
+                    Some(_) => {}
+                }
             }
             if let Some(reader) = end.reader.take() {
                 reader.wake();

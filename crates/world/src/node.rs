@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use crate::clock::{Sleep, micros};
 use crate::executor::Work;
 use crate::state::{NodeId, Process, State};
-use crate::{SimulatedDisk, World, socket, udp};
+use crate::{SimulatedDisk, Traffic, World, socket, udp};
 
 /// What every wall clock shows when the world begins: a day in 2027.
 const WALL_CLOCK_START: u64 = 1_800_000_000_000_000;
@@ -47,6 +47,16 @@ impl Node {
 
     pub fn disk(&self) -> SimulatedDisk {
         SimulatedDisk(self.clone())
+    }
+
+    /// All that it has sent, in all its lives.
+    pub fn sent(&self) -> Traffic {
+        self.world.state().nodes[self.id.0].sent
+    }
+
+    /// All that has been sent to it.
+    pub fn received(&self) -> Traffic {
+        self.world.state().nodes[self.id.0].received
     }
 
     /// Runs `program` on this node until it ends or the node crashes.
@@ -138,6 +148,7 @@ impl State {
         self.nodes[id.0].life += 1;
         self.nodes[id.0].paused = false;
         self.nodes[id.0].swamped = false;
+        self.nodes[id.0].descriptor = Arc::default();
         self.disconnect(id);
         self.executor.evict(id)
     }
@@ -198,6 +209,10 @@ impl Platform for Simulated {
         for waiter in state.awaiting_count.drain(..) {
             let _ = waiter.send((self.process.node, event));
         }
+    }
+
+    fn descriptor_limit(&self) -> Option<u64> {
+        self.world.state().descriptor_limit(self.process.node)
     }
 
     fn confines_panics(&self) -> bool {

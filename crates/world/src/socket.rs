@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::futures::OwnedNotified;
 
-use crate::World;
-use crate::clock::micros;
+use crate::clock::{Micros, micros};
 use crate::network::{EndId, Port};
-use crate::state::{NodeId, Process};
+use crate::state::{Descriptor, NodeId, Process, State};
+use crate::{Traffic, World};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32768;
 
@@ -43,7 +43,9 @@ pub(crate) fn free_port<T>(taken: &BTreeMap<(NodeId, u16), T>, node: NodeId, wan
 pub(crate) async fn connect(world: &World, process: Process, address: &Address) -> io::Result<Socket> {
     let (host, port) = split(address);
     let from = process.node;
+    let descriptor = world.state().take_descriptor(from)?;
     for attempt in 0..CONNECT_ATTEMPTS {
+        let queueing = shake_hands(&mut world.state(), from, host);
         let round_trip = {
             let state = &mut *world.state();
             let links = state.find(host).into_iter().flat_map(|to| [(from, to), (to, from)]);
@@ -51,7 +53,7 @@ pub(crate) async fn connect(world: &World, process: Process, address: &Address) 
             impairments.map(|it| micros(it.delay)).sum::<u64>()
                 + 2 * state.network.conditions.delay(&mut state.rng)
         };
-        world.sleep(Duration::from_micros(round_trip)).await;
+        world.sleep(Duration::from_micros(round_trip + queueing.unwrap_or(0))).await;
         {
             let mut state = world.state();
             if !state.is_alive(process) {
@@ -59,14 +61,27 @@ pub(crate) async fn connect(world: &World, process: Process, address: &Address) 
             }
             let to = state.find(host).ok_or(io::ErrorKind::ConnectionRefused)?;
             let cuts = &state.network.cuts;
-            if state.nodes[to.0].powered && !cuts.contains(&(from, to)) && !cuts.contains(&(to, from)) {
+            if queueing.is_some()
+                && state.nodes[to.0].powered
+                && !cuts.contains(&(from, to))
+                && !cuts.contains(&(to, from))
+            {
                 let end = state.connect(from, to, port).ok_or(io::ErrorKind::ConnectionRefused)?;
-                return Ok(socket(world, end));
+                return Ok(socket(world, end, descriptor));
             }
         }
         world.sleep(Duration::from_secs(1 << attempt)).await;
     }
     Err(io::ErrorKind::TimedOut.into())
+}
+
+/// Gives the time that a handshake spends in machines' queues, or nothing if they drop it.
+fn shake_hands(state: &mut State, from: NodeId, host: &str) -> Option<Micros> {
+    let Some(to) = state.find(host) else { return Some(0) };
+    state.count_traffic(from, to, Traffic { dials: 1, ..Traffic::default() });
+    let round_trip = state.carry(from, to)? + state.carry(to, from)?;
+    state.carry(from, to);
+    Some(round_trip)
 }
 
 /// Listens under the node's own name, whatever host the address names.
@@ -76,14 +91,16 @@ pub(crate) fn listen(world: &World, process: Process, address: &Address) -> io::
         return Err(dead_process());
     }
     let port = free_port(&state.network.ports, process.node, split(address).1)?;
+    let _descriptor = state.take_descriptor(process.node)?;
     state.network.ports.insert((process.node, port), Port::default());
-    Ok(Box::new(Listening { world: world.clone(), process, port }))
+    Ok(Box::new(Listening { world: world.clone(), process, port, _descriptor }))
 }
 
 struct Listening {
     world: World,
     process: Process,
     port: u16,
+    _descriptor: Descriptor,
 }
 
 #[async_trait]
@@ -99,9 +116,13 @@ impl Listener for Listening {
             if !state.is_alive(self.process) {
                 return Poll::Pending;
             }
+            let descriptor = state.take_descriptor(self.process.node);
             let port = state.network.ports.get_mut(&(self.process.node, self.port)).expect("it listens");
             port.acceptor = Some(cx.waker().clone());
-            port.backlog.pop_front().map_or(Poll::Pending, |end| Poll::Ready(Ok(socket(&self.world, end))))
+            let Some(&end) = port.backlog.front() else { return Poll::Pending };
+            let descriptor = descriptor?;
+            port.backlog.pop_front();
+            Poll::Ready(Ok(socket(&self.world, end, descriptor)))
         })
         .await
     }
@@ -117,12 +138,13 @@ impl Drop for Listening {
     }
 }
 
-fn socket(world: &World, end: EndId) -> Socket {
+fn socket(world: &World, end: EndId, descriptor: Descriptor) -> Socket {
     let next_look = NextLook::default();
-    let reader = Reader { world: world.clone(), end, next_look: next_look.clone() };
+    let reader =
+        Reader { world: world.clone(), end, next_look: next_look.clone(), _descriptor: descriptor.clone() };
     let damper =
         Damper::new(move |lull| *next_look.lock() = lull.and_then(|it| it.next_look()).map(Box::pin));
-    Socket { damper, ..Socket::new(reader, Writer { world: world.clone(), end }) }
+    Socket { damper, ..Socket::new(reader, Writer { world: world.clone(), end, _descriptor: descriptor }) }
 }
 
 type NextLook = Arc<Mutex<Option<Pin<Box<OwnedNotified>>>>>;
@@ -131,6 +153,7 @@ struct Reader {
     world: World,
     end: EndId,
     next_look: NextLook,
+    _descriptor: Descriptor,
 }
 
 impl AsyncRead for Reader {
@@ -151,6 +174,7 @@ impl Drop for Reader {
 struct Writer {
     world: World,
     end: EndId,
+    _descriptor: Descriptor,
 }
 
 impl AsyncWrite for Writer {

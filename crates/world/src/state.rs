@@ -1,5 +1,6 @@
 //! All that a world is, behind its one lock. No task runs and none is dropped while that is held.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +12,12 @@ use tokio::sync::oneshot;
 use crate::clock::{Clock, Micros};
 use crate::disk::DiskState;
 use crate::executor::{Executor, TaskId, Work};
+use crate::machine::{MachineState, Traffic};
 use crate::network::Network;
 
 /// No honest work runs this long without every task waiting at once.
 const MAX_POLLS_WITHOUT_REST: u64 = 5_000_000;
+const EMFILE: i32 = 24;
 const DEFAULT_TIME_LIMIT: Micros = 24 * 3600 * 1_000_000;
 
 pub(crate) type AddTlsLayer = Box<dyn Fn(&Env) -> Env + Send>;
@@ -29,6 +32,8 @@ pub(crate) struct Process {
     pub life: u32,
 }
 
+pub(crate) type Descriptor = Arc<()>;
+
 pub(crate) struct NodeState {
     pub name: Arc<str>,
     pub life: u32,
@@ -41,6 +46,11 @@ pub(crate) struct NodeState {
     /// For how long its monotonic clock has stood still.
     pub suspended_for: Duration,
     pub disk: DiskState,
+    pub machine: Option<usize>,
+    /// Each of its process's sockets holds a clone.
+    pub descriptor: Descriptor,
+    pub sent: Traffic,
+    pub received: Traffic,
 }
 
 impl NodeState {
@@ -66,6 +76,7 @@ pub(crate) struct State {
     pub network: Network,
     pub tls_layer: Option<AddTlsLayer>,
     pub nodes: Vec<NodeState>,
+    pub machines: Vec<MachineState>,
     pub counts: FxHashMap<&'static str, u64>,
     pub awaiting_count: Vec<oneshot::Sender<(NodeId, &'static str)>>,
     pub trace: u64,
@@ -86,6 +97,7 @@ impl State {
             network: Network::default(),
             tls_layer: None,
             nodes: Vec::new(),
+            machines: Vec::new(),
             counts: FxHashMap::default(),
             awaiting_count: Vec::new(),
             trace: 0,
@@ -106,6 +118,20 @@ impl State {
         self.nodes[process.node.0].life == process.life
     }
 
+    pub fn descriptor_limit(&self, node: NodeId) -> Option<u64> {
+        self.machines[self.nodes[node.0].machine?].descriptor_limit
+    }
+
+    pub fn take_descriptor(&self, node: NodeId) -> io::Result<Descriptor> {
+        let descriptor = &self.nodes[node.0].descriptor;
+        match self.descriptor_limit(node) {
+            Some(limit) if Arc::strong_count(descriptor) as u64 > limit => {
+                Err(io::Error::from_raw_os_error(EMFILE))
+            }
+            _ => Ok(descriptor.clone()),
+        }
+    }
+
     pub fn record(&mut self, value: u64) {
         self.trace = (self.trace.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
@@ -116,6 +142,7 @@ impl State {
             self.clock.advance_to(self.clock.now + self.rng.u64(..=self.longest_poll));
         }
         loop {
+            self.resume_flows();
             if let Some((id, node, work)) =
                 self.executor.pick(&mut self.rng, |node, is_ahead| self.nodes[node.0].holds_back(is_ahead))
             {

@@ -15,8 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::Micros;
 use crate::socket::{dead_process, free_port, split};
-use crate::state::{NodeId, Process, State};
-use crate::{Node, World};
+use crate::state::{Descriptor, NodeId, Process, State};
+use crate::{Node, Traffic, World};
 
 const CAPACITY: usize = 4096;
 const LONGEST_STRAGGLE: Micros = 10_000_000;
@@ -80,18 +80,29 @@ pub(crate) fn open(
         DatagramRole::Calling(_) => 0,
     };
     let port = free_port(&state.network.mail, process.node, wanted)?;
+    let _descriptor = state.take_descriptor(process.node)?;
     state.network.mail.insert((process.node, port), Mail::default());
-    Ok(Box::new(Simulated { world: world.clone(), process, port }))
+    Ok(Box::new(Simulated { world: world.clone(), process, port, _descriptor }))
 }
 
 impl State {
     fn post(&mut self, (from, from_port): (NodeId, u16), to: SocketAddr, datagram: &[u8]) {
-        let Self { network, clock, rng, .. } = self;
-        if let Some(tap) = network.tap.as_mut().filter(|tap| tap.node == from) {
+        if let Some(tap) = self.network.tap.as_mut().filter(|tap| tap.node == from) {
             tap.copies.push((from_port, to, datagram.to_vec()));
         }
         let IpAddr::V4(ip) = to.ip() else { return };
-        let (node, conditions) = (NodeId(ip.to_bits() as usize), &network.conditions);
+        let node = NodeId(ip.to_bits() as usize);
+        if node.0 >= self.nodes.len() {
+            return;
+        }
+        self.count_traffic(
+            from,
+            node,
+            Traffic { datagrams: 1, bytes: datagram.len() as u64, ..Traffic::default() },
+        );
+        let Some(queueing) = self.carry(from, node) else { return };
+        let Self { network, clock, rng, .. } = self;
+        let conditions = &network.conditions;
         let Some(mail) = network.mail.get_mut(&(node, to.port())) else { return };
         if network.cuts.contains(&(from, node)) || mail.datagrams.len() >= CAPACITY {
             return;
@@ -103,7 +114,7 @@ impl State {
         let copies = if rng.f64() < network.mishap_chance { rng.u64(0..=1) * 2 } else { 1 };
         for copy in 0..copies {
             let straggling = copy * (rng.u64(..=LONGEST_STRAGGLE) >> rng.u32(..12));
-            let arrives = clock.now + conditions.delay(rng) + extra + straggling;
+            let arrives = clock.now + conditions.delay(rng) + queueing + extra + straggling;
             mail.sent += 1;
             mail.datagrams.insert((arrives, mail.sent), (endpoint(from, from_port), datagram.to_vec()));
             mail.watcher.iter().for_each(|watcher| _ = clock.wake_at(arrives, watcher.clone()));
@@ -121,6 +132,7 @@ struct Simulated {
     world: World,
     process: Process,
     port: u16,
+    _descriptor: Descriptor,
 }
 
 impl DatagramSocket for Simulated {

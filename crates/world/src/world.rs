@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tracing::subscriber::DefaultGuard;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::clock::{Sleep, micros};
 use crate::state::{NodeId, NodeState, State};
@@ -73,6 +74,10 @@ impl World {
                 wall_offset: 0,
                 suspended_for: Duration::ZERO,
                 disk: Default::default(),
+                machine: None,
+                descriptor: Default::default(),
+                sent: Default::default(),
+                received: Default::default(),
             };
             state.nodes.push(node);
             NodeId(state.nodes.len() - 1)
@@ -96,7 +101,13 @@ impl World {
         self.seed
     }
 
-    /// A new generator, drawn from the seed.
+    /// A generator that depends only on the seed and `name`. New scenarios draw their faults from one, so that a
+    /// change to the product does not change which faults a seed has.
+    pub fn rng_for(&self, name: &str) -> Rng {
+        Rng::with_seed(xxh3_64_with_seed(name.as_bytes(), self.seed))
+    }
+
+    /// A new generator, which depends on the seed and on all that has been drawn so far.
     pub fn rng(&self) -> Rng {
         self.state().rng.fork()
     }

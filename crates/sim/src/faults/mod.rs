@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_platform::Task;
-use anabranch_world::Node;
+use anabranch_world::{Node, World};
 use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -68,9 +68,17 @@ pub struct Storm {
     longest_fault: Duration,
     /// Places in [`FAULTS`], each as often as its weight.
     mix: Vec<usize>,
+    /// Where its faults come from, unless they share the world's one stream of chance with the product.
+    own_chance: Option<Rng>,
 }
 
 impl Storm {
+    /// A storm whose kinds of fault, their order and their lengths depend only on the seed and `name`.
+    pub fn named(world: &World, name: &str) -> Self {
+        let mut rng = world.rng_for(name);
+        Self { own_chance: Some(rng.fork()), ..Self::draw(&mut rng) }
+    }
+
     pub fn draw(rng: &mut Rng) -> Self {
         let mut mix = vec![rng.usize(..FAULTS.len())];
         for fault in 0..FAULTS.len() {
@@ -81,6 +89,7 @@ impl Storm {
             longest_gap: Duration::from_millis(rng.pick(&[300, 1000, 4000])),
             longest_fault: Duration::from_secs(rng.pick(&[1, 5, 20])),
             mix,
+            own_chance: None,
         }
     }
 
@@ -100,10 +109,17 @@ impl Storm {
         losses: &Arc<Losses>,
         under_way: &mut Vec<Task>,
     ) {
-        let (world, env, mut rng) = (&cluster.world, cluster.world.env(), cluster.world.rng());
+        let (world, env) = (&cluster.world, cluster.world.env());
+        let mut rng = self.own_chance.clone().unwrap_or_else(|| world.rng());
+        // Aiming draws once for each event that the product counts.
+        let mut for_aiming = self.own_chance.is_some().then(|| rng.fork());
         loop {
             world.sleep(Duration::from_micros(rng.up_to(self.longest_gap.as_micros() as u64, 6))).await;
-            let aim = if rng.bool() { env.timeout(LONGEST_AIM, aim(cluster, &mut rng)).await } else { None };
+            let aim = if rng.bool() {
+                env.timeout(LONGEST_AIM, aim(cluster, for_aiming.as_mut().unwrap_or(&mut rng))).await
+            } else {
+                None
+            };
             let span = Duration::from_micros(rng.up_to(self.longest_fault.as_micros() as u64, 7));
             let (name, fault) = FAULTS[rng.pick(&self.mix)];
             let strike =
