@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-/// The full name of each type in the crate that derives `Deserialize`, outside files of tests.
+/// The full name of each type in the crate that derives `Deserialize`, outside tests and migrations.
 pub(crate) fn decodable_types(folder: &Path) -> Vec<String> {
     let name = folder.file_name().expect("a crate has a folder").to_string_lossy().replace('-', "_");
     types_under(&folder.join("src"), &format!("anabranch_{name}"))
@@ -14,7 +14,7 @@ fn types_under(folder: &Path, module: &str) -> Vec<String> {
     for entry in fs::read_dir(folder).expect("the source is there") {
         let path = entry.expect("the source can be listed").path();
         let inner = match &*path.file_stem().expect("a file has a name").to_string_lossy() {
-            "tests" => continue,
+            "tests" | "migration" => continue,
             "lib" | "mod" => module.into(),
             stem => format!("{module}::{stem}"),
         };

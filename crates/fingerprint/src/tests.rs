@@ -1,6 +1,6 @@
 #![expect(dead_code, reason = "the types are only traced")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{Address, KeyRange, NodeName, Token, formats};
 use serde::Deserialize;
@@ -43,19 +43,46 @@ fn a_change_in_the_last_variant_of_a_nested_enum_is_seen_and_a_new_name_for_a_ty
         layout::<Outer<Option<Pair>>>(),
         layout::<Outer<Outer<Pair>>>(),
     ];
-    assert_eq!(BTreeSet::from_iter(layouts.iter().map(|it| it.fingerprint(1))).len(), layouts.len());
-    assert_eq!(layout::<Outer<Wrapped>>().fingerprint(1), layouts[0].fingerprint(1));
+    let fingerprints = layouts.map(|it| fingerprint(&it.0, 1));
+    assert_eq!(BTreeSet::from(fingerprints).len(), fingerprints.len());
+    assert_eq!(fingerprint(&layout::<Outer<Wrapped>>().0, 1), fingerprints[0]);
 }
 
 #[test]
-fn the_fingerprint_that_a_failure_shows_is_good_only_with_the_next_version() {
-    let (old, new) = (layout::<u32>(), layout::<u64>());
-    let format = Format { name: "it", version: 1, fingerprint: old.fingerprint(1) };
-    assert_eq!(old.objection(format), None);
-    let fingerprint = new.fingerprint(2);
-    assert!(new.objection(format).unwrap().ends_with(&format!("with `2, {fingerprint:#018x}`.")));
-    assert!(new.objection(Format { fingerprint, ..format }).is_some());
-    assert_eq!(new.objection(Format { version: 2, fingerprint, ..format }), None);
+fn a_refresh_accepts_a_change_until_the_version_is_released() {
+    let (old, new, folder) = (layout::<u32>(), layout::<u64>(), tempfile::tempdir().unwrap());
+    let (records, format) = (folder.path(), Format { id: "it", name: "it", version: 1 });
+    assert_eq!(new.objection(records, format, true), None);
+    assert!(old.objection(records, format, false).unwrap().ends_with("Run `make formats`."));
+    assert_eq!(old.objection(records, format, true), None);
+
+    fs::rename(records.join("unreleased"), records.join("released")).unwrap();
+    assert!(new.objection(records, format, true).unwrap().contains("version 1 has been released"));
+    assert_eq!(new.objection(records, Format { version: 2, ..format }, true), None);
+    assert_eq!(old.objection(records, format, false), None);
+}
+
+/// Each fingerprint is the one that the release itself worked out from its own types. A release adds rows, and none changes.
+#[test]
+fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
+    let released = [
+        // Release 0.1.0.
+        ("protocol", 18, 0x4d2352fe84d82698),
+        ("log-entries", 1, 0xc18ca40a8191c3c4),
+        ("controller-log", 11, 0x899e378843c4f514),
+        ("container-log", 6, 0x8a2e0dfa59948d26),
+        ("objects", 4, 0x249527128c611e0c),
+        ("journal", 2, 0x1524347c7ea7fe36),
+        ("registry", 6, 0x63f40f3ddc736fbb),
+        ("registry-file", 1, 0x7c7230c1916d536e),
+        ("cut", 2, 0x30d607114567ce69),
+    ];
+    let folder = records_beside(env!("CARGO_MANIFEST_DIR")).join("released");
+    for (id, version, expected) in released {
+        let text = fs::read_to_string(folder.join(format!("{id}-{version}.schema"))).unwrap();
+        assert_eq!(fingerprint(&text.parse().unwrap(), version), expected, "version {version} of {id}");
+    }
+    assert_eq!(fs::read_dir(folder).unwrap().count(), released.len());
 }
 
 #[test]

@@ -1,23 +1,23 @@
 //! The version of everything that one build writes and another may read.
 //!
-//! A build reads only its own versions. Each stands beside a fingerprint of the format's layout, and the tests named
-//! `formats_have_not_changed_without_their_versions` fail when the two no longer match, saying what to write here.
+//! These are the versions that this build writes. Each one's layout is recorded in the folder `formats`, whose README
+//! says how to change one. A version is raised once between two releases, however often its layout changes meanwhile.
 
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 18, 0x4d2352fe84d82698);
+pub const PROTOCOL: Format = Format::new("protocol", "the protocol", 18);
 /// How records and snapshots lie in entries.
-pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
-pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 11, 0x899e378843c4f514);
-pub const CONTAINER_LOG: Format = Format::new("a container's log", 6, 0x8a2e0dfa59948d26);
+pub const LOG_ENTRIES: Format = Format::new("log-entries", "log entries", 1);
+pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 11);
+pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 6);
 /// Their names, blocks, events and index pages.
-pub const OBJECTS: Format = Format::new("long-term objects", 4, 0x249527128c611e0c);
+pub const OBJECTS: Format = Format::new("objects", "long-term objects", 4);
 /// Every file in a log server's folder.
-pub const JOURNAL: Format = Format::new("a log server's journal", 2, 0x1524347c7ea7fe36);
-pub const REGISTRY: Format = Format::new("the registry's records", 6, 0x63f40f3ddc736fbb);
-pub const REGISTRY_FILE: Format = Format::new("the embedded registry's file", 1, 0x7c7230c1916d536e);
-pub const CUT: Format = Format::new("a cut or a position", 2, 0x30d607114567ce69);
+pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
+pub const REGISTRY: Format = Format::new("registry", "the registry's records", 6);
+pub const REGISTRY_FILE: Format = Format::new("registry-file", "the embedded registry's file", 1);
+pub const CUT: Format = Format::new("cut", "a cut or a position", 2);
 
 /// What a cluster keeps beside its registry, which notes these versions when it is first used. So a node of another
 /// build stops before it has taken over a log, or changed anything else.
@@ -25,14 +25,15 @@ pub const STORED: [Format; 5] = [LOG_ENTRIES, CONTROLLER_LOG, CONTAINER_LOG, OBJ
 
 #[derive(Clone, Copy, Debug)]
 pub struct Format {
+    /// What its schemas' files are called.
+    pub id: &'static str,
     pub name: &'static str,
     pub version: u8,
-    pub fingerprint: u64,
 }
 
 impl Format {
-    const fn new(name: &'static str, version: u8, fingerprint: u64) -> Self {
-        Self { name, version, fingerprint }
+    const fn new(id: &'static str, name: &'static str, version: u8) -> Self {
+        Self { id, name, version }
     }
 
     pub fn require(self, found: impl Into<u32>) -> Result<()> {

@@ -38,7 +38,7 @@ fn decoding_checks_what_constructors_check() {
 
 #[test]
 fn another_version_or_a_longer_value_is_not_misread() {
-    let version = |version| Format { name: "it", version, fingerprint: 0 };
+    let version = |version| Format { id: "it", name: "it", version };
     let bytes = encode_versioned(2, &(1u8, 2u8));
     assert_eq!(decode_versioned(version(2), &bytes), Ok((1u8, 2u8)));
     assert!(matches!(

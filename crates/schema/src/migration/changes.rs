@@ -1,0 +1,155 @@
+//! How today's types differ from a release's.
+
+use std::any::type_name;
+use std::cell::Cell;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Migration;
+use super::plan::plan;
+use super::steps::Function;
+use crate::{Schema, Shape};
+
+/// A function of a released struct or variant, for [`Changes`]. Its parameters are the fields of the same names.
+#[macro_export]
+macro_rules! fields {
+    (|$($field:ident: $type:ty),+| $body:expr) => {{
+        #[derive(serde::Deserialize)]
+        struct Fields {
+            $($field: $type),+
+        }
+        |Fields { $($field),+ }| $body
+    }};
+}
+
+/// Declares the differences between a released schema and today's types.
+///
+/// A rule's `owner` is a type's name in the released schema, or `Type::Variant` for the fields of a variant. A *member*
+/// is a field or a variant. The fields of a tuple are named `0`, `1` and so on.
+///
+/// A function's argument may be of any type that matches the released one by name. Today's types may be used within
+/// it, and are migrated by their own rules first.
+#[must_use]
+pub struct Changes {
+    pub(super) released: Schema,
+    pub(super) today: Schema,
+    /// The released name of each value, and the name and shape of the type that it is now read as, if any.
+    pub(super) roots: Vec<(&'static str, Option<(&'static str, Shape)>)>,
+    pub(super) rules: Vec<Rule>,
+}
+
+pub(super) struct Rule {
+    pub owner: &'static str,
+    /// Empty if it is about the whole type.
+    pub member: &'static str,
+    pub change: Change,
+    pub is_used: Cell<bool>,
+}
+
+pub(super) enum Change {
+    Renamed { to: &'static str },
+    Dropped,
+    AddedEmpty,
+    Derived(Conversion),
+    Converted(Conversion),
+}
+
+pub(super) struct Conversion {
+    pub argument: Shape,
+    pub result: Shape,
+    pub function: Function,
+}
+
+impl Changes {
+    /// Takes the text of a file in `formats/released`.
+    pub fn since(released: &str) -> Self {
+        let released = released.parse().expect("a released schema parses");
+        Self { released, today: Schema::default(), roots: Vec::new(), rules: Vec::new() }
+    }
+
+    /// One of the schema's values is now a `T`.
+    pub fn reads<T: DeserializeOwned>(mut self, value: &'static str) -> Self {
+        self.roots.push((value, Some((type_name::<T>(), self.today.trace::<T>()))));
+        self
+    }
+
+    /// One of the schema's values is no longer read.
+    pub fn ignores(mut self, value: &'static str) -> Self {
+        self.roots.push((value, None));
+        self
+    }
+
+    pub fn renamed(self, owner: &'static str, member: &'static str, to: &'static str) -> Self {
+        self.with(owner, member, Change::Renamed { to })
+    }
+
+    /// The field's value is thrown away.
+    pub fn dropped(self, owner: &'static str, field: &'static str) -> Self {
+        self.with(owner, field, Change::Dropped)
+    }
+
+    /// A new field starts as zero, false, `None`, empty or an enum's first variant, and so does every field within it.
+    pub fn added(self, owner: &'static str, field: &'static str) -> Self {
+        self.with(owner, field, Change::AddedEmpty)
+    }
+
+    /// A field is worked out from the released ones. The function takes as many of those [`fields!`] as it needs, or `()`.
+    pub fn derived<Old: DeserializeOwned + 'static, New: Serialize + DeserializeOwned + 'static>(
+        mut self,
+        owner: &'static str,
+        field: &'static str,
+        derive: fn(Old) -> New,
+    ) -> Self {
+        let conversion = self.conversion(derive);
+        self.with(owner, field, Change::Derived(conversion))
+    }
+
+    /// A field has another type. Or a variant is gone or has changed, and its contents become a value of the whole enum.
+    pub fn converted<Old: DeserializeOwned + 'static, New: Serialize + DeserializeOwned + 'static>(
+        mut self,
+        owner: &'static str,
+        member: &'static str,
+        convert: fn(Old) -> New,
+    ) -> Self {
+        let conversion = self.conversion(convert);
+        self.with(owner, member, Change::Converted(conversion))
+    }
+
+    /// A type is converted as a whole, wherever it occurs.
+    pub fn replaced<Old: DeserializeOwned + 'static, New: Serialize + DeserializeOwned + 'static>(
+        self,
+        name: &'static str,
+        convert: fn(Old) -> New,
+    ) -> Self {
+        self.converted(name, "", convert)
+    }
+
+    /// Panics, saying what to declare, unless the rules account for exactly the differences that there are.
+    pub fn build(self) -> Migration {
+        plan(&self).unwrap_or_else(|problems| {
+            let problems = problems.join("\n");
+            panic!("\nReleased data could not be read. In this crate's migration.rs:\n{problems}\n")
+        })
+    }
+
+    fn with(mut self, owner: &'static str, member: &'static str, change: Change) -> Self {
+        self.rules.push(Rule { owner, member, change, is_used: Cell::new(false) });
+        self
+    }
+
+    fn conversion<Old: DeserializeOwned + 'static, New: Serialize + DeserializeOwned + 'static>(
+        &mut self,
+        convert: fn(Old) -> New,
+    ) -> Conversion {
+        let function = Arc::new(move |old: &[u8]| postcard::to_stdvec(&convert(postcard::from_bytes(old)?)));
+        // It is not kept by its name, which the arguments of other functions may have too.
+        let argument = self.today.trace::<Old>();
+        Conversion {
+            argument: self.today.resolve(&argument).clone(),
+            result: self.today.trace::<New>(),
+            function,
+        }
+    }
+}
