@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-python audit soak mutants fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-python audit soak mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -60,6 +60,12 @@ soak: build tools
 # `--changed main` or `--shard 0 --shards 4`.
 mutants:
 	cargo run --locked -p anabranch-mutants -- $(MUTANTS)
+
+# Records the formats that have changed in formats/unreleased, and checks that the last release's data can still be read.
+# CRATES may name only those whose types have changed.
+CRATES = controller fingerprint host ledger log-server registry wire
+formats:
+	REFRESH_FORMATS=1 cargo test $(CRATES:%=-p anabranch-%) --lib --no-fail-fast --quiet formats_
 
 lint:
 	cargo fmt --all --check

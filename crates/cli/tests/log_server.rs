@@ -79,7 +79,7 @@ impl Server {
             boot: self.tail.identity.boot,
             first: Lsn(0),
             acknowledged: Lsn(0),
-            urgency: SpaceClass::Data,
+            space_class: SpaceClass::Data,
             entry: entry.info,
         };
         self.peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]).await.unwrap().0

@@ -124,7 +124,7 @@ impl Stream {
             let list = async || {
                 let (route, name) = (hosts.route(Need::Relay(container))?, self.name().clone());
                 let request =
-                    ListSegments { relayed: route.direct, container, stream: self.id(), name, after };
+                    ListSegments { no_relay: route.direct, container, stream: self.id(), name, after };
                 hosts.await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
             };
             let page = retry_query(&hosts.env, hosts.settings.call_deadline, list).await?;

@@ -115,9 +115,9 @@ pub const LAST_STRETCH: Duration = Duration::from_millis(300);
 /// What is sent this long before the flush still has time to go straight into an object, with others' events.
 pub const LAST_CALL_BEFORE: Duration = Duration::from_millis(1100);
 /// Hosts stop deferring appends this long before the flush, which leaves time for the log.
-pub const LEISURE_ENDS_BEFORE: Duration = Duration::from_millis(100);
+pub const DEFERRAL_ENDS_BEFORE: Duration = Duration::from_millis(100);
 /// Deferred appends delay no one, but are long in flight, so they may fill this many windows.
-pub const WINDOWS_AT_LEISURE: usize = 16;
+pub const DEFERRABLE_WINDOWS: usize = 16;
 /// Hosts are told to hurry once appends have waited this long for deferred ones to leave the window.
 pub const MAX_HELD_UP: Duration = Duration::from_millis(100);
 /// Beyond this, the fuller half of what is being batched is sent, so that a flush never has much to send.

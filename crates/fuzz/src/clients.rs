@@ -139,9 +139,9 @@ impl<'a> Scene<'a> {
             }),
         };
         let write = Write {
-            relayed: false,
+            no_relay: false,
             from_relay: false,
-            leisure_ms: 0,
+            max_defer_ms: 0,
             appends: vec![Append { container, segment, bytes, source, caller: Default::default() }; 2],
         };
         let written = self.caller.call_with(write, events.repeat(2).into()).await?;
@@ -164,12 +164,12 @@ impl<'a> Scene<'a> {
     async fn read(&mut self, world: &World) -> Option<()> {
         let Self { caller, positions, .. } = self;
         let Segment { id: segment, container, range } = caller.dice.pick(&self.segments);
-        let (relayed, name, segments) = (false, WriterName([1; 16]), vec![segment; 2]);
+        let (no_relay, name, segments) = (false, WriterName([1; 16]), vec![segment; 2]);
         match caller.dice.below(9) {
             0 if caller.dice.pick(&[true, false]) => {
                 let (generation, numbers) = (WriterGeneration(0), vec![Sequence(1), Sequence(self.calls)]);
                 let request = FindOldNumbers {
-                    relayed,
+                    no_relay,
                     container,
                     anchor: segment,
                     name,
@@ -179,7 +179,7 @@ impl<'a> Scene<'a> {
                 };
                 caller.call_while_wanted(request).await.map(drop)
             }
-            0 => caller.call(GetMarks { relayed, container, name, segments }).await.map(drop),
+            0 => caller.call(GetMarks { no_relay, container, name, segments }).await.map(drop),
             1 => {
                 let register = WriterChange::Register {
                     generation: WriterGeneration(0),
@@ -202,7 +202,7 @@ impl<'a> Scene<'a> {
                 ]);
                 let client = ClientId::default();
                 caller
-                    .call(ChangeWriter { relayed, container, segment, client, name, change })
+                    .call(ChangeWriter { no_relay, container, segment, client, name, change })
                     .await
                     .map(drop)
             }
@@ -212,7 +212,7 @@ impl<'a> Scene<'a> {
                 let (from, until) = (Offset(0), caller.dice.pick(&[None, Some(Offset(56))]));
                 let ticks = until.map(|until| Ticks { next_in_ms: from.0 as u32, every_ms: until.0 as u32 });
                 let request = Subscribe {
-                    relayed,
+                    no_relay,
                     container,
                     segment,
                     range,

@@ -40,19 +40,19 @@ async fn call_log_server(caller: &mut Caller<'_>, boot: BootId) -> Option<BootId
     use log_server::*;
     let dice = &mut caller.dice;
     let (log, owner) = (LogId::Container(ContainerId(dice.pick(&[0, 1, 2]))), OwnerEpoch(1));
-    let (ledger, urgency) = (LedgerNumber(dice.pick(&[1, 2])), SpaceClass::Data);
+    let (ledger, space_class) = (LedgerNumber(dice.pick(&[1, 2])), SpaceClass::Data);
     let lsn = Lsn(dice.pick(&[0, 1, 2, 3, u64::MAX - 2, u64::MAX - 1]));
     let (head, body) = (vec![1; dice.pick(&[0, 10])], vec![2; dice.pick(&[0, 100, 9000])]);
     let (bytes, entry) = ([&head[..], &body].concat(), Entry::new(lsn, head.into(), body.into()).info);
     let acknowledged = lsn;
     match dice.below(12) {
         0..3 => {
-            let append = Append { log, owner, ledger, boot, first: lsn, acknowledged, urgency, entry };
+            let append = Append { log, owner, ledger, boot, first: lsn, acknowledged, space_class, entry };
             caller.call_with(append, bytes.into()).await;
         }
         3..5 => {
             let entries = vec![entry, EntryInfo { lsn: lsn + dice.pick(&[0, 1]), ..entry }];
-            let write_back = WriteBack { log, owner, ledger, boot, acknowledged, urgency, entries };
+            let write_back = WriteBack { log, owner, ledger, boot, acknowledged, space_class, entries };
             caller.call_with(write_back, bytes.repeat(2).into()).await;
         }
         5..8 => {

@@ -29,18 +29,20 @@ impl Host {
             EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),
             EventsCall::GetMarks(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {
-                    match host.local_or_relay(request.container, request.relayed)? {
+                    match host.local_or_relay(request.container, request.no_relay)? {
                         Owner::Local(container) => container.marks(&request).await,
-                        Owner::Remote(owner) => owner.call(&GetMarks { relayed: true, ..request }).await,
+                        Owner::Remote(owner) => owner.call(&GetMarks { no_relay: true, ..request }).await,
                     }
                 })
             }
             EventsCall::GetFinalMarks(Inbound { mut request, responder, .. }) => {
                 request.caller = self.believe(request.caller);
                 self.answer(responder, |host| async move {
-                    match host.local_or_relay(request.container, request.relayed)? {
+                    match host.local_or_relay(request.container, request.no_relay)? {
                         Owner::Local(container) => container.final_marks(&request).await,
-                        Owner::Remote(owner) => owner.call(&GetFinalMarks { relayed: true, ..request }).await,
+                        Owner::Remote(owner) => {
+                            owner.call(&GetFinalMarks { no_relay: true, ..request }).await
+                        }
                     }
                 })
             }
@@ -48,17 +50,17 @@ impl Host {
             EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
                 request.client = self.believe(request.client);
                 self.answer(responder, |host| async move {
-                    match host.local_or_relay(request.container, request.relayed)? {
+                    match host.local_or_relay(request.container, request.no_relay)? {
                         Owner::Local(container) => container.change_writer(&request).await,
-                        Owner::Remote(owner) => owner.call(&ChangeWriter { relayed: true, ..request }).await,
+                        Owner::Remote(owner) => owner.call(&ChangeWriter { no_relay: true, ..request }).await,
                     }
                 })
             }
             EventsCall::ListSegments(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {
-                    match host.local_or_relay(request.container, request.relayed)? {
+                    match host.local_or_relay(request.container, request.no_relay)? {
                         Owner::Local(container) => container.list_segments(&request),
-                        Owner::Remote(owner) => owner.call(&ListSegments { relayed: true, ..request }).await,
+                        Owner::Remote(owner) => owner.call(&ListSegments { no_relay: true, ..request }).await,
                     }
                 })
             }
@@ -77,23 +79,23 @@ impl Host {
     }
 
     /// A call is relayed once at most.
-    fn local_or_relay(&self, container: ContainerId, relayed: bool) -> Result<Owner> {
+    fn local_or_relay(&self, container: ContainerId, no_relay: bool) -> Result<Owner> {
         self.container(container)
             .map(Owner::Local)
-            .or_else(|_| self.owner(container, relayed).map(Owner::Remote))
+            .or_else(|_| self.owner(container, no_relay).map(Owner::Remote))
     }
 
     /// It may have any number of pages to read, so it lasts only while its caller waits.
     async fn find_old_numbers(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindOldNumbers>) {
         let find = async {
-            match self.local_or_relay(request.container, request.relayed)? {
+            match self.local_or_relay(request.container, request.no_relay)? {
                 Owner::Local(container) => tokio::select! {
                     biased;
                     found = container.find_old_numbers(&request) => found,
                     () = container.closed() => Err(Error::NotOwner(container.id)),
                 },
                 Owner::Remote(owner) => {
-                    owner.call_while_wanted(&FindOldNumbers { relayed: true, ..request }).await
+                    owner.call_while_wanted(&FindOldNumbers { no_relay: true, ..request }).await
                 }
             }
         };

@@ -143,7 +143,7 @@ pub const SMALL_OBJECT_SHARE: usize = 4;
 pub const SMALLEST_OBJECT_SHARE: u64 = 16;
 /// An upload begins this long before it is due, on top of twice what one takes, since it waits for a look and then for a record.
 pub const UPLOAD_SLACK: Duration = Duration::from_millis(100);
-/// But appends get this share of their leisure to gather in, or no object would be large enough.
+/// But appends get this share of their `max_defer` to gather in, or no object would be large enough.
 pub const LEAST_WAIT_SHARE: f64 = 0.4;
 /// An upload counts for one part in this many of what is usual, since each may go to another machine.
 pub const UPLOADS_AVERAGED: u32 = 4;

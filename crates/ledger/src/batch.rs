@@ -1,12 +1,16 @@
 //! How records and snapshots lie in entries.
 //!
-//! An entry's head is a [`Label`], then one part of a batch. A batch is a snapshot, or records, each behind the
+//! An entry's head is a version, a [`Label`], and one part of a batch. A batch is a snapshot, or records, each behind the
 //! length of its body. Most batches have one part. A longer one counts only if all its parts are in the log, and
 //! the records' bodies are in its last entry.
 
 use anabranch_model::{Error, Result, codec};
+use anabranch_schema::Migration;
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::StateMachine;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Contents {
@@ -59,6 +63,38 @@ fn label_of(head: &[u8]) -> Option<Label> {
     codec::decode_next(&mut head.get(1..)?).ok()
 }
 
+/// Reads the batches of one version. After an upgrade, a log has the last release's and then today's.
+#[derive(Clone, Copy)]
+pub(crate) enum Decoder {
+    Current,
+    Released(&'static Migration),
+}
+
+impl Decoder {
+    fn of<M: StateMachine>(version: u8) -> Result<Self> {
+        if version == M::VERSION {
+            return Ok(Self::Current);
+        }
+        let (found, supported) = (version.into(), M::VERSION.into());
+        let unknown = || Error::WrongVersion { what: "the log".into(), found, supported };
+        M::migration(version).map(Self::Released).ok_or_else(unknown)
+    }
+
+    pub fn snapshot<M: StateMachine>(self, batch: &[u8]) -> Result<M> {
+        match self {
+            Self::Current => codec::decode(batch),
+            Self::Released(migration) => migration.decode(batch),
+        }
+    }
+
+    pub fn next_record<R: DeserializeOwned>(self, batch: &mut &[u8]) -> Result<Framed<R>> {
+        match self {
+            Self::Current => codec::decode_next(batch),
+            Self::Released(migration) => Ok((codec::decode_next(batch)?, migration.decode_next(batch)?)),
+        }
+    }
+}
+
 /// Puts batches together again.
 #[derive(Default)]
 pub(crate) struct Assembler {
@@ -66,22 +102,16 @@ pub(crate) struct Assembler {
 }
 
 impl Assembler {
-    /// Gives the batch that this head completes. One that a takeover cut short is dropped.
-    pub fn add(&mut self, version: u8, head: &[u8]) -> Result<Option<(Contents, &[u8])>> {
-        let (&found, mut part) =
+    /// Gives the batch that this head completes, and how to read it. One that a takeover cut short is dropped.
+    pub fn add<M: StateMachine>(&mut self, head: &[u8]) -> Result<Option<(Decoder, Contents, &[u8])>> {
+        let (&version, mut part) =
             head.split_first().ok_or(Error::Malformed("an entry without a head".into()))?;
-        if found != version {
-            return Err(Error::WrongVersion {
-                what: "the log".into(),
-                found: found.into(),
-                supported: version.into(),
-            });
-        }
+        let decoder = Decoder::of::<M>(version)?;
         let label: Label = codec::decode_next(&mut part)?;
         if label.is_first {
             self.batch.clear();
         }
         self.batch.extend_from_slice(part);
-        Ok(label.is_last.then_some((label.contents, &self.batch)))
+        Ok(label.is_last.then_some((decoder, label.contents, &self.batch)))
     }
 }

@@ -14,14 +14,14 @@ pub(crate) struct Copier<'a> {
     pub owner: OwnerEpoch,
     pub ledger: LedgerNumber,
     pub acknowledged: Lsn,
-    pub urgency: SpaceClass,
+    pub space_class: SpaceClass,
 }
 
 impl Copier<'_> {
     /// Sends in order, and stops at the first failure. A gap would hide from a later takeover that the server
     /// lacks the entries in it.
     pub async fn send(&self, target: &Member, mut entries: &[Entry]) -> Result<()> {
-        let Self { client, log, owner, ledger, acknowledged, urgency } = *self;
+        let Self { client, log, owner, ledger, acknowledged, space_class } = *self;
         let peer = client.bulk_peer(&target.server)?;
         while !entries.is_empty() {
             let mut bytes = 0;
@@ -35,8 +35,15 @@ impl Copier<'_> {
             let body: Vec<_> =
                 batch.iter().flat_map(|entry| [entry.head.clone(), entry.body.clone()]).collect();
             let entries = batch.iter().map(|entry| entry.info).collect();
-            let request =
-                WriteBack { log, owner, ledger, boot: target.identity.boot, acknowledged, urgency, entries };
+            let request = WriteBack {
+                log,
+                owner,
+                ledger,
+                boot: target.identity.boot,
+                acknowledged,
+                space_class,
+                entries,
+            };
             match peer.call_with(&request, &body).await?.0 {
                 Stored::Durable(_) => {}
                 refused => return Err(Error::Unavailable(format!("{} answered {refused:?}", target.server))),

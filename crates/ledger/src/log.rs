@@ -90,8 +90,8 @@ impl Log {
     }
 
     /// Sends an entry at once. The caller bounds how much it has in flight, by [`Log::ready`] or by a rule of its own.
-    pub fn append(&self, head: Bytes, body: Bytes, urgency: SpaceClass) -> Lsn {
-        let lsn = self.shared.window.lock().append(head, body, urgency);
+    pub fn append(&self, head: Bytes, body: Bytes, space_class: SpaceClass) -> Lsn {
+        let lsn = self.shared.window.lock().append(head, body, space_class);
         self.shared.appended.notify_waiters();
         lsn
     }

@@ -163,7 +163,7 @@ async fn fill(
         owner: log.epoch,
         ledger: ledger.number,
         acknowledged: ledger.first,
-        urgency: SpaceClass::Data,
+        space_class: SpaceClass::Data,
     };
     loop {
         gap.start = gap.start.max(log.record().start);

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use anabranch_model::{Error, Lsn, codec};
+use anabranch_model::{Error, Lsn};
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::Entry;
 
-use crate::batch::{Assembler, Contents, Framed, begins_snapshot};
+use crate::batch::{Assembler, Contents, Decoder, begins_snapshot};
 use crate::replicated::Snapshots;
 use crate::{BodyPlace, StateMachine, Stopped};
 
@@ -54,15 +54,15 @@ impl<M: StateMachine> Replay<M> {
         for (_, count) in counts.iter_mut() {
             count.note_entry(entry.head.len(), entry.info.body_bytes as usize);
         }
-        let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? else { return Ok(()) };
+        let Some((decoder, contents, batch)) = assembler.add::<M>(&entry.head)? else { return Ok(()) };
         let replayed = env.confine(|| match contents {
             // A later snapshot than the first says nothing new.
             Contents::Snapshot if std::mem::replace(has_restored, true) => Ok(()),
             Contents::Snapshot => {
                 env.count("snapshot_restored");
-                codec::decode(batch).map(|restored| *state = restored)
+                decoder.snapshot(batch).map(|restored| *state = restored)
             }
-            Contents::Records => apply_records(state, lsn, batch),
+            Contents::Records => apply_records(state, lsn, decoder, batch),
         });
         replayed
             .map_err(|broken| Stopped::Halted(format!("{broken}, in replaying entry {lsn} of the log")))??;
@@ -74,10 +74,15 @@ impl<M: StateMachine> Replay<M> {
     }
 }
 
-fn apply_records<M: StateMachine>(state: &mut M, lsn: Lsn, mut batch: &[u8]) -> Result<(), Error> {
+fn apply_records<M: StateMachine>(
+    state: &mut M,
+    lsn: Lsn,
+    decoder: Decoder,
+    mut batch: &[u8],
+) -> Result<(), Error> {
     let mut offset = 0_u32;
     while !batch.is_empty() {
-        let (bytes, record): Framed<M::Record> = codec::decode_next(&mut batch)?;
+        let (bytes, record) = decoder.next_record(&mut batch)?;
         state.apply(record, BodyPlace { lsn, offset, bytes });
         offset = offset
             .checked_add(bytes)

@@ -7,6 +7,7 @@
 //! Applying first also keeps a record that breaks an invariant out of the log: see [`Replicated::propose_or_halt`].
 
 use anabranch_model::{Lsn, codec};
+use anabranch_schema::Migration;
 use anabranch_wire::calls::log_server::SpaceClass;
 use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
@@ -39,6 +40,11 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned {
     /// Must depend on nothing but the state and its arguments.
     fn apply(&mut self, record: Self::Record, body: BodyPlace);
 
+    /// How to read the records and snapshots of an earlier version, if they can be read.
+    fn migration(_version: u8) -> Option<&'static Migration> {
+        None
+    }
+
     /// For a state that grows by more than its records: a count that grows at least as fast as its encoding does.
     fn charged_bytes(&self) -> u64 {
         0
@@ -63,8 +69,8 @@ pub struct Replicated<M> {
     log: Log,
     state: M,
     entry_bytes: usize,
-    /// The open batch: its urgency, if it has begun, its records and their bodies.
-    urgency: Option<SpaceClass>,
+    /// The open batch: its space class, if it has begun, its records and their bodies.
+    space_class: Option<SpaceClass>,
     records: Vec<u8>,
     bodies: BytesMut,
     scratch: Vec<u8>,
@@ -80,7 +86,7 @@ pub(crate) struct Snapshots {
     /// The first and last entries of one that is not yet.
     pending: Option<(Lsn, Lsn)>,
     /// That one may use all of the servers' reserve.
-    is_relief: bool,
+    is_reclaim: bool,
     last_bytes: u64,
     /// [`StateMachine::charged_bytes`] at the last one.
     last_charged_bytes: u64,
@@ -129,7 +135,7 @@ impl<M: StateMachine> Replicated<M> {
         Ok(Self {
             state,
             entry_bytes: log.client().settings.entry_bytes,
-            urgency: None,
+            space_class: None,
             records: Vec::new(),
             bodies: BytesMut::new(),
             scratch: Vec::new(),
@@ -163,11 +169,11 @@ impl<M: StateMachine> Replicated<M> {
     }
 
     /// Applies a record of any size, and gives the entry that will make it durable, once flushed.
-    pub fn propose(&mut self, record: M::Record, urgency: SpaceClass) -> Lsn {
-        self.propose_with(record, &[], urgency)
+    pub fn propose(&mut self, record: M::Record, space_class: SpaceClass) -> Lsn {
+        self.propose_with(record, &[], space_class)
     }
 
-    pub fn propose_with(&mut self, record: M::Record, body: &[u8], urgency: SpaceClass) -> Lsn {
+    pub fn propose_with(&mut self, record: M::Record, body: &[u8], space_class: SpaceClass) -> Lsn {
         let bytes = body.len() as u32;
         self.scratch.clear();
         codec::encode_into::<Framed<_>>(&(bytes, &record), &mut self.scratch);
@@ -180,7 +186,7 @@ impl<M: StateMachine> Replicated<M> {
             self.bodies = BytesMut::with_capacity(body.len().max(ENTRIES_PER_BUFFER * self.entry_bytes));
         }
         self.records.extend_from_slice(&self.scratch);
-        let place = BodyPlace { lsn: self.barrier_at(urgency), offset: self.bodies.len() as u32, bytes };
+        let place = BodyPlace { lsn: self.barrier_at(space_class), offset: self.bodies.len() as u32, bytes };
         self.bodies.extend_from_slice(body);
         self.state.apply(record, place);
         if self.open_bytes() >= self.entry_bytes {
@@ -193,10 +199,10 @@ impl<M: StateMachine> Replicated<M> {
     ///
     /// The half-changed state is then replaced by an empty one, and the open batch, with the record, is never sent. Nothing
     /// more is applied, logged, truncated or acknowledged, so the entry that is returned never becomes durable.
-    pub fn propose_or_halt(&mut self, record: M::Record, body: &[u8], urgency: SpaceClass) -> Lsn {
+    pub fn propose_or_halt(&mut self, record: M::Record, body: &[u8], space_class: SpaceClass) -> Lsn {
         if !self.is_halted {
             let env = self.log.client().env.clone();
-            match env.confine(|| self.propose_with(record, body, urgency)) {
+            match env.confine(|| self.propose_with(record, body, space_class)) {
                 Ok(lsn) => return lsn,
                 Err(broken) => self.log.stop(Stopped::Halted(broken)),
             }
@@ -221,19 +227,19 @@ impl<M: StateMachine> Replicated<M> {
         self.barrier_at(SpaceClass::Control)
     }
 
-    pub fn barrier_at(&mut self, urgency: SpaceClass) -> Lsn {
-        self.urgency = self.urgency.max(Some(urgency));
+    pub fn barrier_at(&mut self, space_class: SpaceClass) -> Lsn {
+        self.space_class = self.space_class.max(Some(space_class));
         self.log.next() + (batch::part_count(self.records.len(), self.entry_bytes) as u64 - 1)
     }
 
     /// Whether anything is waiting for [`Replicated::flush`].
     pub fn has_open_batch(&self) -> bool {
-        self.urgency.is_some()
+        self.space_class.is_some()
     }
 
     /// Whether the open batch must wait for room. All that comes meanwhile shares it. See [`Log::is_full`].
     pub fn is_held_back(&self) -> bool {
-        self.urgency.is_some_and(|urgency| urgency <= SpaceClass::Control) && self.log.is_full()
+        self.space_class.is_some_and(|space_class| space_class <= SpaceClass::Control) && self.log.is_full()
     }
 
     pub fn open_bytes(&self) -> usize {
@@ -247,14 +253,14 @@ impl<M: StateMachine> Replicated<M> {
 
     /// Sends the open batch to the log.
     pub fn flush(&mut self) {
-        let Some(urgency) = self.urgency.take().filter(|_| !self.is_halted) else { return };
+        let Some(space_class) = self.space_class.take().filter(|_| !self.is_halted) else { return };
         let body = if self.bodies.is_empty() { Bytes::new() } else { self.bodies.split().freeze() };
         let mut heads =
             batch::heads(M::VERSION, Contents::Records, &self.records, self.entry_bytes).peekable();
         while let Some(head) = heads.next() {
             let body = if heads.peek().is_none() { body.clone() } else { Bytes::new() };
             self.snapshots.note_entry(head.len(), body.len());
-            let lsn = self.log.append(head, body.clone(), urgency);
+            let lsn = self.log.append(head, body.clone(), space_class);
             if !body.is_empty() {
                 self.flushed_bodies.push((lsn, body));
             }
@@ -291,12 +297,12 @@ impl<M: StateMachine> Replicated<M> {
         self.log.expect_snapshot(self.state_bytes() + self.state_bytes() / 8);
         self.log.expect_deletions(self.state.deletable());
         match (self.snapshot_due(oldest_body), self.snapshots.pending) {
-            (Some(urgency), None) => self.snapshot(urgency),
+            (Some(space_class), None) => self.snapshot(space_class),
             // The one under way may be waiting for room that only it can free.
-            (Some(SpaceClass::Relief), Some(_)) if !self.snapshots.is_relief => {
+            (Some(SpaceClass::Reclaim), Some(_)) if !self.snapshots.is_reclaim => {
                 self.log.client().env.count("snapshot_hurried");
-                self.snapshots.is_relief = true;
-                self.barrier_at(SpaceClass::Relief);
+                self.snapshots.is_reclaim = true;
+                self.barrier_at(SpaceClass::Reclaim);
                 self.flush();
             }
             _ => {}
@@ -316,7 +322,7 @@ impl<M: StateMachine> Replicated<M> {
         let stays = is_large && logged_bytes <= last_bytes && self.snapshots.pending.is_none();
         let unmovable = if stays { checkpoint + last_entries } else { checkpoint };
         if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > unmovable) {
-            return Some(SpaceClass::Relief);
+            return Some(SpaceClass::Reclaim);
         }
         if progress.room.free_bytes <= last_bytes {
             return None;
@@ -337,16 +343,16 @@ impl<M: StateMachine> Replicated<M> {
         self.entry_bytes.max(MIN_SNAPSHOT_PART_BYTES)
     }
 
-    fn snapshot(&mut self, urgency: SpaceClass) {
+    fn snapshot(&mut self, space_class: SpaceClass) {
         self.flush();
         let mut encoded = Vec::with_capacity(self.snapshots.last_bytes as usize * 5 / 4);
         codec::encode_into(&self.state, &mut encoded);
         let first = self.log.next();
         let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.snapshot_part_bytes());
-        let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), urgency));
+        let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), space_class));
         let checkpoint = self.snapshots.checkpoint;
-        let (pending, is_relief) = (Some((first, last)), urgency == SpaceClass::Relief);
-        self.snapshots = Snapshots { checkpoint, pending, is_relief, ..Snapshots::default() };
+        let (pending, is_reclaim) = (Some((first, last)), space_class == SpaceClass::Reclaim);
+        self.snapshots = Snapshots { checkpoint, pending, is_reclaim, ..Snapshots::default() };
         self.snapshots.note_restored(encoded.len(), self.state.charged_bytes());
         self.log.client().env.count("snapshot_taken");
     }

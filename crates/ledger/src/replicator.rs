@@ -107,7 +107,7 @@ impl Replicator {
     fn send(&self, peer: &Peer, lsn: Lsn) -> Option<Reply<Append>> {
         let mut window = self.log.window.lock();
         window.follower(self.ledger, &self.member.server).filter(|follower| !follower.health.is_final())?;
-        let (entry, urgency) = window.entry(lsn)?;
+        let (entry, space_class) = window.entry(lsn)?;
         let append = Append {
             log: self.log.id,
             owner: self.log.epoch,
@@ -115,7 +115,7 @@ impl Replicator {
             boot: self.member.identity.boot,
             first: self.first,
             acknowledged: window.acknowledged(),
-            urgency,
+            space_class,
             entry: entry.info,
         };
         Some(peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]))

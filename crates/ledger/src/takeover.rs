@@ -351,7 +351,7 @@ impl Takeover<'_> {
             owner: self.epoch,
             ledger: ledger.number,
             acknowledged: entries.start,
-            urgency: SpaceClass::Relief,
+            space_class: SpaceClass::Reclaim,
         };
         let give = |member: Member| {
             let (copier, copies, has_all) = (&copier, &copies, &has_all);

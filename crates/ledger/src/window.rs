@@ -24,11 +24,11 @@ pub(crate) struct Window {
     next: Lsn,
     acknowledged: Lsn,
     appended_bytes: u64,
-    /// The latest entry of each urgency above the lowest.
+    /// The latest entry of each space class above the lowest.
     last_control: Option<Lsn>,
     last_listing: Option<Lsn>,
     last_administration: Option<Lsn>,
-    last_relief: Option<Lsn>,
+    last_reclaim: Option<Lsn>,
     /// Oldest first. Never empty.
     ledgers: Vec<OpenLedger>,
     max_lag_bytes: u64,
@@ -36,7 +36,7 @@ pub(crate) struct Window {
 
 struct Kept {
     entry: Entry,
-    urgency: SpaceClass,
+    space_class: SpaceClass,
     /// `appended_bytes` before this entry.
     offset_bytes: u64,
 }
@@ -120,7 +120,7 @@ impl Window {
             last_control: None,
             last_listing: None,
             last_administration: None,
-            last_relief: None,
+            last_reclaim: None,
             ledgers: vec![OpenLedger::new(ledger, rooms)],
             max_lag_bytes,
         }
@@ -192,18 +192,18 @@ impl Window {
         })
     }
 
-    pub fn append(&mut self, head: Bytes, body: Bytes, urgency: SpaceClass) -> Lsn {
+    pub fn append(&mut self, head: Bytes, body: Bytes, space_class: SpaceClass) -> Lsn {
         let entry = Entry::new(self.next, head, body);
-        match urgency {
+        match space_class {
             SpaceClass::Data => {}
             SpaceClass::Control => self.last_control = Some(self.next),
             SpaceClass::Listing => self.last_listing = Some(self.next),
             SpaceClass::Administration => self.last_administration = Some(self.next),
-            SpaceClass::Relief => self.last_relief = Some(self.next),
+            SpaceClass::Reclaim => self.last_reclaim = Some(self.next),
         }
         let offset_bytes = self.appended_bytes;
         self.appended_bytes += entry.bytes() as u64 + ENTRY_OVERHEAD_BYTES;
-        self.entries.push_back(Kept { entry, urgency, offset_bytes });
+        self.entries.push_back(Kept { entry, space_class, offset_bytes });
         let lsn = self.next;
         self.next = lsn.next();
         lsn
@@ -212,15 +212,15 @@ impl Window {
     /// An entry to send. While unacknowledged ones behind it wait for it, it is as urgent as any of them.
     pub fn entry(&self, lsn: Lsn) -> Option<(&Entry, SpaceClass)> {
         let kept = self.kept(lsn)?;
-        let urgency = match Some(lsn.max(self.acknowledged)) {
-            _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.urgency,
-            this if this <= self.last_relief => SpaceClass::Relief,
-            this if this <= self.last_administration => SpaceClass::Administration.max(kept.urgency),
-            this if this <= self.last_listing => SpaceClass::Listing.max(kept.urgency),
-            this if this <= self.last_control => SpaceClass::Control.max(kept.urgency),
-            _ => kept.urgency,
+        let space_class = match Some(lsn.max(self.acknowledged)) {
+            _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.space_class,
+            this if this <= self.last_reclaim => SpaceClass::Reclaim,
+            this if this <= self.last_administration => SpaceClass::Administration.max(kept.space_class),
+            this if this <= self.last_listing => SpaceClass::Listing.max(kept.space_class),
+            this if this <= self.last_control => SpaceClass::Control.max(kept.space_class),
+            _ => kept.space_class,
         };
-        Some((&kept.entry, urgency))
+        Some((&kept.entry, space_class))
     }
 
     /// The quorum that acknowledged an entry may have lost a member since.

@@ -63,7 +63,7 @@ impl Owner {
                 boot: self.boot,
                 first: Lsn(0),
                 acknowledged: Lsn(0),
-                urgency: SpaceClass::Data,
+                space_class: SpaceClass::Data,
                 entry: EntryInfo { lsn: self.next, ..info },
             };
             self.next += 1;

@@ -68,9 +68,9 @@ impl Budget {
         Self { max_files, snapshot_bytes: BTreeMap::new(), deletions: BTreeMap::new(), disk_is_full: false }
     }
 
-    pub fn fit(&self, journal: &Journal, after: Usage, urgency: SpaceClass) -> Fit {
-        let fits = |files| self.room_bytes(journal, files, after, urgency).is_some();
-        if !fits(self.file_limit(journal, urgency)) {
+    pub fn fit(&self, journal: &Journal, after: Usage, space_class: SpaceClass) -> Fit {
+        let fits = |files| self.room_bytes(journal, files, after, space_class).is_some();
+        if !fits(self.file_limit(journal, space_class)) {
             Fit::No
         } else if fits(journal.files.count()) {
             Fit::Now
@@ -120,8 +120,8 @@ impl Budget {
             let older_half = files.full().take(files.used_count() / 2);
             // No older file may come free while long-term storage is out, and the controller must go on logging
             // takeovers. These fill files that other logs have little in, so it can give that part of the reserve back.
-            let may_recycle =
-                self.is_reserve_low(journal) && self.free_bytes(journal, SpaceClass::Relief) > snapshot_bytes;
+            let may_recycle = self.is_reserve_low(journal)
+                && self.free_bytes(journal, SpaceClass::Reclaim) > snapshot_bytes;
             let is_sparse =
                 |file: &File| is_worth_copying(journal.geometry(), file.containers_bytes(journal.geometry()));
             let is_own = |file: &&File| {
@@ -144,14 +144,14 @@ impl Budget {
         self.free_bytes(journal, SpaceClass::Administration) < ENTRY_CHARGE_BYTES
     }
 
-    fn free_bytes(&self, journal: &Journal, urgency: SpaceClass) -> u64 {
-        self.room_bytes(journal, self.file_limit(journal, urgency), journal.usage_after([]), urgency)
+    fn free_bytes(&self, journal: &Journal, space_class: SpaceClass) -> u64 {
+        self.room_bytes(journal, self.file_limit(journal, space_class), journal.usage_after([]), space_class)
             .unwrap_or(0)
     }
 
-    fn file_limit(&self, journal: &Journal, urgency: SpaceClass) -> usize {
+    fn file_limit(&self, journal: &Journal, space_class: SpaceClass) -> usize {
         let present = journal.files.count();
-        match urgency {
+        match space_class {
             _ if self.disk_is_full => present,
             SpaceClass::Data => self.max_files,
             _ => self.max_files.max(present),
@@ -178,8 +178,14 @@ impl Budget {
         count.saturating_mul(2 * packed_bytes(geometry, DELETION_BYTES, 1))
     }
 
-    /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
-    fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: SpaceClass) -> Option<u64> {
+    /// What `usage` leaves of so many files for writes of this space class, or `None` if it is more than they may have.
+    fn room_bytes(
+        &self,
+        journal: &Journal,
+        files: usize,
+        usage: Usage,
+        space_class: SpaceClass,
+    ) -> Option<u64> {
         let file_bytes = journal.geometry().file_bytes;
         let all_bytes = files as u64 * file_bytes;
         let reserve_bytes = self.reserve_bytes(all_bytes);
@@ -187,17 +193,17 @@ impl Budget {
             self.snapshot_bytes.values().fold(reserve_bytes, |sum, bytes| sum.saturating_add(*bytes));
         let most_bytes = all_bytes / LARGEST_RESERVE_SHARE;
         let shared_bytes = reserve_bytes / ADMINISTRATION_SHARE;
-        let for_relief = (with_snapshots.min(most_bytes) - shared_bytes).max(
+        let for_reclaim = (with_snapshots.min(most_bytes) - shared_bytes).max(
             self.bytes_to_recycle(file_bytes).min(most_bytes - reserve_bytes / LEAST_ADMINISTRATION_SHARE),
         );
-        let for_all = (for_relief + shared_bytes).min(most_bytes);
+        let for_all = (for_reclaim + shared_bytes).min(most_bytes);
         let for_deletions = self.deletions_bytes(journal.geometry()).min(all_bytes / LARGEST_DELETIONS_SHARE);
-        let withheld_bytes = match urgency {
+        let withheld_bytes = match space_class {
             SpaceClass::Data => for_deletions + for_all,
-            SpaceClass::Control => for_deletions + for_relief.midpoint(for_all),
-            SpaceClass::Listing => for_deletions + for_relief.midpoint(for_relief.midpoint(for_all)),
-            SpaceClass::Administration => for_relief,
-            SpaceClass::Relief => 0,
+            SpaceClass::Control => for_deletions + for_reclaim.midpoint(for_all),
+            SpaceClass::Listing => for_deletions + for_reclaim.midpoint(for_reclaim.midpoint(for_all)),
+            SpaceClass::Administration => for_reclaim,
+            SpaceClass::Reclaim => 0,
         };
         (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)
     }

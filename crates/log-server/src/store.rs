@@ -18,7 +18,7 @@ use crate::journal::{Batch, File, Journal, Label, Position, Slot, Turn, packed_b
 pub struct Write {
     label: Label,
     owner: OwnerEpoch,
-    urgency: SpaceClass,
+    space_class: SpaceClass,
     boot: BootId,
     /// For an append: the entries that must be here already.
     follows: Option<Range<Lsn>>,
@@ -28,15 +28,15 @@ pub struct Write {
 
 impl Write {
     pub fn append(append: &Append, body: Bytes) -> Result<Self> {
-        let &Append { log, owner, ledger, boot, first, acknowledged, urgency, entry } = append;
+        let &Append { log, owner, ledger, boot, first, acknowledged, space_class, entry } = append;
         let (label, follows) = (Label { log, ledger, acknowledged }, Some(first..entry.lsn));
-        Ok(Self { label, owner, urgency, boot, follows, entries: verify(&[entry], body)? })
+        Ok(Self { label, owner, space_class, boot, follows, entries: verify(&[entry], body)? })
     }
 
     pub fn write_back(write_back: &WriteBack, body: Bytes) -> Result<Self> {
-        let &WriteBack { log, owner, ledger, boot, acknowledged, urgency, ref entries } = write_back;
+        let &WriteBack { log, owner, ledger, boot, acknowledged, space_class, ref entries } = write_back;
         let label = Label { log, ledger, acknowledged };
-        Ok(Self { label, owner, urgency, boot, follows: None, entries: verify(entries, body)? })
+        Ok(Self { label, owner, space_class, boot, follows: None, entries: verify(entries, body)? })
     }
 
     pub fn log(&self) -> LogId {
@@ -121,7 +121,7 @@ impl Store {
             return Admission::Accepted(log.last_write);
         }
         let after = self.journal.usage_after(wanted.iter().map(|(_, payload)| payload.len() as u64));
-        match self.budget.fit(&self.journal, after, write.urgency) {
+        match self.budget.fit(&self.journal, after, write.space_class) {
             Fit::No => Admission::Refused(Stored::Full(self.room())),
             Fit::WithMoreFiles => {
                 self.needs_file = true;
@@ -275,7 +275,7 @@ impl Store {
     pub fn copy_forward(&mut self, turn: Turn, runs: &[Run], survivors: &[Survivor]) -> Option<Position> {
         self.runs_in(turn).filter(|now| now == runs)?;
         let after = self.journal.usage_after(survivors.iter().map(|it| it.payload.len() as u64));
-        let fit = self.budget.fit(&self.journal, after, SpaceClass::Relief);
+        let fit = self.budget.fit(&self.journal, after, SpaceClass::Reclaim);
         self.needs_file |= matches!(fit, Fit::WithMoreFiles);
         matches!(fit, Fit::Now).then(|| {
             survivors.iter().fold(Position::default(), |_, &Survivor { log, ledger, info, ref payload }| {

@@ -6,16 +6,16 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("protocol", "the protocol", 18);
+pub const PROTOCOL: Format = Format::new("protocol", "the protocol", 19);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log-entries", "log entries", 1);
-pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 11);
-pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 6);
+pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 12);
+pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 7);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("objects", "long-term objects", 4);
 /// Every file in a log server's folder.
 pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
-pub const REGISTRY: Format = Format::new("registry", "the registry's records", 6);
+pub const REGISTRY: Format = Format::new("registry", "the registry's records", 7);
 pub const REGISTRY_FILE: Format = Format::new("registry-file", "the embedded registry's file", 1);
 pub const CUT: Format = Format::new("cut", "a cut or a position", 2);
 

@@ -10,6 +10,7 @@ mod etcd;
 mod fingerprint;
 mod location;
 mod marks;
+mod migration;
 mod quotas;
 pub mod records;
 mod registry;

@@ -19,7 +19,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::records::{Cluster, Drainable, WriteProbe};
 use crate::tokens::Following;
-use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned, migration};
 
 /// Takes the place of a deleted record. No record is empty, since each begins with its version.
 const TOMBSTONE: Bytes = Bytes::new();
@@ -237,6 +237,6 @@ fn decode_all<R: Record>(Listing { entries, revision }: Listing<Bytes>) -> Resul
 /// It warns, since those who follow the registry try again after any error, and this one will not pass.
 fn decode<R: Record>(stored: Versioned<Bytes>) -> Result<Versioned<R>> {
     let warn = |error: &_| tracing::warn!(%error, folder = R::FOLDER, "cannot read a record in the registry");
-    let value = codec::decode_versioned(REGISTRY, &stored.value).inspect_err(warn)?;
+    let value = migration::decode(&stored.value).inspect_err(warn)?;
     Ok(Versioned { value, revision: stored.revision })
 }

@@ -35,7 +35,7 @@ fn assert_bounded(node: &Node) -> Result<()> {
 fn subscription_to(Segment { id, container, range }: Segment) -> Request {
     let (from, until) = (Offset(0), None);
     Request::of(Subscribe {
-        relayed: false,
+        no_relay: false,
         container,
         segment: id,
         range,
@@ -253,7 +253,7 @@ fn tiny_appends_that_are_held_for_an_object_leave_a_host_bounded() -> Result<()>
             vec![Append { container, segment, bytes: body.len() as u32, source, caller: Default::default() }];
         let tiny = Request {
             body,
-            ..Request::of(Write { relayed: true, from_relay: false, leisure_ms: u16::MAX, appends })
+            ..Request::of(Write { no_relay: true, from_relay: false, max_defer_ms: u16::MAX, appends })
         };
         let large = Request { body: vec![1; 4 * MB], ..Request::of(GetRoutes) };
         let routes = rig.root.routes().await?.hosts;
@@ -285,9 +285,9 @@ fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaite
             caller: Default::default(),
         };
         let swelling = Request::of(Write {
-            relayed: false,
+            no_relay: false,
             from_relay: false,
-            leisure_ms: 0,
+            max_defer_ms: 0,
             appends: vec![tiny; (MAX_HEAD_BYTES - 16) / anabranch_model::codec::encoded_bytes(&tiny)],
         });
         assert!(matches!(swelling.ask(&env, host).await?, Some(Error::Unavailable(_))));

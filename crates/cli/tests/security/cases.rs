@@ -101,7 +101,7 @@ impl Scene {
             source,
             caller: Default::default(),
         };
-        Request::of(Write { relayed: false, from_relay: false, leisure_ms: 0, appends: vec![append] })
+        Request::of(Write { no_relay: false, from_relay: false, max_defer_ms: 0, appends: vec![append] })
     }
 
     fn from_a_writer() -> Source {
@@ -134,9 +134,9 @@ impl Scene {
             offset: start,
             permit: Default::default(),
         };
-        let subscribe = |relayed| {
+        let subscribe = |no_relay| {
             Request::of(Subscribe {
-                relayed,
+                no_relay,
                 container,
                 segment: id,
                 range,
@@ -158,7 +158,7 @@ impl Scene {
             (Request::of(IdentifySegment { container, segment: id }), &[]),
             (
                 Request::of(ListSegments {
-                    relayed: false,
+                    no_relay: false,
                     container,
                     stream: self.stream.id(),
                     name: self.stream.name().clone(),
@@ -168,10 +168,10 @@ impl Scene {
             ),
             (subscribe(false), READERS),
             (subscribe(true), READERS),
-            (Request::of(GetMarks { relayed: false, container, name, segments: vec![id] }), WRITERS),
+            (Request::of(GetMarks { no_relay: false, container, name, segments: vec![id] }), WRITERS),
             (
                 Request::of(GetFinalMarks {
-                    relayed: false,
+                    no_relay: false,
                     container,
                     anchor: id,
                     caller: Default::default(),
@@ -180,12 +180,12 @@ impl Scene {
                 WRITERS,
             ),
             (
-                Request::of(ChangeWriter { relayed: true, container, segment: id, client, name, change }),
+                Request::of(ChangeWriter { no_relay: true, container, segment: id, client, name, change }),
                 WRITERS,
             ),
             (
                 Request::of(FindOldNumbers {
-                    relayed: false,
+                    no_relay: false,
                     container,
                     anchor: id,
                     name,

@@ -81,9 +81,9 @@ impl Scene<'_> {
             Append { container, segment, bytes: event.len() as u32, source, caller }
         };
         let write = Write {
-            relayed: false,
+            no_relay: false,
             from_relay: false,
-            leisure_ms: 0,
+            max_defer_ms: 0,
             appends: writers.map(append).collect(),
         };
         let (body, mut backoff) = (vec![event; write.appends.len()], Backoff::default());
@@ -195,7 +195,7 @@ fn a_call_that_would_keep_a_host_busy_is_refused_and_an_honest_client_sends_none
         let (token, Segment { id, container, .. }) = (scene.token("hostile").await?, scene.segment);
         let (host, name) = (scene.relay_for(&token), WriterName::of("till"));
         let marks =
-            |count| host.call(&GetMarks { relayed: false, container, name, segments: vec![id; count] });
+            |count| host.call(&GetMarks { no_relay: false, container, name, segments: vec![id; count] });
         assert!(matches!(marks(2 << 20).await, Err(Error::TooLarge { .. })));
         assert!(matches!(marks(MAX_CALL_ITEMS + 1).await, Err(Error::Invalid(_))));
         let now = scene.rig.env.wall_clock();

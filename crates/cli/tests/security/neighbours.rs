@@ -142,7 +142,7 @@ fn revoking_a_token_ends_its_subscriptions_at_every_host_and_stops_its_readers_a
         assert_eq!(reader.next_batch().await?.unwrap()[0].payload(), b"before");
         let (container, range) = (segment.container, segment.range);
         let follow = Subscribe {
-            relayed: false,
+            no_relay: false,
             container,
             segment: segment.id,
             range,

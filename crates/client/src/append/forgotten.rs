@@ -56,8 +56,8 @@ async fn ask(
         _ => None,
     });
     let route = hosts.route(Need::Relay(container))?;
-    let (relayed, caller, appends) = (route.direct, Default::default(), appends.collect());
-    let request = GetFinalMarks { relayed, container, anchor, caller, appends };
+    let (no_relay, caller, appends) = (route.direct, Default::default(), appends.collect());
+    let request = GetFinalMarks { no_relay, container, anchor, caller, appends };
     let written = hosts.await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await?;
     hosts.env.count("client_wrote_to_forgotten_segment");
     Ok(written)

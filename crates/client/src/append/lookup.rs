@@ -53,8 +53,8 @@ impl Named {
         let (hosts, name, generation) = (self.name.hosts(), self.name.name, self.generation);
         let (container, anchor) = place;
         let route = hosts.route(Need::Relay(container))?;
-        let (relayed, numbers) = (route.direct, numbers.to_vec());
-        let request = FindOldNumbers { relayed, container, anchor, name, generation, numbers, since };
+        let (no_relay, numbers) = (route.direct, numbers.to_vec());
+        let request = FindOldNumbers { no_relay, container, anchor, name, generation, numbers, since };
         let found =
             hosts.await_reply(&route, Wait::Suspicious, route.peer.call_while_wanted(&request)).await?;
         let incomplete = || Error::Unavailable("a reply was incomplete".into());

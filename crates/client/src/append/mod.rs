@@ -89,7 +89,7 @@ pub struct OutgoingAppend {
     pub ticket: InFlightAppend,
     pub body: Vec<Bytes>,
     /// How long the host may take over it.
-    pub leisure: Duration,
+    pub max_defer: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -120,7 +120,7 @@ impl Name {
         segments: Vec<SegmentId>,
     ) -> Result<(Registration, Vec<Mark>)> {
         let route = self.hosts().route(Need::Relay(container))?;
-        let request = GetMarks { relayed: route.direct, container, name: self.name, segments };
+        let request = GetMarks { no_relay: route.direct, container, name: self.name, segments };
         self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
@@ -128,7 +128,7 @@ impl Name {
         let ((container, segment), client) = (place, ClientId::default());
         let route = self.hosts().route(Need::Relay(container))?;
         let request =
-            ChangeWriter { relayed: route.direct, container, segment, client, name: self.name, change };
+            ChangeWriter { no_relay: route.direct, container, segment, client, name: self.name, change };
         self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 

@@ -191,18 +191,18 @@ impl<A: Appender> AppendSender<A> {
         let mut outgoing_appends = outgoing_appends.into_iter().peekable();
         while let Some(container) = outgoing_appends.peek().map(|outgoing| outgoing.ticket.append.container) {
             let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let mut leisure = Duration::MAX;
+            let mut max_defer = Duration::MAX;
             while bytes < FULL_CALL_BYTES
                 && tickets.len() < MAX_CALL_ITEMS
                 && let Some(outgoing) =
                     outgoing_appends.next_if(|outgoing| outgoing.ticket.append.container == container)
             {
                 bytes += outgoing.ticket.append.bytes as usize;
-                leisure = leisure.min(outgoing.leisure);
+                max_defer = max_defer.min(outgoing.max_defer);
                 tickets.push(outgoing.ticket);
                 body.extend(outgoing.body);
             }
-            flights.push(self.fly(now, tickets, body, leisure));
+            flights.push(self.fly(now, tickets, body, max_defer));
         }
     }
 
@@ -212,7 +212,7 @@ impl<A: Appender> AppendSender<A> {
         now: Instant,
         tickets: Vec<InFlightAppend>,
         mut body: Vec<Bytes>,
-        leisure: Duration,
+        max_defer: Duration,
     ) -> Flight {
         let (map_cache, Append { container, segment, source, .. }) = (&self.map_cache, tickets[0].append);
         let sent = Sent { at: now, routes_version: map_cache.hosts.routes_version() };
@@ -221,7 +221,7 @@ impl<A: Appender> AppendSender<A> {
             _ => Term::default(),
         };
         let may_append = self.named.as_ref().is_none_or(|named| named.may_append(container, term));
-        let at_once = may_append.then(|| call(map_cache, &tickets, &std::mem::take(&mut body), leisure));
+        let at_once = may_append.then(|| call(map_cache, &tickets, &std::mem::take(&mut body), max_defer));
         let (map_cache, named) = (map_cache.clone(), self.named.clone());
         Box::pin(async move {
             let prepare =
@@ -229,7 +229,7 @@ impl<A: Appender> AppendSender<A> {
             let mut reply = match at_once {
                 Some(reply) => reply.await,
                 None => match Box::pin(prepare()).await {
-                    Ok(()) => call(&map_cache, &tickets, &body, leisure).await,
+                    Ok(()) => call(&map_cache, &tickets, &body, max_defer).await,
                     Err(outcome) => {
                         let (outcomes, stamp) =
                             (vec![outcome; tickets.len()], map_cache.hosts.clock().stamp(sent.at));
@@ -325,7 +325,7 @@ fn call(
     map_cache: &SegmentMapCache,
     tickets: &[InFlightAppend],
     body: &[Bytes],
-    leisure: Duration,
+    max_defer: Duration,
 ) -> impl Future<Output = Result<Written>> + use<> {
     let (hosts, appends) = (map_cache.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
     let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
@@ -335,20 +335,20 @@ fn call(
         return Either::Left(answer);
     }
     let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
-    let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+    let max_defer_ms = if is_large { max_defer.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
     let timer = appends[0]
         .shadow()
-        .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(leisure_ms.into())));
+        .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(max_defer_ms.into())));
     let sent_at = hosts.env.now();
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
-        let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
-        let write = Write { relayed: route.direct, from_relay: false, leisure_ms, appends };
+        let call = if max_defer_ms > 0 { Peer::call_deferrable } else { Peer::call_with };
+        let write = Write { no_relay: route.direct, from_relay: false, max_defer_ms, appends };
         (call(&route.peer, &write, body), route)
     });
     Either::Right(async move {
         let written = async {
             let (reply, route) = sent?;
-            let wait = if leisure_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
+            let wait = if max_defer_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
             let (written, _) = hosts.await_reply(&route, wait, reply).await?;
             written
                 .outcomes

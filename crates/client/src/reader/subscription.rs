@@ -150,10 +150,10 @@ impl Subscription {
     fn subscribe(&self, until: Option<Offset>, preview: bool) -> Result<(Route, Replies<Subscribe>)> {
         let Place { segment: Segment { id: segment, container, .. }, range, offset: from } = self.leg.from;
         let route = self.hosts.route(Need::Owner(container))?;
-        let (linger_ms, relayed) = (self.linger_ms, route.direct);
+        let (linger_ms, no_relay) = (self.linger_ms, route.direct);
         let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
         let request =
-            Subscribe { relayed, container, segment, range, from, until, linger_ms, ticks, preview };
+            Subscribe { no_relay, container, segment, range, from, until, linger_ms, ticks, preview };
         let replies = route.peer.subscribe(&request, self.window_bytes);
         Ok((route, replies))
     }
@@ -185,9 +185,9 @@ async fn notice_recovery(
     let Place { segment: Segment { id: segment, container, .. }, range, offset: from } = from;
     while failing_since.lock().is_some() {
         hosts.env.sleep(hosts.settings.patience).await;
-        let Ok(Route { peer, direct: relayed, .. }) = hosts.route(Need::Owner(container)) else { continue };
+        let Ok(Route { peer, direct: no_relay, .. }) = hosts.route(Need::Owner(container)) else { continue };
         let request = Subscribe {
-            relayed,
+            no_relay,
             container,
             segment,
             range,

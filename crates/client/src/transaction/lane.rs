@@ -47,7 +47,7 @@ pub struct Lane {
     sent: usize,
     pass: Pass,
     /// Its host may be holding them.
-    is_at_leisure: bool,
+    is_deferrable: bool,
     /// Whole events that are in no append yet.
     pub gathered: Vec<u8>,
 }
@@ -63,7 +63,7 @@ impl Lane {
             appends,
             sent: 0,
             pass,
-            is_at_leisure: false,
+            is_deferrable: false,
             gathered: Vec::new(),
         }
     }
@@ -107,7 +107,7 @@ impl Lane {
         &mut self,
         Enlisted { txn, participant, permit }: Enlisted,
         send_limit: SendLimit,
-        leisure: Duration,
+        max_defer: Duration,
         outgoing_appends: &mut Vec<OutgoingAppend>,
     ) {
         let (wanted, pass) = match send_limit {
@@ -121,7 +121,7 @@ impl Lane {
             }
             SendLimit::Probe => (0..1, None),
         };
-        self.is_at_leisure = !leisure.is_zero();
+        self.is_deferrable = !max_defer.is_zero();
         let Part { number: part, container, length: mut offset, .. } = self.part;
         for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
             if index >= wanted.start {
@@ -147,16 +147,16 @@ impl Lane {
                 outgoing_appends.push(OutgoingAppend {
                     ticket: InFlightAppend { append, pass },
                     body: vec![bytes.clone()],
-                    leisure,
+                    max_defer,
                 });
             }
             offset += bytes.len() as u64;
         }
     }
 
-    /// Ends its leisure, and tells whether its host may be holding any of its appends.
-    pub fn end_leisure(&mut self) -> bool {
-        std::mem::take(&mut self.is_at_leisure) && self.sent > 0
+    /// Ends its deferral, and tells whether its host may be holding any of its appends.
+    pub fn end_deferral(&mut self) -> bool {
+        std::mem::take(&mut self.is_deferrable) && self.sent > 0
     }
 
     pub fn repeat_last(&mut self) {

@@ -61,14 +61,14 @@ impl Transaction {
         let window_bytes = hosts.settings.transaction_window_bytes as usize;
         let leisurely_call_bytes = hosts.settings.leisurely_call_bytes as usize;
         let Settings { transaction_leisure, write_deadline, .. } = hosts.settings;
-        let longest_leisure = transaction_leisure.min(write_deadline.unwrap_or(Duration::MAX) / 4);
+        let longest_deferral = transaction_leisure.min(write_deadline.unwrap_or(Duration::MAX) / 4);
         Self {
             hosts: hosts.clone(),
             who,
             began: hosts.env.now(),
             pacing: Pacing {
                 linger,
-                longest_leisure,
+                longest_deferral,
                 leisurely_call_bytes,
                 window_bytes,
                 flush_at: None,

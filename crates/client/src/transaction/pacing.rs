@@ -3,14 +3,15 @@
 use std::time::{Duration, Instant};
 
 use crate::tuning::{
-    FIRST_SCOUT_AFTER, LAST_CALL_BEFORE, LAST_STRETCH, LEISURE_ENDS_BEFORE, SCOUTING_TIME, WINDOWS_AT_LEISURE,
+    DEFERRABLE_WINDOWS, DEFERRAL_ENDS_BEFORE, FIRST_SCOUT_AFTER, LAST_CALL_BEFORE, LAST_STRETCH,
+    SCOUTING_TIME,
 };
 
 #[derive(Clone, Copy)]
 pub struct Pacing {
     pub linger: Duration,
-    pub longest_leisure: Duration,
-    /// A smaller call than this is never at leisure.
+    pub longest_deferral: Duration,
+    /// A smaller call than this is never deferrable.
     pub leisurely_call_bytes: usize,
     pub window_bytes: usize,
     /// When the flush is expected, if that is known.
@@ -38,7 +39,7 @@ impl Pacing {
         let left = self.flush_at.map(|at| at.saturating_duration_since(now)).unwrap_or_default();
         (LAST_CALL_BEFORE - SCOUTING_TIME..=LAST_CALL_BEFORE).contains(&left)
             && bytes >= self.leisurely_call_bytes
-            && !self.longest_leisure.is_zero()
+            && !self.longest_deferral.is_zero()
     }
 
     /// A crowd's flushes add up, so however thinly its events are spread, it leaves only the last stretch's for those.
@@ -58,12 +59,12 @@ impl Pacing {
             .filter(|&at| self.is_in_crowd && self.flush_at > Some(at + LAST_STRETCH))
     }
 
-    pub fn leisure(self, now: Instant) -> Duration {
-        let left = self.flush_at.map(|at| at.saturating_duration_since(now + LEISURE_ENDS_BEFORE));
-        left.unwrap_or_default().min(self.longest_leisure)
+    pub fn max_defer(self, now: Instant) -> Duration {
+        let left = self.flush_at.map(|at| at.saturating_duration_since(now + DEFERRAL_ENDS_BEFORE));
+        left.unwrap_or_default().min(self.longest_deferral)
     }
 
-    pub fn window_bytes_at(self, leisure: Duration) -> usize {
-        self.window_bytes * if leisure.is_zero() { 1 } else { WINDOWS_AT_LEISURE }
+    pub fn window_bytes_at(self, max_defer: Duration) -> usize {
+        self.window_bytes * if max_defer.is_zero() { 1 } else { DEFERRABLE_WINDOWS }
     }
 }

@@ -55,7 +55,7 @@ pub struct Shadows {
     unacknowledged_bytes: usize,
     /// When the window last began to fill, or last moved.
     moved_at: Option<Instant>,
-    /// From then, nothing is at leisure until all that is queued has been acknowledged.
+    /// From then, nothing is deferrable until all that is queued has been acknowledged.
     hurried_since: Option<Instant>,
     is_flushing: bool,
     was_throttled: bool,
@@ -168,21 +168,21 @@ impl Shadows {
         self.is_flushing = !self.is_flushed();
     }
 
-    /// One append without leisure ends the wait for all in its container, so each is sent one again.
+    /// One append that is not deferrable ends the wait for all in its container, so each is sent one again.
     fn hurry(&mut self, now: Instant) {
         self.hurried_since = self.hurried_since.or(Some(now)).filter(|_| !self.is_flushed());
         self.hurry_at = None;
         let mut told = BTreeSet::new();
         for (&segment, lane) in &mut self.lanes {
-            if lane.end_leisure() && told.insert(lane.part.container) {
+            if lane.end_deferral() && told.insert(lane.part.container) {
                 lane.repeat_last();
                 self.send_windows.enqueue(lane.part.container, segment, now);
             }
         }
     }
 
-    fn leisure(&self, now: Instant) -> Duration {
-        if self.hurried_since.is_some() { Duration::ZERO } else { self.pacing.leisure(now) }
+    fn max_defer(&self, now: Instant) -> Duration {
+        if self.hurried_since.is_some() { Duration::ZERO } else { self.pacing.max_defer(now) }
     }
 
     fn stop_gathering(&mut self, now: Instant) {
@@ -253,7 +253,7 @@ impl Shadows {
 
     /// Waits until the window is half empty, so that appends go several to a call.
     fn fill_window(&mut self, now: Instant) {
-        let limit_bytes = self.pacing.window_bytes_at(self.leisure(now));
+        let limit_bytes = self.pacing.window_bytes_at(self.max_defer(now));
         let has_room = self.window_bytes <= limit_bytes / 2;
         while has_room
             && self.window_bytes <= limit_bytes
@@ -282,7 +282,7 @@ impl Shadows {
         }
     }
 
-    /// Since when hosts have had no leisure, if a flush or a write is waiting for them.
+    /// Since when hosts may defer nothing, if a flush or a write is waiting for them.
     fn awaited_since(&self) -> Option<Instant> {
         self.hurried_since.filter(|_| self.is_flushing || !self.has_room())
     }
@@ -356,12 +356,12 @@ impl Appender for Shadows {
         if self.hurry_at.is_some_and(|at| at <= now) {
             self.hurry(now);
         }
-        let (mut outgoing_appends, leisure) = (Vec::new(), self.leisure(now));
+        let (mut outgoing_appends, max_defer) = (Vec::new(), self.max_defer(now));
         self.send_windows.release(now, |segment, send_limit| {
             let before = outgoing_appends.len();
             let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
-            let leisure = if send_limit == SendLimit::All { leisure } else { Duration::ZERO };
-            lane.send(self.who, send_limit, leisure, &mut outgoing_appends);
+            let max_defer = if send_limit == SendLimit::All { max_defer } else { Duration::ZERO };
+            lane.send(self.who, send_limit, max_defer, &mut outgoing_appends);
             outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum()
         });
         outgoing_appends

@@ -19,7 +19,7 @@ use crate::testing::{Epochs, KEYS, SECOND, by_key, event, padded_event, some_ins
 
 const PACING: Pacing = Pacing {
     linger: Duration::from_secs(2),
-    longest_leisure: Duration::from_secs(2),
+    longest_deferral: Duration::from_secs(2),
     leisurely_call_bytes: 16 << 10,
     window_bytes: 2 << 20,
     flush_at: None,
@@ -199,7 +199,7 @@ fn time_at_leisure_does_not_make_a_container_late() {
     let now = some_instant();
     let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(now + SECOND * 60), ..PACING });
     shadows.push(now, &event(0, 1));
-    assert!(!shadows.take(now + PACING.linger)[0].leisure.is_zero());
+    assert!(!shadows.take(now + PACING.linger)[0].max_defer.is_zero());
     let now = now + PACING.linger + SECOND;
     shadows.flush(now);
     assert!((50..65).contains(&detours_at_ms(now, &mut shadows)[0]));
@@ -301,11 +301,11 @@ fn gathering_gets_shorter_as_the_flush_comes_near() {
 fn appends_are_at_leisure_only_until_shortly_before_the_flush() {
     let start = some_instant();
     let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(start + SECOND * 6), ..PACING });
-    let leisure_ms = [0, 2000, 4000, 5500].map(|ms| {
+    let max_defer_ms = [0, 2000, 4000, 5500].map(|ms| {
         shadows.push(start + Duration::from_millis(ms), &event(0, ms));
-        shadows.take(shadows.due().unwrap())[0].leisure.as_millis()
+        shadows.take(shadows.due().unwrap())[0].max_defer.as_millis()
     });
-    assert_eq!(leisure_ms, [2000, 1900, 1000, 25]);
+    assert_eq!(max_defer_ms, [2000, 1900, 1000, 25]);
 }
 
 #[test]
@@ -315,11 +315,11 @@ fn an_early_flush_tells_each_container_to_hurry_with_one_append() {
     (0..3000).for_each(|number| shadows.push(now, &padded_event(0, number, 1000)));
     let now = now + PACING.linger;
     let held = shadows.take(now);
-    assert!(held.len() > 10 && held.iter().all(|outgoing| outgoing.leisure == PACING.longest_leisure));
+    assert!(held.len() > 10 && held.iter().all(|outgoing| outgoing.max_defer == PACING.longest_deferral));
 
     shadows.flush(now);
     let [again] = &shadows.take(now)[..] else { panic!("one append should be sent again") };
-    assert_eq!((again.ticket.append, again.leisure), (held[held.len() - 1].ticket.append, Duration::ZERO));
+    assert_eq!((again.ticket.append, again.max_defer), (held[held.len() - 1].ticket.append, Duration::ZERO));
 }
 
 #[test]
@@ -329,8 +329,8 @@ fn a_window_that_is_full_of_appends_at_leisure_is_soon_hurried() {
     while shadows.has_room() {
         shadows.push(now, &padded_event(0, 0, 100_000));
     }
-    assert!(shadows.take(now).iter().all(|outgoing| !outgoing.leisure.is_zero()));
-    assert_eq!(shadows.take(now + SECOND / 5)[0].leisure, Duration::ZERO);
+    assert!(shadows.take(now).iter().all(|outgoing| !outgoing.max_defer.is_zero()));
+    assert_eq!(shadows.take(now + SECOND / 5)[0].max_defer, Duration::ZERO);
 }
 
 #[test]
@@ -370,7 +370,7 @@ fn thinly_spread_events_leave_in_time_to_bypass_the_log_if_they_fill_a_call() {
         (0..KEYS).for_each(|key| shadows.push(start, &padded_event(key, 0, padding_bytes)));
         let send = |ms| {
             let outgoing_appends = shadows.take(start + Duration::from_millis(ms));
-            Some((ms, outgoing_appends.len() as u64, outgoing_appends.first()?.leisure.as_millis()))
+            Some((ms, outgoing_appends.len() as u64, outgoing_appends.first()?.max_defer.as_millis()))
         };
         (0..10_000).filter_map(send).collect::<Vec<_>>()
     };

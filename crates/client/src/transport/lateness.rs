@@ -23,10 +23,10 @@ pub struct Lateness(BTreeMap<ContainerId, Record>);
 
 #[derive(Default)]
 struct Record {
-    /// For each unanswered call, when it was sent, or when its leisure ends.
+    /// For each unanswered call, when it was sent, or until when it may be deferred.
     owed: Vec<Instant>,
     last: Option<(Instant, Answer)>,
-    /// Of the last call that was served, and had no leisure.
+    /// Of the last call that was served, and was not deferrable.
     latency: Option<Duration>,
 }
 
@@ -45,21 +45,21 @@ impl Record {
 }
 
 impl Lateness {
-    pub fn note_sent(&mut self, container: ContainerId, sent: Instant, leisure: Duration) {
-        self.0.entry(container).or_default().owed.push(sent + leisure);
+    pub fn note_sent(&mut self, container: ContainerId, sent: Instant, max_defer: Duration) {
+        self.0.entry(container).or_default().owed.push(sent + max_defer);
     }
 
     pub fn note_answer(
         &mut self,
         container: ContainerId,
-        (sent, leisure): (Instant, Duration),
+        (sent, max_defer): (Instant, Duration),
         answer: Answer,
         now: Instant,
     ) {
         let record = self.0.entry(container).or_default();
-        record.owed.iter().position(|&since| since == sent + leisure).map(|it| record.owed.swap_remove(it));
+        record.owed.iter().position(|&since| since == sent + max_defer).map(|it| record.owed.swap_remove(it));
         record.last = Some((now, answer));
-        if answer == Answer::Served && leisure.is_zero() {
+        if answer == Answer::Served && max_defer.is_zero() {
             record.latency = Some(now - sent);
         }
     }
@@ -198,10 +198,10 @@ mod tests {
 
     #[test]
     fn a_call_at_leisure_says_nothing_of_how_long_calls_take() {
-        let (mut lateness, start, leisure) = (Lateness::default(), some_instant(), Duration::from_secs(2));
+        let (mut lateness, start, max_defer) = (Lateness::default(), some_instant(), Duration::from_secs(2));
         let before = lateness.limit(start);
-        lateness.note_sent(SLOW, start, leisure);
-        lateness.note_answer(SLOW, (start, leisure), Answer::Served, start + leisure);
-        assert_eq!(lateness.limit(start + leisure), before);
+        lateness.note_sent(SLOW, start, max_defer);
+        lateness.note_answer(SLOW, (start, max_defer), Answer::Served, start + max_defer);
+        assert_eq!(lateness.limit(start + max_defer), before);
     }
 }

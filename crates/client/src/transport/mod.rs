@@ -328,11 +328,15 @@ impl Hosts {
     }
 
     /// Times a call with a transaction's appends. What it gives must be called with the answer.
-    pub fn time_call(&self, container: ContainerId, leisure: Duration) -> impl FnOnce(&Self, Answer) + use<> {
+    pub fn time_call(
+        &self,
+        container: ContainerId,
+        max_defer: Duration,
+    ) -> impl FnOnce(&Self, Answer) + use<> {
         let sent = self.env.now();
-        self.state.lock().lateness.note_sent(container, sent, leisure);
+        self.state.lock().lateness.note_sent(container, sent, max_defer);
         move |hosts, answer| {
-            hosts.state.lock().lateness.note_answer(container, (sent, leisure), answer, hosts.env.now());
+            hosts.state.lock().lateness.note_answer(container, (sent, max_defer), answer, hosts.env.now());
         }
     }
 

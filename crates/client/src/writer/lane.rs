@@ -170,7 +170,7 @@ impl Lane {
         let Segment { id: segment, container, .. } = self.segment;
         let source = Source::Writer(sequenced);
         let append = Append { container, segment, bytes: bytes as u32, source, caller: Default::default() };
-        Some(OutgoingAppend { ticket: InFlightAppend { append, pass }, body, leisure: Duration::ZERO })
+        Some(OutgoingAppend { ticket: InFlightAppend { append, pass }, body, max_defer: Duration::ZERO })
     }
 
     /// Notes that an append was answered. Tells whether any of its events is in doubt.

@@ -379,7 +379,7 @@ impl Leader {
             return call.fail(&error);
         }
         self.caller = caller;
-        let urgency = self.share_of_reserve(&call);
+        let space_class = self.share_of_reserve(&call);
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),
             ControlCall::OpenStream(call) => self.open_stream(call),
@@ -424,8 +424,8 @@ impl Leader {
             ControlCall::GetOwner(call) => self.get_owner(call),
         }
         self.caller = None;
-        if let Some(urgency) = urgency {
-            self.journal.allow_reserve(urgency);
+        if let Some(space_class) = space_class {
+            self.journal.allow_reserve(space_class);
         }
     }
 

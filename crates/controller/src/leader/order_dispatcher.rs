@@ -273,9 +273,9 @@ impl OrderDispatcher {
 impl OrderSender {
     /// Once is enough until an answer brings news, since a call is repeated until it is answered.
     fn must_ask_urgently(&self, queue: &Queue) -> bool {
-        let is_withheld = self.is_in_step.is_none() && queue.withholds_relief();
+        let is_withheld = self.is_in_step.is_none() && queue.withholds_reclaim();
         let unsent = self.sent.max(queue.accepted()).next()..=self.durable;
-        let is_behind = !self.obeying.is_empty() && unsent.contains(&queue.last_relief());
+        let is_behind = !self.obeying.is_empty() && unsent.contains(&queue.last_reclaim());
         (is_withheld || is_behind) && self.asked_urgently_at != Some(self.heard(queue))
     }
 

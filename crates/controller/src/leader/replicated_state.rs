@@ -10,10 +10,11 @@ use anabranch_ledger::{BodyPlace, Replicated, SpaceClass, StateMachine};
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result, codec};
+use anabranch_schema::Migration;
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
-use crate::state::{Change, Record, State};
+use crate::state::{Change, Record, State, migration};
 
 impl StateMachine for State {
     const VERSION: u8 = CONTROLLER_LOG.version;
@@ -21,6 +22,10 @@ impl StateMachine for State {
 
     fn apply(&mut self, record: Record, _: BodyPlace) {
         self.apply(record);
+    }
+
+    fn migration(version: u8) -> Option<&'static Migration> {
+        (version == migration::RELEASED_VERSION).then(|| &*migration::RELEASED)
     }
 
     /// A record of a few bytes can begin a transaction, or make thousands of segments.
@@ -36,7 +41,7 @@ type Answer = Box<dyn FnOnce() + Send>;
 
 /// A part of the servers' reserve that an administrator's calls may use, with one entry at a time.
 struct ReserveShare {
-    urgency: SpaceClass,
+    space_class: SpaceClass,
     /// Such a call is waiting for the entries before this.
     awaited: Option<Lsn>,
     /// The latest entry to be given the share is before this.
@@ -78,8 +83,8 @@ impl ReplicatedState {
             placed: false,
             released: false,
             bytes_while_full: 0,
-            shares: [SpaceClass::Administration, SpaceClass::Listing].map(|urgency| ReserveShare {
-                urgency,
+            shares: [SpaceClass::Administration, SpaceClass::Listing].map(|space_class| ReserveShare {
+                space_class,
                 awaited: None,
                 used: durable,
             }),
@@ -166,8 +171,8 @@ impl ReplicatedState {
     }
 
     /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.
-    pub fn allow_reserve(&mut self, urgency: SpaceClass) {
-        for share in self.shares.iter_mut().filter(|share| share.urgency == urgency) {
+    pub fn allow_reserve(&mut self, space_class: SpaceClass) {
+        for share in self.shares.iter_mut().filter(|share| share.space_class == space_class) {
             share.awaited = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
         }
     }
@@ -177,7 +182,7 @@ impl ReplicatedState {
         let durable = self.durable();
         for share in self.shares.iter_mut().take_while(|share| share.used <= durable) {
             if share.awaited.take().is_some_and(|lsn| lsn > durable) {
-                share.used = self.replicated.barrier_at(share.urgency).next();
+                share.used = self.replicated.barrier_at(share.space_class).next();
                 self.urgent = true;
                 return true;
             }
@@ -212,7 +217,7 @@ impl ReplicatedState {
             if places {
                 (self.placed, self.released) = (false, false);
                 // Only a container that has an owner can free room on the log servers.
-                self.replicated.barrier_at(SpaceClass::Relief);
+                self.replicated.barrier_at(SpaceClass::Reclaim);
             }
             self.replicated.flush();
         }

@@ -324,13 +324,13 @@ impl ContainerPlacer {
         let is_wanted = |host: &NodeName| self.contacts.get(host).is_some_and(|it| !it.record.draining);
         let absent = self.contacts.keys().filter(|host| is_wanted(host) && !self.is_in_touch(host));
         let seats = placement.seats.iter().filter_map(|(&container, seat)| {
-            let is_away = seat.host != seat.home && is_wanted(&seat.home);
+            let is_away = seat.host != seat.preferred_host && is_wanted(&seat.preferred_host);
             let why_not = placement
-                .verdict_on(&seat.home)
+                .verdict_on(&seat.preferred_host)
                 .map(|it| format!(", which is sick: {it}"))
                 .unwrap_or_default();
-            let homecoming =
-                is_away.then(|| format!("container {container} to return to {}{why_not}", seat.home));
+            let homecoming = is_away
+                .then(|| format!("container {container} to return to {}{why_not}", seat.preferred_host));
             self.pending_takeover(container, seat)
                 .or(homecoming)
                 .or_else(|| self.pending_objects(container, seat))
@@ -391,7 +391,7 @@ impl ContainerPlacer {
     /// A new host gets its containers unheard, so that a stream made as a cluster starts is spread over all of it.
     fn next_arrival(&self, placement: &Placement) -> Option<PlacementChange> {
         let mut homed = BTreeMap::<_, u32>::new();
-        placement.seats.values().for_each(|seat| *homed.entry(&seat.home).or_default() += 1);
+        placement.seats.values().for_each(|seat| *homed.entry(&seat.preferred_host).or_default() += 1);
         let arrived = |contact: &&Contact| {
             let HostRecord { name, address, containers, .. } = &contact.record;
             homed.get(name).copied().unwrap_or(0) < *containers

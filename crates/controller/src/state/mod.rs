@@ -12,6 +12,7 @@ mod forgetting;
 mod groups;
 mod lag;
 mod merging;
+pub mod migration;
 mod outcomes;
 mod placement;
 mod position;

@@ -39,7 +39,7 @@ pub struct Placement {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ContainerAssignment {
-    pub home: NodeName,
+    pub preferred_host: NodeName,
     pub host: NodeName,
     pub epoch: OwnerEpoch,
     /// The host that is replaying its log, in order to take it over.
@@ -76,7 +76,7 @@ pub enum PlacementChange {
 
 impl Placement {
     pub fn homed_at(&self, host: &NodeName) -> usize {
-        self.seats.values().filter(|seat| seat.home == *host).count()
+        self.seats.values().filter(|seat| seat.preferred_host == *host).count()
     }
 
     pub fn served_by(&self, host: &NodeName) -> Vec<ContainerId> {
@@ -104,11 +104,15 @@ impl Placement {
 
     /// The containers that should have segments: all but those whose home is removed, or down for `retire_time`.
     pub fn in_use(&self, now: Uptime, retire_time: Duration) -> Vec<ContainerId> {
-        let retired = |home| {
-            self.removed.contains(home)
-                || self.down_since.get(home).is_some_and(|&since| now.since(since) >= retire_time)
+        let retired = |preferred_host| {
+            self.removed.contains(preferred_host)
+                || self.down_since.get(preferred_host).is_some_and(|&since| now.since(since) >= retire_time)
         };
-        self.seats.iter().filter(|(_, seat)| !retired(&seat.home)).map(|(&container, _)| container).collect()
+        self.seats
+            .iter()
+            .filter(|(_, seat)| !retired(&seat.preferred_host))
+            .map(|(&container, _)| container)
+            .collect()
     }
 
     pub fn needs_master_key(&self, now: Uptime) -> bool {
@@ -118,8 +122,10 @@ impl Placement {
 
     /// Whether a container is served by its preferred host, and that host is well.
     pub fn is_at_preferred_host(&self, container: ContainerId) -> bool {
-        self.seats.get(&container).is_some_and(|ContainerAssignment { home, host, .. }| {
-            host == home && self.hosts.contains_key(home) && self.verdict_on(home).is_none()
+        self.seats.get(&container).is_some_and(|ContainerAssignment { preferred_host, host, .. }| {
+            host == preferred_host
+                && self.hosts.contains_key(preferred_host)
+                && self.verdict_on(preferred_host).is_none()
         })
     }
 
@@ -171,12 +177,13 @@ impl Placement {
             PlacementChange::HostUp { host, address, containers } => {
                 self.removed.remove(&host);
                 let lacking = (containers as usize).saturating_sub(self.homed_at(&host));
-                let orphans = self.seats.values_mut().filter(|seat| self.removed.contains(&seat.home));
-                orphans.take(lacking).for_each(|seat| seat.home = host.clone());
-                self.removed.retain(|former| self.seats.values().any(|seat| seat.home == *former));
+                let orphans =
+                    self.seats.values_mut().filter(|seat| self.removed.contains(&seat.preferred_host));
+                orphans.take(lacking).for_each(|seat| seat.preferred_host = host.clone());
+                self.removed.retain(|former| self.seats.values().any(|seat| seat.preferred_host == *former));
                 for _ in self.homed_at(&host)..containers as usize {
                     let seat = ContainerAssignment {
-                        home: host.clone(),
+                        preferred_host: host.clone(),
                         host: host.clone(),
                         epoch: OwnerEpoch(1),
                         successor: None,

@@ -25,7 +25,7 @@ pub struct Queue {
     /// No leader has sent an order after this one, and none may until a record releases them.
     withheld_after: Option<OrderNumber>,
     /// The latest order that frees room.
-    last_relief: OrderNumber,
+    last_reclaim: OrderNumber,
     /// Those that are not complete, each with the bytes that it merges.
     orders: BTreeMap<OrderNumber, (Order, u64)>,
     total: Backlog,
@@ -79,12 +79,12 @@ impl Queue {
         self.withheld_after.is_some()
     }
 
-    pub fn withholds_relief(&self) -> bool {
-        self.last_relief > self.last_released()
+    pub fn withholds_reclaim(&self) -> bool {
+        self.last_reclaim > self.last_released()
     }
 
-    pub fn last_relief(&self) -> OrderNumber {
-        self.last_relief
+    pub fn last_reclaim(&self) -> OrderNumber {
+        self.last_reclaim
     }
 
     pub fn oldest_unmerged(&self) -> Option<TxnId> {
@@ -110,7 +110,7 @@ impl Queue {
     fn push(&mut self, order: Order, bytes: u64) -> OrderNumber {
         self.last = self.last.next();
         if order.frees_room() {
-            self.last_relief = self.last;
+            self.last_reclaim = self.last;
         }
         for backlog in [&mut self.total, self.by_stream.entry(merged_stream(&order)).or_default()] {
             backlog.weight += weight(&order) as u64;

@@ -173,15 +173,16 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         assert_eq!(root.call(&ListTxns).await, Ok(Vec::new()));
 
         // But no number of such calls takes the room that a takeover or a snapshot needs.
-        let append =
-            |bytes, urgency| hog.acknowledgement(hog.append(vec![0].into(), vec![0; bytes].into(), urgency));
+        let append = |bytes, space_class| {
+            hog.acknowledgement(hog.append(vec![0].into(), vec![0; bytes].into(), space_class))
+        };
         while env.timeout(20 * SECOND, append(16 << 10, SpaceClass::Administration)).await.is_some() {}
         let mut answered = 0;
         while env.timeout(5 * SECOND, root.call(&ListTxns)).await.is_some() {
             answered += 1;
             assert!(answered < 1000, "an administrator may use all of the reserve");
         }
-        env.timeout(20 * SECOND, append(0, SpaceClass::Relief)).await.expect("there is room").unwrap();
+        env.timeout(20 * SECOND, append(0, SpaceClass::Reclaim)).await.expect("there is room").unwrap();
     });
 }
 

@@ -92,7 +92,7 @@ pub async fn one_event(cluster @ Cluster { client, .. }: &Cluster, stream: &Stre
     let source = Source::Shadow { txn, participant, offset: Offset(0), permit: Default::default() };
     let append =
         Append { container, segment, bytes: ONE_EVENT_BYTES as u32, source, caller: Default::default() };
-    let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends: vec![append] };
+    let write = Write { no_relay: false, from_relay: false, max_defer_ms: 0, appends: vec![append] };
     let owner = cluster.peer(&cluster.world.node(&cluster.host_of(container.0).await));
     let (written, _) = owner.call_with(&write, &[event.encoded().to_vec().into()]).await.unwrap();
     let Outcome::Shadow { voucher, .. } = written.outcomes[0] else { panic!("{written:?}") };

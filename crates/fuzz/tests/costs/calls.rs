@@ -31,7 +31,7 @@ async fn owner_of(gateway: &Gateway, stream: &Stream) -> Peer {
 fn subscription(stream: &Stream, range: KeyRange) -> Subscribe {
     let Segment { id: segment, container, .. } = stream.known_map().segments[0];
     let (from, until, linger_ms, ticks) = (Offset(0), None, 0, None);
-    Subscribe { relayed: true, container, segment, range, from, until, linger_ms, ticks, preview: false }
+    Subscribe { no_relay: true, container, segment, range, from, until, linger_ms, ticks, preview: false }
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_
                 host.call(&GetRoutes).await.map(|_| host).unwrap()
             };
             let (mallory, ann) = (connect("mallory").await, connect("ann").await);
-            let search = Subscribe { relayed: false, preview: true, ..subscription(&stream, KeyRange::ALL) };
+            let search = Subscribe { no_relay: false, preview: true, ..subscription(&stream, KeyRange::ALL) };
             ann.subscribe(&search, MIB as u32).next().await.unwrap().unwrap();
 
             world.set_longest_poll(SECOND / 10_000);
@@ -216,7 +216,7 @@ fn a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_st
                 writer.flush().await.unwrap();
                 let Segment { id: anchor, container, .. } = stream.known_map().segments[0];
                 lookups.push(FindOldNumbers {
-                    relayed: false,
+                    no_relay: false,
                     container,
                     anchor,
                     name: WriterName::of("till"),

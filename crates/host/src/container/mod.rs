@@ -267,12 +267,12 @@ impl Container {
         self.core.lock().bytes_allowed_in(THROTTLED_PULL_TIME)
     }
 
-    pub fn submit(&self, pending: Pending, leisure: Duration) {
+    pub fn submit(&self, pending: Pending, max_defer: Duration) {
         // What is pulled belongs to a commit that was decided before.
         if self.is_read_only && !matches!(pending.append.source, Source::Pulled { .. }) {
             return pending.slot.fail(Salvage::refusal());
         }
-        match self.core.lock().submit(pending, leisure) {
+        match self.core.lock().submit(pending, max_defer) {
             Some(News::Work) => self.work.notify_one(),
             Some(News::Held) => self.held.notify_one(),
             Some(News::Closed) => {
@@ -286,10 +286,10 @@ impl Container {
     /// Runs `act` now, and gives its result once all that it saw and did is durable under this owner.
     fn durably<T, Act: FnOnce(&mut Core) -> Result<T>>(
         &self,
-        urgency: SpaceClass,
+        space_class: SpaceClass,
         act: Act,
     ) -> impl Future<Output = Result<T>> + use<T, Act> {
-        let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(urgency))));
+        let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(space_class))));
         self.work.notify_one();
         async move {
             let (result, durable) = begun?;

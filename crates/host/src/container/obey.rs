@@ -36,7 +36,7 @@ impl Container {
         // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
         let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
         let is_urgent = obey.is_urgent || accepted.map(|(order, _)| order).any(Order::frees_room);
-        self.durably(if is_urgent { SpaceClass::Relief } else { SpaceClass::Control }, move |core| {
+        self.durably(if is_urgent { SpaceClass::Reclaim } else { SpaceClass::Control }, move |core| {
             if let (true, [Order::GiveUp(pieces)]) = (is_unnumbered, &obey.orders[..]) {
                 core.propose(Record::GiveUp(pieces.clone()), SpaceClass::Control);
                 return Ok(core.state().results());
@@ -87,8 +87,8 @@ fn carry_out(core: &mut Core, order: Order) {
     };
     let (seals, scans) = (matches!(order, Order::Seal { .. }), matches!(order, Order::FreeClient(_)));
     let frees_room = order.frees_room();
-    let lsn =
-        core.propose(Record::Order(order), if frees_room { SpaceClass::Relief } else { SpaceClass::Control });
+    let lsn = core
+        .propose(Record::Order(order), if frees_room { SpaceClass::Reclaim } else { SpaceClass::Control });
     if scans {
         core.note_scan();
     }

@@ -83,8 +83,8 @@ impl Relay {
 
 impl Host {
     /// The owner of a container that is not served here, unless the request has been relayed once already.
-    pub fn owner(&self, container: ContainerId, relayed: bool) -> Result<Peer> {
-        let address = self.route(container).filter(|_| !relayed).ok_or(Error::NotOwner(container))?;
+    pub fn owner(&self, container: ContainerId, no_relay: bool) -> Result<Peer> {
+        let address = self.route(container).filter(|_| !no_relay).ok_or(Error::NotOwner(container))?;
         self.unless_silent(address).map(|address| self.relay.bulk.get(&address))
     }
 
@@ -169,9 +169,9 @@ impl Host {
     ) -> impl Future<Output = ()> + use<> {
         let sizes = Vec::from_iter(appends.iter().map(Pending::held_bytes));
         let write = Write {
-            relayed: true,
+            no_relay: true,
             from_relay: true,
-            leisure_ms: 0,
+            max_defer_ms: 0,
             appends: appends.iter().map(|pending| pending.append).collect(),
         };
         let (body, slots): (Vec<_>, Vec<_>) =

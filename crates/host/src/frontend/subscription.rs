@@ -48,7 +48,7 @@ impl Host {
                     () = container.closed() => Err(Error::NotOwner(container.id)),
                 },
                 Err(_) => {
-                    relay(&self.owner(request.container, request.relayed)?, client, &request, &responder)
+                    relay(&self.owner(request.container, request.no_relay)?, client, &request, &responder)
                         .await
                 }
             }
@@ -172,7 +172,7 @@ async fn relay(
     request: &Subscribe,
     responder: &Responder<Subscribe>,
 ) -> Result<()> {
-    let mut request = Subscribe { relayed: true, ticks: None, ..request.clone() };
+    let mut request = Subscribe { no_relay: true, ticks: None, ..request.clone() };
     let body = client.map(|client| Bytes::from(codec::encode(&client)));
     while responder.ready().await {
         let mut deliveries = owner.subscribe_with(&request, body.as_slice(), STEP_BYTES as u32);

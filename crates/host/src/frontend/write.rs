@@ -27,7 +27,7 @@ pub(crate) enum Relaying {
 impl Host {
     pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, mut responder }: Inbound<Write>) {
         // The takeover buffer and the container limit what waits, and turn away only those that have their share.
-        if request.from_relay && request.relayed {
+        if request.from_relay && request.no_relay {
             responder.hold_up_no_others();
         }
         if is_a_trickle(&request, &body) {
@@ -45,8 +45,8 @@ impl Host {
             Err(error) => return responder.fail(&error),
         };
         let (env, arrived, from_relay) = (self.env.clone(), self.env.now(), request.from_relay);
-        let leisure = Duration::from_millis(request.leisure_ms.into());
-        self.write(appends, relaying, leisure, move |written| {
+        let max_defer = Duration::from_millis(request.max_defer_ms.into());
+        self.write(appends, relaying, max_defer, move |written| {
             responder.reply(&written);
             if !from_relay {
                 record_latency(&env, &written, arrived);
@@ -56,7 +56,7 @@ impl Host {
 
     fn relaying_of(&self, write: &Write, body: &Bytes) -> Relaying {
         let is_for_others = || write.appends.iter().all(|append| self.container(append.container).is_err());
-        match write.relayed {
+        match write.no_relay {
             true => Relaying::Forbidden,
             false if body.len() >= SMALL_BYTES as usize && is_for_others() => Relaying::PassingThrough,
             false => Relaying::Allowed,
@@ -68,7 +68,7 @@ impl Host {
         self: &Arc<Self>,
         appends: impl ExactSizeIterator<Item = (Append, Bytes)>,
         relaying: Relaying,
-        leisure: Duration,
+        max_defer: Duration,
         deliver: impl FnOnce(Written) + Send + 'static,
     ) {
         let answer = Answer::new(appends.len(), self.env.wall_clock(), deliver);
@@ -77,7 +77,7 @@ impl Host {
             let pending = Pending { append, events, slot: Slot::new(&answer, index) };
             match self.container(append.container) {
                 _ if append.source == Source::Unchecked => pending.slot.fail(unchecked()),
-                Ok(container) => container.submit(pending, leisure),
+                Ok(container) => container.submit(pending, max_defer),
                 Err(error) => match self.await_takeover(pending) {
                     Some(pending) if relaying == Relaying::Forbidden => pending.slot.fail(error),
                     Some(pending) => self.relay_append(pending, relaying),
@@ -104,7 +104,7 @@ pub(crate) fn record_latency(env: &Env, written: &Written, arrived: Instant) {
 /// A small call that a writer has brought to the owner. More of the same will follow, and wait for the beat.
 fn is_a_trickle(write: &Write, body: &Bytes) -> bool {
     let is_direct = |append: &Append| matches!(append.source, Source::Writer(_));
-    write.relayed && body.len() < SMALL_BYTES as usize && write.appends.iter().all(is_direct)
+    write.no_relay && body.len() < SMALL_BYTES as usize && write.appends.iter().all(is_direct)
 }
 
 /// If it overtook one that is waiting for the beat, it would have to be sent again.

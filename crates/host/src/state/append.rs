@@ -8,17 +8,16 @@
 
 use std::cmp::Ordering;
 
-use anabranch_ledger::BodyPlace;
 use anabranch_model::{
     CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
     SegmentId, Sequence, ShadowId, StreamId, WriterId,
 };
-use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, Sequenced, Source, Term};
+use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
 use anabranch_wire::voucher::Voucher;
 
 use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
-use super::{DETOURS, Limits, Record, SegmentState, Shadow, State};
+use super::{DETOURS, Limits, Record, SegmentState, Shadow, State, Target};
 
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;
@@ -67,8 +66,7 @@ impl State {
         let (id, (_, keys)) = (append.segment, self.destination(append)?);
         let verdict = match append.source {
             Source::Pulled { piece, from, to } => {
-                let record = self.is_pulled_to(piece, from).then_some(Record::Pulled { piece, through: to });
-                let verdict = AppendDecision { record, outcome: shadow_outcome(to, false) };
+                let verdict = self.judge_pulled(piece, from, to);
                 if events == LOSS_MARKER {
                     return Ok(verdict);
                 }
@@ -117,32 +115,33 @@ impl State {
         (within, at): (ObjectNumber, u32),
         limits: &Limits,
     ) -> Option<AppendDecision> {
-        if let Source::Pulled { piece, from, to } = append.source {
-            let run = self.run_pulled_to(piece, from).filter(|run| run.logged.is_empty())?;
-            let extent = Extent { start: run.length, bytes: append.bytes, within, at };
-            let record = Record::PulledIntoObject { piece, through: to, extent };
-            return Some(AppendDecision { record: Some(record), outcome: shadow_outcome(to, false) });
-        }
         self.destination(append).ok()?;
-        if let Source::Writer(sequenced) = &append.source {
-            let verdict = self
-                .judge_writer(append.segment, append.caller, sequenced, limits, || Ok(event_count))
-                .ok()?;
-            let Some(Record::Append { segment, mark }) = verdict.record else { return None };
-            let record = Record::AppendInObject { segment, mark, object: within, at, bytes: append.bytes };
-            return Some(AppendDecision { record: Some(record), outcome: verdict.outcome });
-        }
-        let (shadow, offset) = append.shadow()?;
-        self.require_room_for_shadow(append, limits).ok()?;
-        let (verdict, client) = (self.judge_shadow(append), append.caller.client);
-        let extent = Extent { start: offset.0, bytes: append.bytes, within, at };
-        let record = verdict.record.map(|record| match record {
-            Record::Detour { keys, .. } => Record::DetourInObject { shadow, client, keys, extent },
-            _ => Record::Bypassed { shadow, client, extent },
-        });
-        self.shadow(shadow)
-            .is_none_or(|run| run.logged.is_empty())
-            .then_some(AppendDecision { record, ..verdict })
+        let (decision, run) = match append.source {
+            Source::Pulled { piece, from, to } => {
+                (self.judge_pulled(piece, from, to), self.run_pulled_to(piece, from))
+            }
+            Source::Writer(sequenced) => {
+                let count_events = || Ok(event_count);
+                (
+                    self.judge_writer(append.segment, append.caller, &sequenced, limits, count_events)
+                        .ok()?,
+                    None,
+                )
+            }
+            _ => {
+                self.require_room_for_shadow(append, limits).ok()?;
+                (self.judge_shadow(append), self.shadow(append.shadow()?.0))
+            }
+        };
+        let Some(Record::Store { target, .. }) = decision.record else { return None };
+        let extent = Extent { start: run.map_or(0, |run| run.length), bytes: append.bytes, within, at };
+        let decision = AppendDecision { record: Some(target.in_object(extent)), outcome: decision.outcome };
+        run.is_none_or(|run| run.logged.is_empty()).then_some(decision)
+    }
+
+    fn judge_pulled(&self, piece: PieceId, from: Offset, through: Offset) -> AppendDecision {
+        let record = self.is_pulled_to(piece, from).then(|| Target::Piece { piece, through }.in_log());
+        AppendDecision { record, outcome: shadow_outcome(through, false) }
     }
 
     /// `count_events` checks the events, and is called only if they are to be stored.
@@ -174,7 +173,7 @@ impl State {
         let events = count_events()?;
         let mut mark = MarkUpdate::new(caller, append, events);
         mark.displaces_others = displaces_others;
-        let record = Record::Append { segment: id, mark };
+        let record = Target::Segment { segment: id, mark }.in_log();
         let counter = counter.map(|before| Counter { stored: before.stored + events, ..before });
         let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter });
         Ok(AppendDecision { record: Some(record), outcome })
@@ -237,52 +236,15 @@ impl State {
         }
         let client = append.caller.client;
         let record = match append.source {
-            Source::Detour { keys, .. } if length == Offset(0) => Record::Detour { shadow, client, keys },
-            _ => Record::Shadow { shadow, client },
+            Source::Detour { keys, .. } if length == Offset(0) => {
+                Target::Detour { shadow, client, keys }.in_log()
+            }
+            _ => Target::Shadow { shadow, client }.in_log(),
         };
         AppendDecision { record: Some(record), outcome: shadow_outcome(length + append.bytes.into(), sealed) }
     }
 
-    pub(super) fn append(&mut self, id: SegmentId, mark: &MarkUpdate, body: BodyPlace) {
-        let segment = self.segments.get_mut(&id).expect("an append was judged");
-        segment.append(body, &mut self.runs);
-        self.marks.update(segment.stream, id, segment.range, mark);
-        self.shelves.entry(segment.stream).or_default().note_logged(body, false);
-    }
-
-    pub(super) fn append_in_object(
-        &mut self,
-        id: SegmentId,
-        mark: &MarkUpdate,
-        extent: Extent<ObjectNumber>,
-    ) {
-        let segment = self.segments.get_mut(&id).expect("an append was judged");
-        segment.append_tiered(extent, &mut self.runs);
-        self.marks.update(segment.stream, id, segment.range, mark);
-    }
-
-    pub(super) fn append_to_shadow(&mut self, shadow: ShadowId, client: ClientId, body: BodyPlace) {
-        let run = self.grow_shadow(shadow, client);
-        self.append_to_run(run, body);
-    }
-
-    pub(super) fn append_to_run(&mut self, run: RunId, body: BodyPlace) {
-        let &Run { stream, length, .. } = self.runs.get(run);
-        self.runs.append(run, body);
-        self.shelves.entry(stream).or_default().note_logged(body, length == 0);
-    }
-
-    pub(super) fn append_bypassed(
-        &mut self,
-        shadow: ShadowId,
-        client: ClientId,
-        extent: Extent<ObjectNumber>,
-    ) {
-        let run = self.grow_shadow(shadow, client);
-        self.runs.append_tiered(run, extent);
-    }
-
-    fn grow_shadow(&mut self, id: ShadowId, client: ClientId) -> RunId {
+    pub(super) fn grow_shadow(&mut self, id: ShadowId, client: ClientId) -> RunId {
         let shadow = self.shadows.entry(id.into()).or_insert_with(|| {
             let stream = if id.is_detour() { DETOURS } else { self.segments[&id.origin].stream };
             Shadow { client, weight: 0, run: self.runs.create(stream, id.origin) }

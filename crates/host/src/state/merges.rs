@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::orders::ORDERED;
-use super::run::{Extent, ObjectNumber, Run, RunId};
+use super::run::{Run, RunId};
+use super::store::Data;
 
 /// One segment's part in an order.
 #[derive(Serialize, Deserialize)]
@@ -132,24 +133,8 @@ impl State {
         run
     }
 
-    pub(super) fn append_pulled(&mut self, piece: PieceId, through: Offset, body: BodyPlace) {
-        if body.bytes > 0 {
-            self.append_to_run(self.pulls[&piece].run, body);
-        }
-        self.note_pulled(piece, through);
-    }
-
-    pub(super) fn append_pulled_in_object(
-        &mut self,
-        piece: PieceId,
-        through: Offset,
-        extent: Extent<ObjectNumber>,
-    ) {
-        self.runs.append_tiered(self.pulls[&piece].run, extent);
-        self.note_pulled(piece, through);
-    }
-
-    fn note_pulled(&mut self, piece: PieceId, through: Offset) {
+    pub(super) fn store_pulled(&mut self, piece: PieceId, through: Offset, data: Data, body: BodyPlace) {
+        self.store_in_run(self.pulls[&piece].run, data, body);
         let pull = self.pulls.get_mut(&piece).expect("a pulled append was validated");
         (pull.done, pull.is_given_up) = (through, false);
         let &mut Pull { segment, length, .. } = pull;

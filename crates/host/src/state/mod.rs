@@ -9,11 +9,13 @@ mod holdings;
 mod log_pages;
 mod marks;
 mod merges;
+mod migration;
 mod number_pages;
 mod orders;
 mod run;
 mod segment;
 mod shelf;
+mod store;
 mod tiering;
 
 #[cfg(test)]
@@ -29,6 +31,7 @@ use anabranch_model::{
     ClientId, Error, KeyRange, Lsn, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId,
     ShadowPart, StreamId, StreamName, Timestamp, TxnId, Usage, WriterName,
 };
+use anabranch_schema::Migration;
 use anabranch_wire::calls::control::Identified;
 use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
@@ -38,15 +41,17 @@ pub(crate) use self::append::AppendDecision;
 pub(crate) use self::append::unchecked;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
+use self::marks::Marks;
 pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};
-use self::marks::{MarkUpdate, Marks};
 use self::merges::{Pull, Step};
 use self::number_pages::is_hidden;
 pub(crate) use self::number_pages::visible_stream;
 pub(crate) use self::run::{DataLocation, Located, ObjectNumber};
-use self::run::{Extent, RunId, Runs};
+use self::run::{RunId, Runs};
 pub(crate) use self::segment::SegmentState;
 pub(crate) use self::shelf::TieringQueue;
+use self::store::Data;
+pub(crate) use self::store::Target;
 pub(crate) use self::tiering::{Plan, Tiered};
 
 /// Detours are tiered and throttled as if they were all of this stream, which does not exist. So their holder need not
@@ -116,32 +121,10 @@ impl Shadow {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// The body is a writer's events.
-    Append {
-        segment: SegmentId,
-        mark: MarkUpdate,
-    },
-    /// The body is events for a shadow.
-    Shadow {
-        shadow: ShadowId,
-        client: ClientId,
-    },
-    /// The same, for the first events of a detour.
-    Detour {
-        shadow: ShadowId,
-        client: ClientId,
-        keys: KeyRange,
-    },
-    /// The body is a piece's next events, perhaps none, which brings it to this offset of its shadow.
-    Pulled {
-        piece: PieceId,
-        through: Offset,
-    },
-    /// Events for a shadow that are in an object already.
-    Bypassed {
-        shadow: ShadowId,
-        client: ClientId,
-        extent: Extent<ObjectNumber>,
+    /// Stores events.
+    Store {
+        target: Target,
+        data: Data,
     },
     /// The next order.
     Order(Order),
@@ -161,31 +144,10 @@ pub(crate) enum Record {
     },
     /// As the order, but without a number.
     GiveUp(Vec<(PieceId, Offset)>),
-    /// As `Pulled`, for events that are in an object already.
-    PulledIntoObject {
-        piece: PieceId,
-        through: Offset,
-        extent: Extent<ObjectNumber>,
-    },
     /// The body is the next page of this name's old numbers.
     NumberPage {
         stream: StreamId,
         name: WriterName,
-    },
-    /// As `Append`, for events that are in an object already.
-    AppendInObject {
-        segment: SegmentId,
-        mark: MarkUpdate,
-        object: ObjectNumber,
-        at: u32,
-        bytes: u32,
-    },
-    /// As `Detour`, for events that are in an object already.
-    DetourInObject {
-        shadow: ShadowId,
-        client: ClientId,
-        keys: KeyRange,
-        extent: Extent<ObjectNumber>,
     },
     /// Lets objects be made for detours, though none has been in the log.
     ExpectDetours,
@@ -217,24 +179,7 @@ impl StateMachine for State {
 
     fn apply(&mut self, record: Record, body: BodyPlace) {
         match record {
-            Record::Append { segment, mark } => self.append(segment, &mark, body),
-            Record::Shadow { shadow, client } => self.append_to_shadow(shadow, client, body),
-            Record::Detour { shadow, client, keys } => {
-                self.detour_keys.insert(shadow.into(), keys);
-                self.append_to_shadow(shadow, client, body);
-            }
-            Record::Pulled { piece, through } => self.append_pulled(piece, through, body),
-            Record::Bypassed { shadow, client, extent } => self.append_bypassed(shadow, client, extent),
-            Record::PulledIntoObject { piece, through, extent } => {
-                self.append_pulled_in_object(piece, through, extent)
-            }
-            Record::AppendInObject { segment, mark, object, at, bytes } => {
-                self.append_in_object(segment, &mark, Extent { start: 0, bytes, within: object, at })
-            }
-            Record::DetourInObject { shadow, client, keys, extent } => {
-                self.detour_keys.insert(shadow.into(), keys);
-                self.append_bypassed(shadow, client, extent);
-            }
+            Record::Store { target, data } => self.store(target, data, body),
             Record::ExpectDetours => drop(self.shelves.entry(DETOURS).or_default()),
             Record::JoinBacklog { stream, entries } => {
                 self.shelves.get_mut(&stream).expect("it has a backlog").join(&entries)
@@ -254,6 +199,10 @@ impl StateMachine for State {
             Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),
             Record::PagesSorted { stream, name, pages } => self.note_sorted((stream, name), pages),
         }
+    }
+
+    fn migration(version: u8) -> Option<&'static Migration> {
+        (version == migration::RELEASED_VERSION).then(|| &*migration::RELEASED)
     }
 
     fn deletable(&self) -> u64 {

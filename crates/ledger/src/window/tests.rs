@@ -71,11 +71,11 @@ fn a_slow_third_copy_is_left_behind_before_it_exhausts_memory() {
 #[test]
 fn an_unacknowledged_entry_is_as_urgent_as_any_behind_it() {
     let window = &mut window_of(2, u64::MAX);
-    window.append(Bytes::new(), Bytes::new(), SpaceClass::Relief);
+    window.append(Bytes::new(), Bytes::new(), SpaceClass::Reclaim);
     window.append(Bytes::new(), Bytes::new(), SpaceClass::Data);
     store(window, OLD, "ab", 0);
-    let urgencies = [0, 1, 2, 3].map(|lsn| window.entry(Lsn(lsn)).unwrap().1);
-    assert_eq!(urgencies, [SpaceClass::Data, SpaceClass::Relief, SpaceClass::Relief, SpaceClass::Data]);
+    let space_classes = [0, 1, 2, 3].map(|lsn| window.entry(Lsn(lsn)).unwrap().1);
+    assert_eq!(space_classes, [SpaceClass::Data, SpaceClass::Reclaim, SpaceClass::Reclaim, SpaceClass::Data]);
 }
 
 #[test]
@@ -84,8 +84,8 @@ fn a_member_that_lags_may_use_the_reserve_once_relief_needs_it_for_a_quorum() {
     store(window, OLD, "ab", 0);
     window.follower(OLD, &name('b')).unwrap().set_health(Health::OutOfTouch);
     assert_eq!(window.entry(Lsn(0)).unwrap().1, SpaceClass::Data);
-    window.append(Bytes::new(), Bytes::new(), SpaceClass::Relief);
-    assert_eq!(window.entry(Lsn(0)).unwrap().1, SpaceClass::Relief);
+    window.append(Bytes::new(), Bytes::new(), SpaceClass::Reclaim);
+    assert_eq!(window.entry(Lsn(0)).unwrap().1, SpaceClass::Reclaim);
 }
 
 #[test]

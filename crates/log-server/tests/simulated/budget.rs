@@ -7,8 +7,8 @@ use anabranch_wire::calls::log_server::{Entry, GetReplicaStatus, LogStart, Space
 
 use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, with_server};
 
-const CONTROL: Pen = Pen { urgency: SpaceClass::Control, ..PEN };
-const RELIEF: Pen = Pen { urgency: SpaceClass::Relief, ..PEN };
+const CONTROL: Pen = Pen { space_class: SpaceClass::Control, ..PEN };
+const RECLAIM: Pen = Pen { space_class: SpaceClass::Reclaim, ..PEN };
 
 #[test]
 fn each_urgency_goes_deeper_into_the_reserve_and_truncation_frees_it_all() {
@@ -26,14 +26,14 @@ fn each_urgency_goes_deeper_into_the_reserve_and_truncation_frees_it_all() {
                 assert!(rig.survey(PEN, start).await.room.free_bytes < 3000);
                 let control = rig.fill(CONTROL, data).await;
                 assert!(rig.power_cycle().await);
-                let relief = rig.fill(RELIEF, control).await;
+                let reclaim = rig.fill(RECLAIM, control).await;
                 assert!(
-                    start + 15 < data && data < control && control < relief,
-                    "{start} {data} {control} {relief}"
+                    start + 15 < data && data < control && control < reclaim,
+                    "{start} {data} {control} {reclaim}"
                 );
-                assert!(relief - data < (data - start) / 2);
-                assert_eq!(rig.read(PEN, start..relief).await, PEN.entries(start..relief));
-                start = relief;
+                assert!(reclaim - data < (data - start) / 2);
+                assert_eq!(rig.read(PEN, start..reclaim).await, PEN.entries(start..reclaim));
+                start = reclaim;
                 rig.truncate(PEN, start).await;
             }
         });
@@ -53,8 +53,8 @@ fn room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve() {
         );
 
         let control = rig.fill(CONTROL, 1).await;
-        let relief = rig.fill(RELIEF, control).await;
-        let written_bytes: usize = PEN.entries(control..relief).iter().map(Entry::bytes).sum();
+        let reclaim = rig.fill(RECLAIM, control).await;
+        let written_bytes: usize = PEN.entries(control..reclaim).iter().map(Entry::bytes).sum();
         assert!(written_bytes as u64 > BUDGET_BYTES / 4, "{written_bytes}");
     });
 }
@@ -119,12 +119,12 @@ fn a_full_file_system_is_only_a_smaller_budget_with_its_own_reserve() {
         rig.disk.set_capacity(Some(BUDGET_BYTES / 2));
         let data = rig.fill(PEN, 0).await;
         assert!(rig.power_cycle().await);
-        let relief = rig.fill(RELIEF, data).await;
-        assert!(relief > data + 5 && rig.world.count("log_server_disk_full") > 0);
+        let reclaim = rig.fill(RECLAIM, data).await;
+        assert!(reclaim > data + 5 && rig.world.count("log_server_disk_full") > 0);
 
         rig.disk.set_capacity(None);
         rig.idle().await;
-        let end = rig.fill(PEN, relief).await;
+        let end = rig.fill(PEN, reclaim).await;
         assert!(end > data * 3 / 2);
         assert_eq!(rig.read(PEN, 0..end).await, PEN.entries(0..end));
     });
@@ -189,7 +189,7 @@ fn whoever_pins_the_oldest_files_of_a_filling_server_is_asked_to_truncate() {
         rig.store(PEN, 0..50).await;
         assert_eq!(rig.survey(QUIET, 0).await.pinned_before, None);
         let end = rig.fill(PEN, 50).await;
-        rig.store(Pen { urgency: SpaceClass::Relief, ..QUIET }, 1..2).await;
+        rig.store(Pen { space_class: SpaceClass::Reclaim, ..QUIET }, 1..2).await;
         assert_eq!(rig.survey(QUIET, 0).await.pinned_before, Some(Lsn(1)));
         assert_eq!(rig.survey(QUIET, 1).await.pinned_before, None);
         let asked = rig.survey(PEN, 0).await.pinned_before.unwrap();
@@ -214,7 +214,7 @@ fn a_lower_budget_applies_once_the_journal_fits_in_it() {
         let end = rig.fill(PEN, 0).await;
         rig.settings.budget_bytes = BUDGET_BYTES / 2;
         assert!(rig.power_cycle().await);
-        rig.store(RELIEF, end..end + 5).await;
+        rig.store(RECLAIM, end..end + 5).await;
         rig.truncate(PEN, end).await;
         assert!(rig.power_cycle().await);
         assert!(rig.disk.used_bytes() <= BUDGET_BYTES / 2);

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use crate::rig::{FILE_BYTES, PEN, Pen, Rig, with_server};
 
 const ROUNDS: u64 = 12;
-const CONTROLLER: Pen = Pen { log: LogId::Controller, urgency: SpaceClass::Relief, ..PEN };
+const CONTROLLER: Pen = Pen { log: LogId::Controller, space_class: SpaceClass::Reclaim, ..PEN };
 
 /// One ledger, as its owner knows it.
 struct Model {

@@ -35,7 +35,7 @@ impl Run<'_> {
         let mut replies = Vec::new();
         for pen in [PEN, QUIET] {
             let first = Lsn(round * 100);
-            let pen = Pen { ledger: LedgerNumber(round), first, urgency: SpaceClass::Relief, ..pen };
+            let pen = Pen { ledger: LedgerNumber(round), first, space_class: SpaceClass::Reclaim, ..pen };
             self.ledgers.push(Model { pen, sent: BTreeMap::new(), promised: BTreeSet::new() });
         }
         for _ in 0..self.rng.usize(..30) {

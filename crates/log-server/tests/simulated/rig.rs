@@ -29,7 +29,7 @@ pub struct Pen {
     pub owner: OwnerEpoch,
     pub ledger: LedgerNumber,
     pub first: Lsn,
-    pub urgency: SpaceClass,
+    pub space_class: SpaceClass,
     pub body_bytes: usize,
 }
 
@@ -38,7 +38,7 @@ pub const PEN: Pen = Pen {
     owner: OwnerEpoch(1),
     ledger: LedgerNumber(1),
     first: Lsn(0),
-    urgency: SpaceClass::Data,
+    space_class: SpaceClass::Data,
     body_bytes: 1500,
 };
 pub const QUIET: Pen = Pen { log: LogId::Controller, body_bytes: 10, ..PEN };
@@ -173,9 +173,9 @@ impl Rig {
     }
 
     pub fn send(&self, pen: Pen, entry: Entry) -> impl Future<Output = Result<Stored>> + Unpin + use<> {
-        let Pen { log, owner, ledger, first, urgency, .. } = pen;
+        let Pen { log, owner, ledger, first, space_class, .. } = pen;
         let (boot, acknowledged) = (self.identity.boot, entry.info.lsn);
-        let append = Append { log, owner, ledger, boot, first, acknowledged, urgency, entry: entry.info };
+        let append = Append { log, owner, ledger, boot, first, acknowledged, space_class, entry: entry.info };
         self.peer.call_with(&append, &[entry.head, entry.body]).map(|reply| Ok(reply?.0))
     }
 
@@ -204,11 +204,11 @@ impl Rig {
     }
 
     pub async fn write_back(&self, pen: Pen, entries: &[Entry]) -> Stored {
-        let Pen { log, owner, ledger, first: acknowledged, urgency, .. } = pen;
+        let Pen { log, owner, ledger, first: acknowledged, space_class, .. } = pen;
         let body: Vec<_> =
             entries.iter().flat_map(|entry| [entry.head.clone(), entry.body.clone()]).collect();
         let (boot, entries) = (self.identity.boot, entries.iter().map(|entry| entry.info).collect());
-        let write_back = WriteBack { log, owner, ledger, boot, acknowledged, urgency, entries };
+        let write_back = WriteBack { log, owner, ledger, boot, acknowledged, space_class, entries };
         self.peer.call_with(&write_back, &body).await.unwrap().0
     }
 

@@ -63,8 +63,8 @@ async fn write(owner: &Owner, log: &Log) -> Infallible {
             let place = owner.contest.history.lock().proposed(owner.epoch, item);
             // The item is there twice, so that one is whole on the disk wherever the journal splits the entry.
             let head = Bytes::from([item, body_bytes as u64, item].map(u64::to_be_bytes).concat());
-            let urgency = if rng.one_in(20) { SpaceClass::Control } else { SpaceClass::Data };
-            assert_eq!(log.append(head, filling(item, body_bytes).into(), urgency), Lsn(place));
+            let space_class = if rng.one_in(20) { SpaceClass::Control } else { SpaceClass::Data };
+            assert_eq!(log.append(head, filling(item, body_bytes).into(), space_class), Lsn(place));
             owner.check_memory(log);
         }
         if owner.lets_go(log, &mut rng) {

@@ -147,15 +147,15 @@ impl Load<'_> {
         let is_asked =
             self.chain.log().progress().pinned_before.is_some_and(|lsn| lsn > self.durably_released);
         if !is_releasing && (has_bodies || is_asked) && self.owner.lets_go(self.chain.log(), &mut self.rng) {
-            self.propose(true, 0, SpaceClass::Relief);
+            self.propose(true, 0, SpaceClass::Reclaim);
         }
         self.chain.flush();
     }
 
-    fn propose(&mut self, releases: bool, body_bytes: usize, urgency: SpaceClass) {
+    fn propose(&mut self, releases: bool, body_bytes: usize, space_class: SpaceClass) {
         let nonce = self.rng.u64(..);
         let link = Link { nonce, releases, padding: filling(nonce, self.rng.up_to(300, 8) as usize) };
-        let lsn = self.chain.propose_with(link, &filling(nonce, body_bytes), urgency);
+        let lsn = self.chain.propose_with(link, &filling(nonce, body_bytes), space_class);
         let &Chain { length, digest, released, .. } = self.chain.state();
         assert_eq!(self.owner.contest.history.lock().proposed(self.owner.epoch, digest) + 1, length);
         self.pending.push_back(Pending { lsn, length, released });

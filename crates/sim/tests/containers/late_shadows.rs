@@ -24,7 +24,7 @@ fn a_pull_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_mer
         let disks = Vec::from_iter(rig.deployment.cluster.log_servers.iter().map(|it| it.node.disk()));
         disks.iter().for_each(|disk| disk.stall(true));
         let appends = vec![part.append(txn, Offset(0), &events)];
-        let write = Write { relayed: true, from_relay: false, leisure_ms: 0, appends };
+        let write = Write { no_relay: true, from_relay: false, max_defer_ms: 0, appends };
         let _unanswered = host.call_with(&write, std::slice::from_ref(&events));
         world.sleep(SECOND / 10).await;
 

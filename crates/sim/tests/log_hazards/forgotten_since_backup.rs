@@ -87,7 +87,7 @@ fn restore_after_forgetting(is_secure: bool) {
         let host = deployment.host_addresses().remove(0);
         let host = Peer::new(&world.env(), host, PeerSettings { cluster: None, rpc_timeout: SECOND });
         let (container, stream, name) = (segments[0].container, rig.stream.id(), "other".parse().unwrap());
-        let request = ListSegments { relayed: false, container, stream, name, after: None };
+        let request = ListSegments { no_relay: false, container, stream, name, after: None };
         assert_eq!(host.call(&request).await, Ok(Vec::new()));
     });
 }

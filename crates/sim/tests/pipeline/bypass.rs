@@ -17,7 +17,7 @@ const EVENTS: u32 = 300;
 const FLUSH_IN_S: u32 = 10;
 
 /// Starts a transaction that is not flushed, and whose events are enough for an object.
-async fn begin_at_leisure(world: &World) -> (Rig, Transaction) {
+async fn begin_deferrable(world: &World) -> (Rig, Transaction) {
     let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
     (tuning.host.object_bytes, tuning.host.tier_after) = (1 << 20, AGES);
     let rig = Rig::start(world, tuning, 4).await;
@@ -53,7 +53,7 @@ fn cut_the_power(rig: &Rig) {
 #[test]
 fn events_that_bypass_the_log_survive_a_power_cut() {
     World::run(0, async |world| {
-        let (rig, mut transaction) = begin_at_leisure(&world).await;
+        let (rig, mut transaction) = begin_deferrable(&world).await;
         world.sleep(FLUSH_IN_S * SECOND).await;
         commit_promptly(&rig, &mut transaction).await;
         assert_eq!((world.count("log_bypassed"), world.count("bypass_given_up")), (4, 0));
@@ -66,7 +66,7 @@ fn events_that_bypass_the_log_survive_a_power_cut() {
 #[test]
 fn held_events_take_the_log_in_time_for_the_commit_if_storage_hangs() {
     World::run(0, async |world| {
-        let (rig, mut transaction) = begin_at_leisure(&world).await;
+        let (rig, mut transaction) = begin_deferrable(&world).await;
         rig.deployment.set_storage(Conditions { latency: AGES, ..Conditions::default() }).await;
         world.sleep(FLUSH_IN_S * SECOND).await;
         assert_eq!((world.count("log_bypassed"), world.count("bypass_given_up")), (0, 1));
@@ -80,7 +80,7 @@ fn held_events_take_the_log_in_time_for_the_commit_if_storage_hangs() {
 fn a_commit_that_comes_early_never_waits_for_an_object() {
     for tenths in 10..45 {
         World::run(0, async |world| {
-            let (rig, mut transaction) = begin_at_leisure(&world).await;
+            let (rig, mut transaction) = begin_deferrable(&world).await;
             rig.deployment.set_storage(Conditions { latency: SECOND / 5, ..Conditions::default() }).await;
             world.sleep(tenths * SECOND / 10).await;
             commit_promptly(&rig, &mut transaction).await;
@@ -95,7 +95,7 @@ fn a_commit_that_comes_early_never_waits_for_an_object() {
 fn held_events_are_stored_once_whenever_the_power_fails() {
     for tenths in 10..45 {
         World::run(0, async |world| {
-            let (rig, mut transaction) = begin_at_leisure(&world).await;
+            let (rig, mut transaction) = begin_deferrable(&world).await;
             rig.deployment.set_storage(Conditions { latency: SECOND / 10, ..Conditions::default() }).await;
             world.sleep(tenths * SECOND / 10).await;
             cut_the_power(&rig);
@@ -170,7 +170,7 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
             source: Source::Shadow { txn, participant, offset: Offset(1), permit: Default::default() },
             ..appends[0]
         };
-        let question = Write { relayed: true, from_relay: false, leisure_ms: 0, appends: vec![astray] };
+        let question = Write { no_relay: true, from_relay: false, max_defer_ms: 0, appends: vec![astray] };
         let ask_for_voucher = async || match host.call_with(&question, &body).await.unwrap().0.outcomes[0] {
             Outcome::Shadow { mark, .. } => Ok(mark),
             ref other => Err(format!("{other:?}")),
@@ -178,7 +178,7 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
 
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
         let written =
-            host.call_with(&Write { relayed: true, from_relay: false, leisure_ms: 2000, appends }, &body);
+            host.call_with(&Write { no_relay: true, from_relay: false, max_defer_ms: 2000, appends }, &body);
         while world.count("log_bypassed") == 0 {
             world.next_count().await;
         }

@@ -39,7 +39,7 @@ async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
     let address = rig.client.routes().await.unwrap().hosts.remove(0).0;
     let host = Peer::new(&world.env(), address, PeerSettings { cluster: None, rpc_timeout: AGES });
     for appends in Vec::from_iter((0..SHADOWS).map(append)).chunks(MAX_CALL_ITEMS) {
-        let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends: appends.to_vec() };
+        let write = Write { no_relay: false, from_relay: false, max_defer_ms: 0, appends: appends.to_vec() };
         let (written, _) = host.call_with(&write, &vec![event.clone(); appends.len()]).await.unwrap();
         assert!(written.outcomes.iter().all(|outcome| matches!(outcome, Outcome::Shadow { .. })));
     }

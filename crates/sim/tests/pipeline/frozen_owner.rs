@@ -65,7 +65,7 @@ fn append_at(
         caller: Default::default(),
     };
     let reply = host.call_with(
-        &Write { relayed: true, from_relay: false, leisure_ms: 0, appends: vec![append] },
+        &Write { no_relay: true, from_relay: false, max_defer_ms: 0, appends: vec![append] },
         &[event],
     );
     async { reply.await.ok().map(|(written, _)| written) }
@@ -87,7 +87,7 @@ async fn freeze_the_owner(world: World, unreachable: &[&str]) {
     let segment = *map.segments.iter().find(|it| it.container == containers[0]).unwrap();
     let loyal = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: AGES });
     loyal
-        .call(&Write { relayed: true, from_relay: false, leisure_ms: 0, appends: Vec::new() })
+        .call(&Write { no_relay: true, from_relay: false, max_defer_ms: 0, appends: Vec::new() })
         .await
         .unwrap();
 
@@ -244,7 +244,7 @@ fn an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_b
         let host = peer_of(&world, &former);
         let change = WriterChange::Register { generation: WriterGeneration(3), seen: WritersRevision(2) };
         let (client, name) = (Default::default(), WriterName::of("new"));
-        let answer = host.call(&ChangeWriter { relayed: true, container, segment, client, name, change });
+        let answer = host.call(&ChangeWriter { no_relay: true, container, segment, client, name, change });
         world.sleep(SECOND).await;
         former.resume();
         world.sleep(SECOND / 10).await;

@@ -149,7 +149,7 @@ fn an_owner_that_has_been_replaced_unawares_calls_no_piece_lost() {
         world.sleep(10 * SECOND).await;
         let events = transaction.draft(part.origin, 20);
         let appends = vec![part.append(transaction.txn, Offset(0), &events)];
-        let write = Write { relayed: true, from_relay: false, leisure_ms: 0, appends };
+        let write = Write { no_relay: true, from_relay: false, max_defer_ms: 0, appends };
         let owner = peer_at(&rig, &*rig.owner_of(part.holder).await);
         let (written, _) = owner.call_with(&write, &[events]).await.unwrap();
         let Outcome::Shadow { mark, .. } = written.outcomes[0] else { panic!("{written:?}") };

@@ -106,7 +106,7 @@ fn a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_los
             Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, rpc_timeout: AGES });
         let (container, range, segment) = (segment.container, segment.range, segment.id);
         let request = Subscribe {
-            relayed: true,
+            no_relay: true,
             container,
             segment,
             range,

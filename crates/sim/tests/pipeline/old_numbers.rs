@@ -107,7 +107,7 @@ fn a_lookup_reads_no_more_once_its_caller_has_left() {
         let Segment { id: anchor, container, .. } = rig.segments().await[0];
         let numbers = Vec::from_iter(irregular(0..EVENTS).step_by(10).map(|it| Sequence(it + 1)));
         let (name, since) = (WriterName::of("till"), Offset(0));
-        let request = FindOldNumbers { relayed: false, container, anchor, name, generation, numbers, since };
+        let request = FindOldNumbers { no_relay: false, container, anchor, name, generation, numbers, since };
         rig.deployment.set_storage(Conditions { latency: SECOND, ..Conditions::default() }).await;
         let pages_read = || world.count("number_page_read");
         for host in rig.deployment.hosts() {
@@ -271,7 +271,7 @@ fn a_lookup_whose_pages_are_rewritten_under_it_still_finds_its_number() {
         let Segment { id: anchor, container, .. } = rig.segments().await[0];
         let (name, numbers, since) =
             (WriterName::of("till"), Vec::from_iter(irregular(0..1).map(Sequence)), Offset(0));
-        let request = FindOldNumbers { relayed: false, container, anchor, name, generation, numbers, since };
+        let request = FindOldNumbers { no_relay: false, container, anchor, name, generation, numbers, since };
         let peer = peer_at(&rig, &*rig.owner_of(container).await);
         world.sleep(5 * SECOND).await;
         let sorts = world.count("number_pages_sorted");

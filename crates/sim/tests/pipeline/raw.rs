@@ -99,7 +99,7 @@ impl<'a> RawTransaction<'a> {
     /// Leaves the receipt as it is. Gives the part's length and its voucher, unless the transaction has ended.
     pub async fn send(&self, part: Part, offset: Offset, events: &Bytes) -> Option<(Offset, Voucher)> {
         let appends = vec![part.append(self.txn, offset, events)];
-        let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
+        let write = Write { no_relay: false, from_relay: false, max_defer_ms: 0, appends };
         let attempt = async || {
             let written = any_host(self.rig).call_with(&write, std::slice::from_ref(events)).await;
             match &written.map_err(|error| error.to_string())?.0.outcomes[0] {

@@ -1,4 +1,4 @@
-//! A participant sends any stretch of its events, in any order, with any leisure, and as often as it likes.
+//! A participant sends any stretch of its events, in any order, with any `max_defer_ms`, and as often as it likes.
 
 use std::ops::Range;
 
@@ -47,7 +47,7 @@ impl Unruly {
         &self,
         to: Segment,
         events: Range<usize>,
-        leisure_ms: u16,
+        max_defer_ms: u16,
     ) -> impl Future<Output = Option<(Offset, Voucher)>> + use<> {
         let (offset, end) = (self.offset(events.start), self.offset(events.end));
         let source =
@@ -59,7 +59,7 @@ impl Unruly {
             source,
             caller: Default::default(),
         };
-        let write = Write { relayed: true, from_relay: false, leisure_ms, appends: vec![append] };
+        let write = Write { no_relay: true, from_relay: false, max_defer_ms, appends: vec![append] };
         let reply = self.host.call_with(&write, &self.events[events]);
         async {
             let Outcome::Shadow { mark, voucher, .. } = reply.await.ok()?.0.outcomes[0] else { return None };
@@ -75,10 +75,10 @@ impl Unruly {
             for _ in 0..rng.usize(1..12) {
                 let start = rng.pick(&[next, next, next, next / 2, next + 1]).min(EVENTS - 1);
                 let events = start..EVENTS.min(start + rng.usize(1..6));
-                let leisure_ms = rng.pick(&[0, 150, 500, 2000, 2000, 2000, 2000]);
+                let max_defer_ms = rng.pick(&[0, 150, 500, 2000, 2000, 2000, 2000]);
                 next = if start == next { events.end } else { next };
-                world.env().spawn(self.send(aside, events.clone(), leisure_ms)).detach();
-                answers.push(self.send(to, events, leisure_ms));
+                world.env().spawn(self.send(aside, events.clone(), max_defer_ms)).detach();
+                answers.push(self.send(to, events, max_defer_ms));
                 world.sleep(rng.span(SECOND / 20)).await;
             }
             for (mark, voucher) in futures::future::join_all(answers).await.into_iter().flatten() {

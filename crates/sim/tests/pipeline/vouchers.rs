@@ -138,7 +138,7 @@ fn the_first_part_of_a_shadow_cannot_be_written_as_a_detour_with_other_keys() {
             permit: Default::default(),
         };
         let appends = vec![Append { source, ..Part::first(all[0]).append(txn, Offset(0), &events) }];
-        let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
+        let write = Write { no_relay: false, from_relay: false, max_defer_ms: 0, appends };
         let (written, _) =
             peer_at(&rig, &rig.deployment.hosts()[0]).call_with(&write, &[events]).await.unwrap();
         assert!(matches!(written.outcomes[..], [Outcome::Failed(Error::Invalid(_))]), "{written:?}");
@@ -200,7 +200,7 @@ fn a_detour_gets_no_voucher_for_other_keys_than_it_was_begun_with() {
         for offset in [Offset(0), length] {
             let events = transaction.draft(all[0], KEYS);
             let appends = vec![honest.append(transaction.txn, offset, &events)];
-            let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
+            let write = Write { no_relay: false, from_relay: false, max_defer_ms: 0, appends };
             let (written, _) =
                 peer_at(&rig, &rig.deployment.hosts()[0]).call_with(&write, &[events]).await.unwrap();
             assert!(matches!(written.outcomes[..], [Outcome::Failed(Error::Invalid(_))]), "{written:?}");

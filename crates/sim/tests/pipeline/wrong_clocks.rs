@@ -128,7 +128,7 @@ fn a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster
             });
             let bytes = event.len() as u32;
             let appends = vec![Append { container, segment, bytes, source, caller: Default::default() }];
-            let write = Write { relayed: true, from_relay: false, leisure_ms: 0, appends };
+            let write = Write { no_relay: true, from_relay: false, max_defer_ms: 0, appends };
             host.call_with(&write, &[event]).await.unwrap();
             for _ in 0..2 {
                 world.sleep(20 * SECOND).await;

@@ -46,12 +46,12 @@ pub const MAX_CALL_ITEMS: usize = 4096;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     /// Set by a host that relays it, or a client that takes this host for the owner. It is then not relayed.
-    pub relayed: bool,
+    pub no_relay: bool,
     /// Set only by a host that relays it. That host times the write, since its clients wait longer than the owner sees.
     pub from_relay: bool,
     /// How long shadows' appends may wait to go straight to long-term storage, which costs far less than the log. An
-    /// append with no leisure ends the wait for all of its participant's earlier ones to that stream and container.
-    pub leisure_ms: u16,
+    /// append that is not deferrable ends the wait for all of its participant's earlier ones to that stream and container.
+    pub max_defer_ms: u16,
     pub appends: Vec<Append>,
 }
 
@@ -101,7 +101,7 @@ pub struct IdentifySegment {
 /// For a salvage: the next [`MAX_CALL_ITEMS`] segments that a container has of a stream, in the order of their ids.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSegments {
-    pub relayed: bool,
+    pub no_relay: bool,
     pub container: ContainerId,
     pub stream: StreamId,
     /// Rights go by this. None are listed if the container knows the stream by another.
@@ -260,7 +260,7 @@ pub struct Counter {
 /// What a container knows of a name in one stream, with its marks in some of that stream's segments, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMarks {
-    pub relayed: bool,
+    pub no_relay: bool,
     pub container: ContainerId,
     pub name: WriterName,
     pub segments: Vec<SegmentId>,
@@ -271,7 +271,7 @@ pub struct GetMarks {
 /// An append to any other segment fails in a way that can be retried.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFinalMarks {
-    pub relayed: bool,
+    pub no_relay: bool,
     pub container: ContainerId,
     /// A segment of the same stream that the container still has.
     pub anchor: SegmentId,
@@ -284,7 +284,7 @@ pub struct GetFinalMarks {
 /// It must be sent as a stream, which has one reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindOldNumbers {
-    pub relayed: bool,
+    pub no_relay: bool,
     pub container: ContainerId,
     /// A segment of the stream that the container still has.
     pub anchor: SegmentId,
@@ -332,7 +332,7 @@ impl Registration {
 /// Changes what a container knows of a name, in the stream that `segment` is in. The reply is how things then stand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeWriter {
-    pub relayed: bool,
+    pub no_relay: bool,
     pub container: ContainerId,
     pub segment: SegmentId,
     /// As [`Append::caller`].
@@ -366,7 +366,7 @@ pub enum WriterChange {
 /// In a secure cluster the first host makes the caller's [`ClientId`] the call's body, so that clients take turns at the owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
-    pub relayed: bool,
+    pub no_relay: bool,
     pub container: ContainerId,
     pub segment: SegmentId,
     pub range: KeyRange,

@@ -113,7 +113,7 @@ pub enum SpaceClass {
     /// What else an administrator is waiting for. It may use half of the reserve, and leaves the rest for getting out again.
     Administration,
     /// What lets a log be truncated: tiering's records, snapshots and a takeover's copies. These may use it all.
-    Relief,
+    Reclaim,
 }
 
 /// The most that a server charges for an entry beyond its bytes, since it writes whole blocks and indexes each entry.
@@ -175,7 +175,7 @@ pub struct Append {
     pub first: Lsn,
     /// Every entry before this has been acknowledged. Kept with the entry.
     pub acknowledged: Lsn,
-    pub urgency: SpaceClass,
+    pub space_class: SpaceClass,
     pub entry: EntryInfo,
 }
 
@@ -192,7 +192,7 @@ pub struct WriteBack {
     pub boot: BootId,
     /// As in [`Append`].
     pub acknowledged: Lsn,
-    pub urgency: SpaceClass,
+    pub space_class: SpaceClass,
     pub entries: Vec<EntryInfo>,
 }
 
@@ -206,7 +206,7 @@ pub enum Stored {
     Restarted,
     /// An earlier entry is missing.
     Gap,
-    /// There is no room at this urgency.
+    /// There is no room at this space class.
     Full(LogSpace),
     /// It has a different entry under the same ledger and number, so the registry has let an epoch be used twice.
     Conflict,

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::frame::{CallId, Frame, Header, Kind, LEISURE_SLOWS_BY};
+use super::frame::{CallId, DEFERRAL_SLOWS_BY, Frame, Header, Kind};
 use super::hello::Hello;
 use super::inbox::{Broken, Inbox};
 use super::outbox::{Head, Outbox};
@@ -61,7 +61,7 @@ struct Calls {
 
 struct Waiting {
     waiter: Waiter,
-    is_at_leisure: bool,
+    is_deferrable: bool,
 }
 
 impl Connection {
@@ -115,7 +115,7 @@ impl Connection {
         let header = Header { id: calls.last_id, ..request };
         match calls.closed.clone().map_or_else(|| self.outbox.push(header, head, body), Err) {
             Ok(_) => {
-                drop(calls.waiting.insert(header.id, Waiting { waiter, is_at_leisure: header.is_at_leisure }))
+                drop(calls.waiting.insert(header.id, Waiting { waiter, is_deferrable: header.is_deferrable }))
             }
             Err(error) => waiter.finish(Err(error)),
         }
@@ -223,7 +223,7 @@ impl Connection {
     /// Returns when calls have waited too long without a byte from the server, and gives how long.
     async fn fall_silent(&self, env: &Env, rpc_timeout: Duration) -> Duration {
         let mut silence = 0;
-        while silence < TICKS_PER_TIMEOUT * LEISURE_SLOWS_BY * self.stretch.load(Relaxed) {
+        while silence < TICKS_PER_TIMEOUT * DEFERRAL_SLOWS_BY * self.stretch.load(Relaxed) {
             while self.calls.lock().waiting.is_empty() {
                 silence = 0;
                 self.called.notified().await;
@@ -231,10 +231,10 @@ impl Connection {
             env.sleep(rpc_timeout / TICKS_PER_TIMEOUT).await;
             let waiting = &self.calls.lock().waiting;
             let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
-            let tick = if waiting.values().all(|call| call.is_at_leisure) { 1 } else { LEISURE_SLOWS_BY };
+            let tick = if waiting.values().all(|call| call.is_deferrable) { 1 } else { DEFERRAL_SLOWS_BY };
             silence = if excused { 0 } else { silence + tick };
         }
-        rpc_timeout / TICKS_PER_TIMEOUT * (silence / LEISURE_SLOWS_BY)
+        rpc_timeout / TICKS_PER_TIMEOUT * (silence / DEFERRAL_SLOWS_BY)
     }
 
     pub fn close(&self, error: &Error) {

@@ -49,7 +49,7 @@ fn formats_have_not_changed_without_their_versions() {
     protocol.sample(hello).sample(Denial::ALL.map(Denial::encode));
     for kind in Kind::ALL {
         let (method, mut frame) = (Method { service: 1, call: 2 }, [3; HEADER_BYTES + 4]);
-        Header { kind, method, id: 5, credit_bytes: 6, is_at_leisure: true }.write(&mut frame, 7);
+        Header { kind, method, id: 5, credit_bytes: 6, is_deferrable: true }.write(&mut frame, 7);
         protocol.sample((kind, frame));
     }
 

@@ -1,7 +1,7 @@
 //! One message on a connection.
 //!
 //! ```text
-//! checksum u32 | kind u8 | service u8 | call u8 | at leisure u8 | id u64 | credit u32
+//! checksum u32 | kind u8 | service u8 | call u8 | deferrable u8 | id u64 | credit u32
 //! head bytes u32 | body bytes u32 | head's checksum u32 | head | body
 //! ```
 //!
@@ -16,7 +16,7 @@ use super::Method;
 pub const MAX_HEAD_BYTES: usize = 32 << 20;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 pub(super) const HEADER_BYTES: usize = 32;
-pub(super) const LEISURE_SLOWS_BY: u32 = 8;
+pub(super) const DEFERRAL_SLOWS_BY: u32 = 8;
 const CHECKSUM_BYTES: usize = 4;
 
 /// Chosen by the caller. Each is above 0, and above all earlier ones on its connection.
@@ -63,13 +63,13 @@ pub(super) struct Header {
     pub method: Method,
     pub id: CallId,
     pub credit_bytes: u32,
-    /// The caller expects a long wait. While all its calls say so, heartbeats are [`LEISURE_SLOWS_BY`] times as rare.
-    pub is_at_leisure: bool,
+    /// The caller expects a long wait. While all its calls say so, heartbeats are [`DEFERRAL_SLOWS_BY`] times as rare.
+    pub is_deferrable: bool,
 }
 
 impl Header {
     pub fn new(kind: Kind, id: CallId) -> Self {
-        Self { kind, method: Method::default(), id, credit_bytes: 0, is_at_leisure: false }
+        Self { kind, method: Method::default(), id, credit_bytes: 0, is_deferrable: false }
     }
 
     /// Fills in the first [`HEADER_BYTES`] of `frame`, the rest of which is the head.
@@ -80,7 +80,7 @@ impl Header {
             self.kind as u8,
             self.method.service,
             self.method.call,
-            self.is_at_leisure.into(),
+            self.is_deferrable.into(),
         ]);
         fields.put_u64_le(self.id);
         fields.put_u32_le(self.credit_bytes);
@@ -112,7 +112,7 @@ impl Frame {
         };
         let checksum = Checksum(fields.get_u32_le());
         check(fields, checksum)?;
-        let [kind, service, call, leisure] = fields.get_u32_le().to_le_bytes();
+        let [kind, service, call, max_defer] = fields.get_u32_le().to_le_bytes();
         let kind = *Kind::ALL
             .get(usize::from(kind))
             .ok_or_else(|| Error::Malformed(format!("a frame of kind {kind}")))?;
@@ -122,7 +122,7 @@ impl Frame {
             method,
             id: fields.get_u64_le(),
             credit_bytes: fields.get_u32_le(),
-            is_at_leisure: leisure != 0,
+            is_deferrable: max_defer != 0,
         };
         let (head_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
         check_sizes(head_bytes, body_bytes)?;

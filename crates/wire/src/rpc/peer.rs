@@ -139,8 +139,8 @@ impl Peer {
 
     /// For a call that the server may keep for seconds. That costs few heartbeats, and a silent server is noticed
     /// late, unless another call is waiting too.
-    pub fn call_at_leisure<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
-        Reply::new(self.call_once(Header { is_at_leisure: true, ..request_for(C::METHOD) }, request, body))
+    pub fn call_deferrable<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
+        Reply::new(self.call_once(Header { is_deferrable: true, ..request_for(C::METHOD) }, request, body))
     }
 
     /// For a call that may take much work. It is a stream of one reply, so the server hears if this is dropped.

@@ -17,7 +17,7 @@ use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, watch};
 
 use super::connection_limits::ConnectionPermit;
-use super::frame::{CallId, Frame, LEISURE_SLOWS_BY};
+use super::frame::{CallId, DEFERRAL_SLOWS_BY, Frame};
 use super::heartbeats::Heartbeats;
 use super::outbox::Outbox;
 
@@ -40,7 +40,7 @@ pub(super) struct Cost {
     /// As it came, with what keeping it costs.
     pub kept_bytes: usize,
     at_worst_bytes: usize,
-    is_at_leisure: bool,
+    is_deferrable: bool,
 }
 
 struct HeldBody {
@@ -96,7 +96,7 @@ struct PendingReplies {
     unanswered_bytes: usize,
     /// A node's call may count for no bytes, and is owed heartbeats all the same.
     calls: usize,
-    calls_not_at_leisure: usize,
+    urgent_calls: usize,
     /// The caller chooses these ids, and could make them collide in a hash table.
     streams: BTreeMap<CallId, Credit>,
 }
@@ -128,7 +128,7 @@ impl Session {
             bytes: if self.seat.is_some() { bytes } else { frame.body.len() },
             kept_bytes: bytes,
             at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len(),
-            is_at_leisure: frame.header.is_at_leisure,
+            is_deferrable: frame.header.is_deferrable,
         }
     }
 
@@ -138,7 +138,7 @@ impl Session {
         let mut debts = self.debts.lock();
         debts.unanswered_bytes += cost.bytes;
         debts.calls += 1;
-        debts.calls_not_at_leisure += usize::from(!cost.is_at_leisure);
+        debts.urgent_calls += usize::from(!cost.is_deferrable);
         let credit = (credit_bytes > 0).then(|| Arc::new(watch::Sender::new(Some(credit_bytes.into()))))?;
         debts.streams.insert(id, credit.clone());
         Some(credit)
@@ -164,7 +164,7 @@ impl Session {
         let mut debts = self.debts.lock();
         debts.unanswered_bytes -= cost.bytes;
         debts.calls -= 1;
-        debts.calls_not_at_leisure -= usize::from(!cost.is_at_leisure);
+        debts.urgent_calls -= usize::from(!cost.is_deferrable);
         debts.streams.remove(&id);
         self.answered.notify_one();
     }
@@ -244,11 +244,11 @@ impl Session {
         self.seat.as_ref()?.heartbeats.as_deref()
     }
 
-    /// Whether the caller is sure to be waiting for nothing but calls at leisure.
-    fn is_at_leisure(&self) -> bool {
+    /// Whether the caller is sure to be waiting for nothing but deferrable calls.
+    fn is_deferrable(&self) -> bool {
         let debts = self.debts.lock();
         (1..=MAX_UNANSWERED_BYTES).contains(&debts.unanswered_bytes)
-            && debts.calls_not_at_leisure == 0
+            && debts.urgent_calls == 0
             && !self.is_receiving.load(Relaxed)
     }
 
@@ -269,7 +269,7 @@ impl Session {
             }
             env.sleep(self.seat.as_ref().map_or(interval, |seat| seat.heartbeat_interval(interval))).await;
             silent_intervals = if self.wrote.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
-            let longest_silence = if self.is_at_leisure() { LEISURE_SLOWS_BY } else { 1 };
+            let longest_silence = if self.is_deferrable() { DEFERRAL_SLOWS_BY } else { 1 };
             if silent_intervals >= longest_silence && self.may_be_awaited() {
                 silent_intervals = 0;
                 let send = || self.is_write_timed.store(self.outbox.push_heartbeat(), Relaxed);

@@ -66,7 +66,7 @@ fn a_slow_answer_is_waited_for_even_through_a_short_freeze() {
 fn a_call_at_leisure_is_waited_for_and_a_freeze_is_found_out_late_unless_another_call_waits_too() {
     for (is_alone, patiences) in [(true, 6.0..8.5), (false, 0.5..1.3)] {
         Rig::run(async |rig| {
-            let mut reply = rig.peer.call_at_leisure(&Ask(1), &[]);
+            let mut reply = rig.peer.call_deferrable(&Ask(1), &[]);
             let _owed = rig.next_asked().await;
             rig.world.sleep(RPC_TIMEOUT.mul_f64(30.0 + 2.0 * rig.world.rng().f64())).await;
             let _other = (!is_alone).then(|| rig.peer.call(&Ask(2)));

@@ -147,18 +147,20 @@ impl ContainerPlacer {
             Some(Phase::Serving) if !is_fit(&seat.host) && may_leave => {
                 other().filter(is_fit).map(Plan::HandOver)
             }
-            Some(Phase::Serving) if seat.host != seat.home && may_leave && self.lacks_storage(&seat.host) => {
+            Some(Phase::Serving)
+                if seat.host != seat.preferred_host && may_leave && self.lacks_storage(&seat.host) =>
+            {
                 other().filter(|it| is_fit(it) && !self.lacks_storage(it)).map(Plan::HandOver)
             }
             Some(Phase::Serving)
-                if seat.host != seat.home
+                if seat.host != seat.preferred_host
                     && may_leave
-                    && !self.lacks_storage(&seat.home)
-                    && is_fit(&seat.home)
-                    && self.has_settled(&seat.home, now)
-                    && !self.contacts[&seat.home].lacks_registry =>
+                    && !self.lacks_storage(&seat.preferred_host)
+                    && is_fit(&seat.preferred_host)
+                    && self.has_settled(&seat.preferred_host, now)
+                    && !self.contacts[&seat.preferred_host].lacks_registry =>
             {
-                Some(Plan::HandOver(seat.home.clone()))
+                Some(Plan::HandOver(seat.preferred_host.clone()))
             }
             _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
             _ => None,
@@ -291,7 +293,9 @@ impl ContainerPlacer {
     /// Whether the container is to leave its owner as soon as another is ready.
     fn is_makeshift(&self, seat: &ContainerAssignment, placement: &Placement, now: Instant) -> bool {
         !is_fit(placement, &seat.host)
-            || (seat.host != seat.home && is_fit(placement, &seat.home) && self.has_settled(&seat.home, now))
+            || (seat.host != seat.preferred_host
+                && is_fit(placement, &seat.preferred_host)
+                && self.has_settled(&seat.preferred_host, now))
     }
 
     /// Tries go on being counted while the owner `is_makeshift`. The container will soon leave it again, and a takeover that
@@ -424,7 +428,7 @@ impl ContainerPlacer {
         for (&container, seat) in &placement.seats {
             let host = seat.successor.as_ref().unwrap_or(&seat.host);
             let (guests, load) = loads.entry(host).or_default();
-            *guests += usize::from(*host != seat.home);
+            *guests += usize::from(*host != seat.preferred_host);
             *load += spread.load(container) as u64;
         }
         let others = || self.candidates(seat, placement).filter(|host| will_do(host));
@@ -457,7 +461,7 @@ impl ContainerPlacer {
                 Some(*host) != seat.successor.as_ref(),
                 (
                     self.lost_log_servers.get(&Component::Host((*host).clone())).map_or(0, |it| *it),
-                    **host != seat.home,
+                    **host != seat.preferred_host,
                 ),
                 guests,
                 is_strained(&self.contacts[*host]),

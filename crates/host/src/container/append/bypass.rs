@@ -81,9 +81,11 @@ impl Bypass {
     }
 
     /// How long an append may wait for company before its upload begins, unless that would be late anyway.
-    pub fn time_to_ripen(&self, leisure: Duration) -> Option<Duration> {
-        let (spare, least) =
-            (leisure.checked_sub(self.usual_upload_time + UPLOAD_SLACK)?, leisure.mul_f64(LEAST_WAIT_SHARE));
+    pub fn time_to_ripen(&self, max_defer: Duration) -> Option<Duration> {
+        let (spare, least) = (
+            max_defer.checked_sub(self.usual_upload_time + UPLOAD_SLACK)?,
+            max_defer.mul_f64(LEAST_WAIT_SHARE),
+        );
         (spare >= least).then(|| spare.saturating_sub(self.usual_upload_time).max(least))
     }
 

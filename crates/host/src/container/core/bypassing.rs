@@ -14,15 +14,15 @@ use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
 
 impl Core {
     /// Keeps an append for an object, or gives it back if it should take the log.
-    pub(super) fn hold(&mut self, party: Party, pending: Pending, leisure: Duration) -> Option<Pending> {
+    pub(super) fn hold(&mut self, party: Party, pending: Pending, max_defer: Duration) -> Option<Pending> {
         if let (_, Sender::Piece(_)) = party {
             return self.hold_pulled(party, pending);
         }
-        if leisure.is_zero() {
+        if max_defer.is_zero() {
             return Some(pending);
         }
         let now = self.env.now();
-        let wait = self.bypass.time_to_ripen(leisure);
+        let wait = self.bypass.time_to_ripen(max_defer);
         let has_time = self.bypass.holds(party) || wait.is_some();
         let has_room =
             !self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes();
@@ -35,7 +35,7 @@ impl Core {
         else {
             return Some(pending);
         };
-        let (ripe_at, due) = (now + wait.unwrap_or_default(), now + leisure);
+        let (ripe_at, due) = (now + wait.unwrap_or_default(), now + max_defer);
         self.bypass.hold(party, Held { pending, keys, ripe_at, due, turn: None, place: None });
         None
     }
@@ -125,7 +125,7 @@ impl Core {
     /// Records an object that has become durable, and the held appends that are in it.
     pub fn note_tiered(&mut self, tiered: Tiered) {
         let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
-        let lsn = self.propose(Record::Tiered(tiered), SpaceClass::Relief);
+        let lsn = self.propose(Record::Tiered(tiered), SpaceClass::Reclaim);
         // The room must be freed by this entry alone, since the next may be waiting for it.
         self.expect_oldest_body(lsn.next(), lsn);
         for Held { pending, keys, turn, place, .. } in stored.into_iter().flatten() {

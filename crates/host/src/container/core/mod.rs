@@ -184,8 +184,8 @@ impl Core {
         self.loads.values().fold(self.ended_loads, Load::add_to)
     }
 
-    pub fn propose(&mut self, record: Record, urgency: SpaceClass) -> Lsn {
-        self.machine.propose_or_halt(record, &[], urgency)
+    pub fn propose(&mut self, record: Record, space_class: SpaceClass) -> Lsn {
+        self.machine.propose_or_halt(record, &[], space_class)
     }
 
     /// For a record that can wait as appends do. Gives whether it has been applied.
@@ -223,26 +223,26 @@ impl Core {
         self.tails.drop_deleted(deleted);
     }
 
-    pub fn barrier(&mut self, urgency: SpaceClass) -> oneshot::Receiver<()> {
+    pub fn barrier(&mut self, space_class: SpaceClass) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.gathering.add(true);
         // On a full log, callers give up and ask again for as long as that lasts.
         let is_given_up =
             |(_, waiter): &mut (Lsn, Waiter)| matches!(waiter, Waiter::Barrier(it) if it.is_closed());
         while self.waiters.pop_back_if(is_given_up).is_some() {}
-        self.waiters.push_back((self.machine.barrier_at(urgency), Waiter::Barrier(sender)));
+        self.waiters.push_back((self.machine.barrier_at(space_class), Waiter::Barrier(sender)));
         receiver
     }
 
-    /// Takes an append: into the log, now or when there is room, or into an object if it has the `leisure` for that.
-    pub fn submit(&mut self, pending: Pending, leisure: Duration) -> Option<News> {
+    /// Takes an append: into the log, now or when there is room, or into an object if it has the `max_defer` for that.
+    pub fn submit(&mut self, pending: Pending, max_defer: Duration) -> Option<News> {
         if let Err(error) = self.require_storable(&pending) {
             pending.slot.fail(error);
             return None;
         }
         let Some(party) = self.party(&pending) else { return self.take_in(pending) };
         let was_holding = self.bypass.held_bytes() > 0;
-        match self.hold(party, pending, leisure) {
+        match self.hold(party, pending, max_defer) {
             Some(pending) => {
                 let diverted = self.divert(party).then_some(News::Work);
                 self.take_in(pending).or(diverted)

@@ -73,7 +73,7 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         );
         let shadow =
             ShadowId { txn: TxnId(1), origin: SEGMENT.id, participant: Participant(0), part: ShadowPart(0) };
-        let append = Record::Shadow { shadow, client: Default::default() };
+        let append = crate::state::Target::Shadow { shadow, client: Default::default() }.in_log();
         let body = core.machine.propose_with(append, &[0; 100], SpaceClass::Data);
         write_through(&mut core, body).await;
         assert_eq!(core.oldest_body, body);

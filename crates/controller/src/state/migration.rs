@@ -1,0 +1,23 @@
+//! How the controller's records and snapshots differ from those of release 0.1.0. See `formats/README.md`.
+
+use std::sync::LazyLock;
+
+use anabranch_schema::{Changes, Migration};
+
+use super::{Record, State};
+
+pub const RELEASED_VERSION: u8 = 11;
+
+pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../../formats/released/controller-log-11.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .renamed("ContainerAssignment", "home", "preferred_host")
+        .renamed("Queue", "last_relief", "last_reclaim")
+        .build()
+});
+
+#[test]
+fn formats_of_the_last_release_can_be_read() {
+    LazyLock::force(&RELEASED);
+}

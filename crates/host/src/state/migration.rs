@@ -1,0 +1,58 @@
+//! How a container's records and snapshots differ from those of release 0.1.0. See `formats/README.md`.
+
+use std::sync::LazyLock;
+
+use anabranch_model::{ClientId, KeyRange, Offset, SegmentId, ShadowId};
+use anabranch_schema::{Changes, Migration, fields};
+use anabranch_wire::calls::events::PieceId;
+
+use super::marks::MarkUpdate;
+use super::run::{Extent, ObjectNumber};
+use super::{Record, State, Target};
+
+pub(super) const RELEASED_VERSION: u8 = 6;
+
+pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+    one_store_record(Changes::since(include_str!("../../../../formats/released/container-log-6.schema")))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .build()
+});
+
+/// The release had a record for each target in the log, and another for each in an object.
+fn one_store_record(changes: Changes) -> Changes {
+    type InObject = Extent<ObjectNumber>;
+    let append = fields!(|segment: SegmentId, mark: MarkUpdate| Target::Segment { segment, mark }.in_log());
+    let append_in_object =
+        fields!(|segment: SegmentId, mark: MarkUpdate, object: ObjectNumber, at: u32, bytes: u32| {
+            Target::Segment { segment, mark }.in_object(Extent { start: 0, bytes, within: object, at })
+        });
+    let shadow = fields!(|shadow: ShadowId, client: ClientId| Target::Shadow { shadow, client }.in_log());
+    let bypassed = fields!(|shadow: ShadowId, client: ClientId, extent: InObject| {
+        Target::Shadow { shadow, client }.in_object(extent)
+    });
+    let detour = fields!(|shadow: ShadowId, client: ClientId, keys: KeyRange| {
+        Target::Detour { shadow, client, keys }.in_log()
+    });
+    let detour_in_object = fields!(|shadow: ShadowId, client: ClientId, keys: KeyRange, extent: InObject| {
+        Target::Detour { shadow, client, keys }.in_object(extent)
+    });
+    let pulled = fields!(|piece: PieceId, through: Offset| Target::Piece { piece, through }.in_log());
+    let pulled_into_object = fields!(|piece: PieceId, through: Offset, extent: InObject| {
+        Target::Piece { piece, through }.in_object(extent)
+    });
+    changes
+        .converted("Record", "Append", append)
+        .converted("Record", "AppendInObject", append_in_object)
+        .converted("Record", "Shadow", shadow)
+        .converted("Record", "Bypassed", bypassed)
+        .converted("Record", "Detour", detour)
+        .converted("Record", "DetourInObject", detour_in_object)
+        .converted("Record", "Pulled", pulled)
+        .converted("Record", "PulledIntoObject", pulled_into_object)
+}
+
+#[test]
+fn formats_of_the_last_release_can_be_read() {
+    LazyLock::force(&RELEASED);
+}

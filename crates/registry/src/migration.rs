@@ -1,0 +1,52 @@
+//! How the registry's records differ from those of release 0.1.0. See `formats/README.md`.
+//!
+//! Each record begins with its own version, and takes today's when it is next written. So none has to be rewritten for
+//! an upgrade, but for the one that says which release may use the cluster.
+
+use std::sync::LazyLock;
+
+use anabranch_model::formats::REGISTRY;
+use anabranch_model::{Result, codec};
+use anabranch_schema::{Changes, Migration};
+
+use crate::Record;
+use crate::quotas::QuotaRecord;
+use crate::records::*;
+use crate::tokens::TokenRecord;
+
+const RELEASED_VERSION: u8 = 6;
+
+static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../formats/released/registry-6.schema"))
+        .reads::<Cluster>("Cluster")
+        .reads::<Badge>("Badge")
+        .reads::<StorageClaim>("StorageClaim")
+        .reads::<StorageReceipt>("StorageReceipt")
+        .reads::<StorageSpares>("StorageSpares")
+        .reads::<StorageVerdict>("StorageVerdict")
+        .reads::<ObjectManifest>("ObjectManifest")
+        .reads::<LogServerRecord>("LogServerRecord")
+        .reads::<JournalMark>("JournalMark")
+        .reads::<LostDisk>("LostDisk")
+        .reads::<WriteProbe>("WriteProbe")
+        .reads::<Heartbeat>("Heartbeat")
+        .reads::<Salvage>("Salvage")
+        .reads::<Boots>("Boots")
+        .reads::<HostRecord>("HostRecord")
+        .reads::<LogRecord>("LogRecord")
+        .reads::<TokenRecord>("TokenRecord")
+        .reads::<QuotaRecord>("QuotaRecord")
+        .build()
+});
+
+pub(crate) fn decode<R: Record>(bytes: &[u8]) -> Result<R> {
+    match bytes {
+        [RELEASED_VERSION, record @ ..] => RELEASED.decode(record),
+        _ => codec::decode_versioned(REGISTRY, bytes),
+    }
+}
+
+#[test]
+fn formats_of_the_last_release_can_be_read() {
+    LazyLock::force(&RELEASED);
+}
