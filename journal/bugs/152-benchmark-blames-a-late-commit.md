@@ -1,6 +1,6 @@
 # Bug 152: the benchmark blames the store for a late commit that it was right to accept
 
-This bug is **open**. It is in the benchmark, and needs a run that has already failed to drain.
+This bug is **fixed**. It was in the benchmark, and needed a run that had already failed to drain.
 
 ## How it showed
 
@@ -32,10 +32,14 @@ segments = [[0, 64]]
 
 Those runs had no crashes or scales, which the first had.
 
-## Why it is not fixed
+## Fix
 
-It was found too late to change a checker and have that change reviewed. No fix was tried. The worker should record whether its replacement had joined, and the checker demand a refusal only then.
+The checker judges an abandoned commit as an ordinary one if the run did not drain, the answer came after the stop, and its worker made no later attempt. Its output must then be whole and its input used once, as for any commit.
+
+Recording each join was the other option. It would excuse fewer commits, but a join that the store has applied and not yet answered would need a third state, and older histories could not be judged.
+
+The same report missed takeovers. It counted one for each log whose owner epoch had risen between two looks, and in a collapse a look can take a minute: 80 hosts showed 32 where their logs had 102. It now counts every epoch, and looks once more after the last cut if the look at the stop had no answer.
 
 ## Tests
 
-Expected to fail: `an_abandoned_commit_may_succeed_if_the_run_stops_before_its_worker_is_replaced`, in `anabranch-bench`.
+`an_abandoned_commit_may_succeed_if_the_run_stops_before_its_worker_is_replaced`, `an_abandoned_commit_must_be_refused_after_the_run_stops_if_its_worker_was_replaced` and `every_takeover_between_two_looks_is_counted`, in `anabranch-bench`.

@@ -237,7 +237,6 @@ fn an_abandoned_commit_must_be_refused() {
 
 /// The run stopped before the worker's replacement had joined, so the store had no reason to refuse.
 #[test]
-#[should_panic(expected = "a right answer is held against the store")] // Known bug 152
 fn an_abandoned_commit_may_succeed_if_the_run_stops_before_its_worker_is_replaced() {
     let breaches = breaches(|history| {
         history.notes.ending = Some(Ending { at: at(10), drained: false, parts: 1 });
@@ -245,6 +244,20 @@ fn an_abandoned_commit_may_succeed_if_the_run_stops_before_its_worker_is_replace
             Attempt { request: Request::LateCommit, answered: at(11), ..history.attempts[2] };
     });
     assert!(!breaches.contains(&Breach::WrongOutcome), "a right answer is held against the store");
+}
+
+#[test]
+fn an_abandoned_commit_must_be_refused_after_the_run_stops_if_its_worker_was_replaced() {
+    let breaches = breaches(|history| {
+        history.notes.ending = Some(Ending { at: at(10), drained: false, parts: 1 });
+        history.attempts[0] = Attempt {
+            request: Request::LateCommit,
+            answer: Answer::Ok,
+            answered: at(11),
+            ..history.attempts[0]
+        };
+    });
+    assert_eq!(breaches, [Breach::WrongOutcome]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Breach, Findings};
-use crate::history::{Answer, Attempt, AttemptId, History, Reading, Request};
+use crate::history::{Answer, Attempt, AttemptId, Ending, History, Reading, Request};
 
 pub struct Txn {
     /// One for each worker that took part.
@@ -31,6 +31,7 @@ pub struct Transactions {
 impl Transactions {
     pub fn settle(history: &History, findings: &Findings) -> Self {
         let mut attempts = history.attempts.clone();
+        excuse_unreplaced(&mut attempts, history.notes.ending);
         attempts.sort_by_key(|attempt| attempt.txn);
         let origins =
             |reading: &Reading| reading.events().map(|seen| seen.origin.0).collect::<FxHashSet<_>>();
@@ -57,6 +58,20 @@ impl Transactions {
 
     pub fn into_all(self) -> Vec<Txn> {
         self.all
+    }
+}
+
+/// The end of a run sends every abandoned commit. If its worker's replacement had taken no input by then, it may not
+/// have joined, and the store may answer as it would any other commit.
+fn excuse_unreplaced(attempts: &mut [Attempt], ending: Option<Ending>) {
+    attempts.sort_by_key(|attempt| (attempt.stage, attempt.worker, attempt.id.0));
+    for of_worker in attempts.chunk_by_mut(|a, b| (a.stage, a.worker) == (b.stage, b.worker)) {
+        let last = of_worker.last_mut().expect("no chunk is empty");
+        if last.request == Request::LateCommit
+            && ending.is_some_and(|end| !end.drained && last.answered >= end.at)
+        {
+            last.request = Request::Commit;
+        }
     }
 }
 

@@ -142,7 +142,7 @@ impl<'a> Director<'a> {
         self.notes.borrow_mut().ending = Some(Ending { at: self.clock.now(), drained, parts });
         self.company.cue(Cue::Stop).await;
         eprintln!("{}; reading every stream again", if drained { "drained" } else { "NOT drained" });
-        timeout(LOOK_EVERY, self.look_at_owners()).await.ok();
+        let has_seen_owners = timeout(LOOK_EVERY, self.look_at_owners()).await.is_ok();
         self.company.until(|progress| progress.working == 0).await;
 
         let cut = timeout(LAST_CUT_WITHIN, self.cut()).await.ok().and_then(Result::ok);
@@ -150,6 +150,9 @@ impl<'a> Director<'a> {
             .borrow_mut()
             .mishaps
             .extend(cut.is_none().then(|| "the store gave no cut after the drain".into()));
+        if !has_seen_owners {
+            timeout(LAST_CUT_WITHIN, self.look_at_owners()).await.ok();
+        }
         self.company.cue(Cue::Inspect(cut)).await;
         self.company.until(|progress| progress.reading == 0).await;
         self.company.cue(Cue::Done).await;

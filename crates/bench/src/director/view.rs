@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_model::{ContainerId, LogId, NodeName};
+use anabranch_model::{ContainerId, LogId, NodeName, OwnerEpoch};
 use anabranch_wire::calls::control::LogStatus;
 
 use crate::history::{Moment, Takeover};
@@ -27,15 +27,10 @@ impl View {
     /// A log that is taken over has a new owner even if that has the old one's name, as after a restart.
     pub fn learn_status(&mut self, status: Status, at: Moment) -> Vec<Takeover> {
         let takeovers = status.logs.iter().filter_map(|new| {
-            let old = self.status.logs.iter().find(|old| old.log == new.log && old.epoch < new.epoch)?;
-            Some(Takeover {
-                at,
-                log: new.log.to_string(),
-                from: old.owner.to_string(),
-                to: new.owner.to_string(),
-            })
+            let old = self.status.logs.iter().find(|old| old.log == new.log)?;
+            Some(takeovers_between(new.log, (old.epoch, &old.owner), (new.epoch, &new.owner), at))
         });
-        let takeovers = takeovers.collect();
+        let takeovers = takeovers.flatten().collect();
         self.status = status;
         takeovers
     }
@@ -54,6 +49,21 @@ impl View {
         let log = LogId::Container(*self.containers.get(&segment)?);
         self.status.logs.iter().find(|status| status.log == log)
     }
+}
+
+/// One for each epoch. A cluster in trouble answers seldom, so owners may have come and gone unseen.
+fn takeovers_between(
+    log: LogId,
+    old: (OwnerEpoch, &NodeName),
+    new: (OwnerEpoch, &NodeName),
+    at: Moment,
+) -> Vec<Takeover> {
+    let owner = |epoch| {
+        [old, new].iter().find(|it| it.0.0 == epoch).map_or("an unseen owner".into(), |it| it.1.to_string())
+    };
+    (old.0.0..new.0.0)
+        .map(|epoch| Takeover { at, log: log.to_string(), from: owner(epoch), to: owner(epoch + 1) })
+        .collect()
 }
 
 /// The number at the end of a node's name, which is its machine's.
@@ -84,6 +94,16 @@ mod tests {
     use anabranch_model::SegmentId;
 
     use super::*;
+
+    #[test]
+    fn every_takeover_between_two_looks_is_counted() {
+        let [a, b] = ["a", "b"].map(|name| name.parse::<NodeName>().unwrap());
+        let until = |epoch| {
+            takeovers_between(LogId::Controller, (OwnerEpoch(2), &a), (OwnerEpoch(epoch), &b), Moment::NEVER)
+        };
+        assert_eq!([2, 3, 12].map(|epoch| until(epoch).len()), [0, 1, 10]);
+        assert_eq!((&*until(12)[0].from, &*until(12)[9].to), ("a", "b"));
+    }
 
     #[test]
     fn a_scale_seals_the_lowest_keys_first_on_a_tie() {
