@@ -5,6 +5,7 @@
 #![expect(clippy::disallowed_methods, reason = "the benchmark measures real time on real machines")]
 
 mod affliction;
+mod certs;
 mod check;
 mod clock;
 mod commands;

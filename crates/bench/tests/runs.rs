@@ -126,17 +126,27 @@ fn every_event_is_verified_through_faults_with_tls_and_a_token() {
 
 /// Starts three storage machines and two client machines. Each test that does so has a `network` of its own.
 fn start_parts(folder: &TempDir, network: u16) -> Vec<Child> {
-    // All of 127.0.0.0/8 is this machine. These addresses are this process's own, so their ports are free.
+    start_parts_with(folder, network, "", "")
+}
+
+/// All of 127.0.0.0/8 is this machine. These addresses are this process's own, so their ports are free.
+fn machines() -> [String; 4] {
     let [_, high, middle, low] = (std::process::id() << 2).to_be_bytes();
-    let [a, b, c, director] = [0, 1, 2, 3].map(|index| format!("127.{high}.{middle}.{}", low + index));
+    [0, 1, 2, 3].map(|index| format!("127.{high}.{middle}.{}", low + index))
+}
+
+fn start_parts_with(folder: &TempDir, network: u16, flags: &str, servers_flags: &str) -> Vec<Child> {
+    let [a, b, c, director] = machines();
     let port = 7400 + 100 * network;
     let start = |part: String| {
-        bench(folder, &format!("{part} workload.toml --director {director}:{port} --history out"))
+        bench(folder, &format!("{part} workload.toml --director {director}:{port} --history out{flags}"))
             .spawn()
             .unwrap()
     };
     let servers = (0..3).map(|index| {
-        start(format!("servers --index {index} --machines {a},{b},{c} --port {port} --dir data"))
+        start(format!(
+            "servers --index {index} --machines {a},{b},{c} --port {port} --dir data{servers_flags}"
+        ))
     });
     let loads =
         (0..2).map(|index| start(format!("load --index {index} --hosts {a}:{port},{b}:{port},{c}:{port}")));
@@ -206,6 +216,27 @@ fn parts_that_are_started_one_by_one_merge_into_one_report() {
     assert_eq!(report["faults"].as_array().unwrap().len(), 7);
     fs::remove_dir_all(folder.path().join("out/servers-1")).unwrap();
     assert_eq!(exit_code(bench(&folder, "merge out")), 2);
+}
+
+#[test]
+fn parts_run_as_a_secure_cluster_on_etcd_and_report_their_requests() {
+    let folder = with_workload(
+        "duration_s = 3\nclient_machines = 2\nload = [[0, 200]]\nstages = []\nack_p99_ms = 0\nstall_s = 0
+        faults = [{ at_s = 1, role = \"host\", action = \"crash\", for_s = 1 }]",
+    );
+    let authority = anabranch_tls::Authority::open(&folder.path().join("certs")).unwrap();
+    for (index, address) in machines().iter().enumerate() {
+        authority.issue(&[&format!("machine-{index}"), address]).unwrap();
+    }
+    let parts = start_parts_with(&folder, 2, " --certs certs", " --registry etcd");
+    let ended: Vec<_> = parts.into_iter().map(|mut part| part.wait().unwrap().code()).collect();
+    assert_eq!(ended, [Some(0); 5]);
+
+    let code = exit_code(bench(&folder, "merge out --report report.json"));
+    let report = report(&folder);
+    assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);
+    assert!(report["registry_requests_per_s"].as_f64() > Some(0.0));
+    assert!(report["storage_requests_per_gb"].as_f64() > Some(0.0));
 }
 
 #[test]

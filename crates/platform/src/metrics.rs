@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::Latencies;
@@ -55,6 +56,19 @@ impl Metrics {
         *self.examiner.lock() = Some(Box::new(examine));
     }
 
+    /// For a role that is ready once it listens, and tells only how many requests it has had. Gives what counts one.
+    pub fn report_requests(&self) -> impl Fn() + use<> {
+        let count = Arc::new(Mutex::new(0_u64));
+        let reported = count.clone();
+        self.examine_with(move || {
+            Some(HealthReport {
+                obstacles: Vec::new(),
+                readings: vec![Metric::REQUESTS_SERVED.is(*reported.lock())],
+            })
+        });
+        move || *count.lock() += 1
+    }
+
     pub fn examine(&self) -> HealthReport {
         let health_report = self.examiner.lock().as_ref().and_then(|examine| examine());
         health_report.unwrap_or_else(|| HealthReport {
@@ -86,6 +100,7 @@ pub struct Reading {
 
 impl Metric {
     pub const LEADING: Self = Self::new("controller_leading", "1 on the controller that leads");
+    const REQUESTS_SERVED: Self = Self::new("requests_served_total", "Requests that this server has had");
     /// Hosts and controllers both own logs, so both give this.
     pub const RECOVERY_WAITING: Self =
         Self::new("recovery_waiting", "1 while the takeover of a log waits for something. /readyz says what");

@@ -70,7 +70,7 @@ impl Plan {
         for (role, count) in self.counts() {
             for index in 0..count {
                 let given = self.first_hosts.get(index).filter(|_| role == Role::Host).cloned();
-                places.push((role, index, given.unwrap_or(reserve(&mut ports)?)));
+                places.push((role, index, given.unwrap_or(Port::reserve_among(&mut ports)?)));
             }
         }
         let of =
@@ -89,7 +89,10 @@ impl Plan {
         for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {
             let started = wave.iter().map(|(role, index, address)| {
                 let given = |http: &BTreeMap<_, Address>| http.get(role).filter(|_| *index == 0).cloned();
-                let http = self.http.as_ref().map(|http| given(http).map_or_else(|| reserve(&mut ports), Ok));
+                let http = self
+                    .http
+                    .as_ref()
+                    .map(|http| given(http).map_or_else(|| Port::reserve_among(&mut ports), Ok));
                 launcher.start_with_http(*role, *index, address.clone(), http.transpose()?)
             });
             let mut started = started.collect::<Result<Vec<_>>>()?;
@@ -150,13 +153,6 @@ impl Cluster {
     pub fn hosts(&self) -> String {
         join(&self.addresses(Role::Host))
     }
-}
-
-fn reserve(ports: &mut Vec<Port>) -> Result<Address> {
-    let port = Port::reserve()?;
-    let address = port.address();
-    ports.push(port);
-    Ok(address)
 }
 
 fn join<'a>(addresses: impl IntoIterator<Item = &'a Address>) -> String {

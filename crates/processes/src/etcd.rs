@@ -61,18 +61,10 @@ impl Etcd {
         folder: &Path,
         index: usize,
         clients: &Address,
-        peers: &[Address],
-    ) -> Result<Process> {
-        launch(Self::command(folder, index, clients, peers, None)?)
-    }
-
-    fn command(
-        folder: &Path,
-        index: usize,
-        clients: &Address,
+        metrics: &Address,
         peers: &[Address],
         certs: Option<&Path>,
-    ) -> Result<Command> {
+    ) -> Result<Process> {
         let scheme = if certs.is_some() { "https" } else { "http" };
         fs::create_dir_all(folder)?;
         let (name, output) = (format!("etcd-{index}"), File::create(log(folder, index))?);
@@ -110,12 +102,17 @@ impl Etcd {
         // Its requests are few and small, and more threads would only spend CPU on waking each other.
         // Its log is synced for each, and the database behind that need not be.
         command.env("GOMAXPROCS", "1").arg("--backend-batch-interval=1s");
+        command.arg(format!("--listen-metrics-urls=http://{metrics}"));
         command.stdout(output.try_clone()?).stderr(output);
-        Ok(command)
+        Process::start(command).context("etcd must be installed; `make tools` does that")
     }
 
     pub fn addresses(&self) -> Vec<Address> {
         self.members.iter().map(|member| member.ports.clients.address()).collect()
+    }
+
+    pub fn metrics_addresses(&self) -> Vec<Address> {
+        self.members.iter().map(|member| member.ports.metrics.address()).collect()
     }
 
     /// What to pass as `--registry`.
@@ -147,9 +144,9 @@ impl Member {
         peers: &[Address],
         certs: Option<&Path>,
     ) -> Result<Self> {
-        let mut command = Etcd::command(folder, index, &ports.clients.address(), peers, certs)?;
-        command.arg(format!("--listen-metrics-urls=http://{}", ports.metrics.address()));
-        Ok(Self { process: launch(command)?, log: log(folder, index), ports })
+        let (clients, metrics) = (ports.clients.address(), ports.metrics.address());
+        let process = Etcd::start_member(folder, index, &clients, &metrics, peers, certs)?;
+        Ok(Self { process, log: log(folder, index), ports })
     }
 
     fn wait_until_serving(&mut self) -> Result<()> {
@@ -171,10 +168,6 @@ impl Member {
         };
         fetch().is_ok_and(|page| page.contains(text))
     }
-}
-
-fn launch(command: Command) -> Result<Process> {
-    Process::start(command).context("etcd must be installed; `make tools` does that")
 }
 
 fn log(folder: &Path, index: usize) -> PathBuf {

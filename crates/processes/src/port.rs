@@ -32,6 +32,14 @@ impl Port {
         (!in_use).then_some(Self { number, _lock: lock })
     }
 
+    /// Reserves one more, for as long as `ports` is kept.
+    pub fn reserve_among(ports: &mut Vec<Self>) -> Result<Address> {
+        let port = Self::reserve()?;
+        let address = port.address();
+        ports.push(port);
+        Ok(address)
+    }
+
     pub fn address(&self) -> Address {
         format!("{}:{}", Ipv4Addr::LOCALHOST, self.number).parse().expect("this is host:port")
     }

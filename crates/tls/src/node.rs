@@ -7,10 +7,10 @@ use std::sync::Arc;
 use anabranch_model::{Address, Result, Secret};
 use anabranch_platform::{Caller, Socket, TlsLayer};
 use async_trait::async_trait;
-use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio_rustls::TlsAcceptor;
@@ -29,6 +29,7 @@ const FIRST_BYTE_OF_TLS: u8 = 0x16;
 
 #[derive(Clone)]
 pub struct NodeCerts {
+    certificate: CertificateDer<'static>,
     own: Credentials,
     for_bearers: Arc<ClientConfig>,
     calls: TlsAcceptor,
@@ -59,10 +60,19 @@ impl NodeCerts {
         // etcd insists on this, and nodes ignore it.
         own.alpn_protocols = vec![b"h2".into()];
         Ok(Self {
+            certificate: chain[0].clone(),
             own: Credentials { config: Arc::new(own), token: None },
             for_bearers: Arc::new(trusting(roots).with_no_client_auth()),
             calls: acceptor(Arc::new(ShortChains(verifier))).map_err(unusable(folder))?,
             https: acceptor(WebPkiClientVerifier::no_client_auth()).map_err(unusable(folder))?,
+        })
+    }
+
+    /// Whether its certificate is for a machine that is reached as `host`.
+    pub fn names(&self, host: &str) -> bool {
+        let parsed = ParsedCertificate::try_from(&self.certificate).ok().zip(ServerName::try_from(host).ok());
+        parsed.is_some_and(|(certificate, name)| {
+            rustls::client::verify_server_name(&certificate, &name).is_ok()
         })
     }
 

@@ -83,4 +83,8 @@ pub struct PartArgs {
     /// Where to put this part's history, in a folder named for the part
     #[arg(long, value_name = "DIR")]
     pub history: PathBuf,
+
+    /// Secures the cluster, with a folder that `anabranch certs` has made for all the storage machines
+    #[arg(long, value_name = "FOLDER")]
+    pub certs: Option<PathBuf>,
 }

@@ -8,10 +8,13 @@ use clap::Args;
 use super::args::PartArgs;
 use super::lead::lead;
 use super::raise_file_limit;
+use crate::certs::MachineCerts;
 use crate::history::Part;
 use crate::load::{self, Share};
 use crate::store::{Address, Credentials, Entrance};
 use crate::threads::block_on;
+
+const SERVERS_START_WITHIN: Duration = Duration::from_secs(600);
 
 #[derive(Args)]
 pub struct Load {
@@ -33,9 +36,8 @@ pub struct Load {
 
 impl Load {
     pub fn run(self) -> Result<()> {
-        let PartArgs { workload, index, director, history: folder } = self.part;
+        let PartArgs { workload, index, director, history: folder, certs } = self.part;
         let workload = workload.read()?;
-        let entrance = Entrance { hosts: self.hosts, credentials: Credentials::from_environment()? };
         let share = Share { index, parts: self.parts.unwrap_or(workload.client_machines) };
         ensure!(
             index < share.parts,
@@ -47,6 +49,11 @@ impl Load {
             sockets < raise_file_limit()?,
             "each part needs about {sockets} open files; use more --parts"
         );
+        let credentials = match certs {
+            Some(folder) => Some(credentials(&MachineCerts::find(&folder, None)?, &self.hosts)?),
+            None => Credentials::from_environment()?,
+        };
+        let entrance = Entrance { hosts: self.hosts, credentials };
         let history = if index == 0 {
             let listener = std::net::TcpListener::bind(director.as_str());
             let listener = listener.with_context(|| format!("cannot listen on {director}"))?;
@@ -57,4 +64,12 @@ impl Load {
         };
         history.save(&workload, &folder.join(Part::Load(index).to_string()))
     }
+}
+
+fn credentials(certs: &MachineCerts, hosts: &[Address]) -> Result<Credentials> {
+    let token = block_on(async {
+        let token = tokio::time::timeout(SERVERS_START_WITHIN, certs.create_token(hosts)).await;
+        token.with_context(|| format!("the store gave no token within {SERVERS_START_WITHIN:?}"))?
+    })?;
+    Ok(certs.node.credentials_for(token))
 }

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anabranch_platform::Env;
 use anabranch_processes::Process;
 use anabranch_tls::{CA_FILE, CA_VARIABLE, TOKEN_VARIABLE};
 use anyhow::{Context, Result, bail, ensure};
@@ -23,7 +22,7 @@ use crate::kafka;
 use crate::load::{self, Share};
 use crate::scratch;
 use crate::servers::{self, Site};
-use crate::store::{self, Address, Entrance};
+use crate::store::{Address, Entrance};
 use crate::threads::{Job, block_on};
 use crate::workload::Workload;
 
@@ -159,9 +158,9 @@ impl Run {
 /// Gives the load a token, if the site needs one, and the variables that pass it to another process.
 fn admit_load(site: &Site) -> Result<(Entrance, Vec<(&'static str, OsString)>)> {
     let entrance = site.entrance();
-    let Some((certs, folder)) = &site.certs else { return Ok((entrance, Vec::new())) };
-    let token =
-        block_on(async { Ok(store::create_token(&store::connect(&Env::real(), &entrance).await?).await?) })?;
-    let variables = vec![(CA_VARIABLE, folder.join(CA_FILE).into()), (TOKEN_VARIABLE, token.reveal().into())];
-    Ok((Entrance { credentials: Some(certs.credentials_for(token)), ..entrance }, variables))
+    let Some(certs) = &site.certs else { return Ok((entrance, Vec::new())) };
+    let token = block_on(certs.create_token(&entrance.hosts))?;
+    let variables =
+        vec![(CA_VARIABLE, certs.folder.join(CA_FILE).into()), (TOKEN_VARIABLE, token.reveal().into())];
+    Ok((Entrance { credentials: Some(certs.node.credentials_for(token)), ..entrance }, variables))
 }

@@ -23,9 +23,16 @@ pub struct Servers {
 
 impl Servers {
     pub fn run(self) -> Result<()> {
-        let PartArgs { workload, index, director, history } = self.part;
+        let PartArgs { workload, index, director, history, certs } = self.part;
         let (workload, folder, part) = (workload.read()?, self.site.folder()?, Part::Servers(index));
-        let site = Site::one_of(&self.machines, index as usize, &workload, &folder, self.site.registry)?;
+        let site = Site::one_of(
+            &self.machines,
+            index as usize,
+            &workload,
+            &folder,
+            self.site.registry,
+            certs.as_deref(),
+        )?;
         let notes = block_on(servers::run(&workload, part, site, &director));
         let destination = history.join(part.to_string());
         keep_logs(&folder, &destination)?;

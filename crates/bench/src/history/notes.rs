@@ -24,6 +24,10 @@ pub struct Notes {
     pub peak_log_bytes: u64,
     pub peak_memory_bytes: u64,
     pub client_cpu_s: f64,
+    #[serde(default)]
+    pub registry_requests: u64,
+    #[serde(default)]
+    pub storage_requests: u64,
     /// Terminal events that the benchmark itself offered over a millisecond late.
     pub late_events: u64,
     /// What went wrong that no other record shows, such as a server that ended by itself.
@@ -44,6 +48,8 @@ impl Notes {
         self.peak_log_bytes = self.peak_log_bytes.max(other.peak_log_bytes);
         self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
         self.client_cpu_s += other.client_cpu_s;
+        self.registry_requests += other.registry_requests;
+        self.storage_requests += other.storage_requests;
         self.late_events += other.late_events;
         self.mishaps.extend(other.mishaps);
     }

@@ -31,6 +31,7 @@ pub fn start(count: u32, settings: &Settings, folder: &Path) -> Result<Site> {
         file_stores: 1,
         firewall: None,
         certs: None,
+        counters: Vec::new(),
         _rest: Box::new((ports, voters)),
     })
 }

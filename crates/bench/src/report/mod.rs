@@ -48,6 +48,8 @@ pub struct Report {
     pub takeovers: usize,
     pub peak_log_mb: f64,
     pub peak_memory_mb: f64,
+    pub registry_requests_per_s: f64,
+    pub storage_requests_per_gb: f64,
     pub log_bytes_per_byte: f64,
     pub long_term_bytes_per_byte: f64,
     pub processes: Vec<Usage>,
@@ -132,6 +134,8 @@ impl Report {
             takeovers: notes.takeovers.len(),
             peak_log_mb: notes.peak_log_bytes as f64 / 1e6,
             peak_memory_mb: notes.peak_memory_bytes as f64 / 1e6,
+            registry_requests_per_s: ratio(notes.registry_requests as f64, end.seconds()),
+            storage_requests_per_gb: ratio(notes.storage_requests as f64, event_bytes as f64 / 1e9),
             log_bytes_per_byte: written_per_byte(Program::LogServer),
             long_term_bytes_per_byte: written_per_byte(Program::FileStore),
             processes: notes.processes.clone(),
@@ -243,6 +247,11 @@ impl fmt::Display for Report {
             "peaks       log {peak_log_mb:.0} MB, memory {peak_memory_mb:.0} MB; written for each byte: "
         )?;
         writeln!(f, "{log_bytes_per_byte:.2} to logs, {long_term_bytes_per_byte:.2} long-term")?;
+        let (registry, storage) = (self.registry_requests_per_s, self.storage_requests_per_gb);
+        writeln!(
+            f,
+            "requests    {registry:.0} a second to the registry, {storage:.0} for each GB to storage"
+        )?;
         for Happened { action, targets, at_s, undone_s, .. } in &self.faults {
             let whom =
                 if targets.len() > 4 { format!("{} targets", targets.len()) } else { targets.join(", ") };

@@ -2,6 +2,7 @@
 
 mod firewall;
 mod keeper;
+mod requests;
 mod site;
 mod watched;
 
@@ -15,7 +16,7 @@ use std::time::Duration;
 use anabranch_processes::Role;
 use anyhow::Result;
 use tokio::runtime::Builder;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::keeper::Keeper;
 pub use self::site::{Machines, Registry, Site, list};
@@ -55,24 +56,31 @@ async fn follow(
     clock.until(Duration::ZERO).await;
     let mut etcd: Vec<_> =
         site.etcd.iter().map(|(name, pid)| Meter::start(name.clone(), Program::Registry, *pid)).collect();
+    let (until_stop, stop) = oneshot::channel();
+    let counting =
+        tokio::spawn(requests::count(std::mem::take(&mut site.counters), site.certs.clone(), stop));
+    let mut until_stop = Some(until_stop);
     let (mut notes, mut ticks) =
         (Notes { parts: vec![part], ..Notes::default() }, tokio::time::interval(PEAKS_EVERY));
     loop {
         tokio::select! {
-            biased;
-            cue = next_cue() => match cue? {
-                Cue::Fault { index, targets } => kept.hit(index, &targets),
-                Cue::Stop => {
-                    etcd.iter_mut().zip(&site.etcd).try_for_each(|(meter, (_, pid))| meter.update(*pid))?;
-                    kept.faults.clear();
+                    biased;
+                    cue = next_cue() => match cue? {
+                        Cue::Fault { index, targets } => kept.hit(index, &targets),
+                        Cue::Stop => {
+                            etcd.iter_mut().zip(&site.etcd).try_for_each(|(meter, (_, pid))| meter.update(*pid))?;
+                            kept.faults.clear();
+        until_stop.take();
+                        }
+                        Cue::Done => break,
+                        Cue::Prepare | Cue::Start { .. } | Cue::Inspect(_) => {}
+                    },
+                    Some(report) = reported.recv() => notes.absorb(report?),
+                    _ = ticks.tick(), if !kept.faults.is_empty() => kept.note_peaks(&mut notes),
                 }
-                Cue::Done => break,
-                Cue::Prepare | Cue::Start { .. } | Cue::Inspect(_) => {}
-            },
-            Some(report) = reported.recv() => notes.absorb(report?),
-            _ = ticks.tick(), if !kept.faults.is_empty() => kept.note_peaks(&mut notes),
-        }
     }
+    drop(until_stop);
+    notes.absorb(counting.await??);
     drop(done);
     while let Some(report) = reported.recv().await {
         notes.absorb(report?);
@@ -120,7 +128,7 @@ impl Kept {
                 Afflictions::new(workload, target.unwrap_or(Target::LongTerm), node.name.clone());
             kept.faults.push((target, afflict));
             let firewall = site.firewall.take_if(|_| node.role == Role::Host);
-            let certs = site.certs.as_ref().map(|(certs, _)| certs.clone());
+            let certs = site.certs.as_ref().map(|certs| certs.node.clone());
             let keeper = Keeper { node, faults, pid, file_stores: site.file_stores, firewall, certs };
             let (runtime, reports, done) =
                 (Builder::new_current_thread().enable_all().build()?, reports.clone(), done.subscribe());

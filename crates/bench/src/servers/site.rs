@@ -3,12 +3,14 @@
 use std::any::Any;
 use std::path::{Path, PathBuf};
 
-use anabranch_processes::{Etcd, Flags, Launcher, Node, Plan, Role};
-use anabranch_tls::NodeCerts;
+use anabranch_processes::{Etcd, Flags, Launcher, Node, Plan, Port, Role};
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 
 use super::firewall::Firewall;
+use super::requests::Counter;
+use crate::certs::MachineCerts;
+use crate::history::Program;
 use crate::store::{Address, Entrance};
 use crate::workload::{Action, CONTROLLERS, Workload};
 
@@ -43,8 +45,8 @@ pub struct Site {
     /// In the whole cluster.
     pub file_stores: u64,
     pub firewall: Option<Firewall>,
-    /// With TLS: the nodes' certificates, and their folder.
-    pub certs: Option<(NodeCerts, PathBuf)>,
+    pub certs: Option<MachineCerts>,
+    pub counters: Vec<Counter>,
     /// Keeps etcd running and ports reserved.
     pub _rest: Box<dyn Any + Send>,
 }
@@ -52,19 +54,26 @@ pub struct Site {
 impl Site {
     pub fn whole(workload: &Workload, folder: &Path, registry: Registry, secure: bool) -> Result<Self> {
         let (hosts, etcd) = (workload.hosts as usize, registry == Registry::Etcd);
-        let mut cluster =
-            Plan { hosts, etcd, secure, flags: flags(workload), ..Plan::new(binary()?, folder) }.start()?;
+        let (mut flags, mut ports) = (flags(workload), Vec::new());
+        let mut counters = serve_counters(&mut flags, &mut ports, !etcd, secure)?;
+        let mut cluster = Plan { hosts, etcd, secure, flags, ..Plan::new(binary()?, folder) }.start()?;
         let members = cluster.etcd.iter_mut().flat_map(|etcd| {
             (0..Etcd::MEMBERS).map(|index| (format!("etcd-{index}"), etcd.member(index).id()))
         });
         let (etcd, nodes) = (members.collect(), std::mem::take(&mut cluster.nodes));
         let file_stores = nodes.iter().filter(|node| node.role == Role::FileStore).count() as u64;
-        let certs = cluster
-            .certs
-            .clone()
-            .map(|folder| NodeCerts::load(&folder).map(|certs| (certs, folder)))
-            .transpose()?;
-        Ok(Self { nodes, etcd, file_stores, certs, firewall: None, _rest: Box::new(cluster) })
+        let certs = cluster.certs.clone().map(MachineCerts::load).transpose()?;
+        counters
+            .extend(cluster.etcd.iter().flat_map(Etcd::metrics_addresses).map(|it| Counter::of_etcd(&it)));
+        Ok(Self {
+            nodes,
+            etcd,
+            file_stores,
+            certs,
+            counters,
+            firewall: None,
+            _rest: Box::new((cluster, ports)),
+        })
     }
 
     /// Every machine has a host, a log server and an instance of the file store. The first three have the rest.
@@ -74,6 +83,7 @@ impl Site {
         workload: &Workload,
         folder: &Path,
         registry: Registry,
+        certs: Option<&Path>,
     ) -> Result<Self> {
         let hosts = &machines.machines;
         ensure!(hosts.len() == workload.hosts as usize, "--machines must name {} machines", workload.hosts);
@@ -87,6 +97,15 @@ impl Site {
         let firewall =
             isolates.then(|| Firewall::new(folder, &hosts[index], hosts, spared_port)).transpose()?;
 
+        let certs =
+            certs.map(|folder| MachineCerts::find(folder, hosts[index].split(':').next())).transpose()?;
+        let certs_folder = certs.as_ref().map(|certs| certs.folder.as_path());
+        let (mut flags, mut ports) = (flags(workload), Vec::new());
+        let has_registry = registry == Registry::Embedded && index == 0;
+        let mut counters = serve_counters(&mut flags, &mut ports, has_registry, certs.is_some())?;
+        let security = certs_folder.map_or("--insecure".into(), |it| format!("--certs={}", it.display()));
+        Role::ALL.into_iter().for_each(|role| flags.entry(role).or_default().push(security.clone()));
+
         let registries = machines.all(place(Role::Registry))?;
         let (mut etcd, mut roles) = (None, vec![Role::FileStore, Role::LogServer, Role::Host]);
         roles.extend((index < CONTROLLERS as usize).then_some(Role::Controller));
@@ -94,12 +113,13 @@ impl Site {
             Registry::Embedded if index == 0 => roles.insert(0, Role::Registry),
             Registry::Etcd if index < Etcd::MEMBERS => {
                 let peers = &machines.all(place(Role::Registry) + 1)?[..Etcd::MEMBERS];
-                etcd = Some(Etcd::start_member(&folder.join("etcd"), index, &registries[index], peers)?);
+                let metrics = Port::reserve_among(&mut ports)?;
+                counters.push(Counter::of_etcd(&metrics));
+                let (folder, clients) = (folder.join("etcd"), &registries[index]);
+                etcd = Some(Etcd::start_member(&folder, index, clients, &metrics, peers, certs_folder)?);
             }
             Registry::Embedded | Registry::Etcd => {}
         }
-        let mut flags = flags(workload);
-        Role::ALL.into_iter().for_each(|role| flags.entry(role).or_default().push("--insecure".into()));
         let launcher = Launcher {
             binary: binary()?,
             folder: folder.into(),
@@ -120,8 +140,9 @@ impl Site {
             etcd: members,
             file_stores: hosts.len() as u64,
             firewall,
-            certs: None,
-            _rest: Box::new(etcd),
+            certs,
+            counters,
+            _rest: Box::new((etcd, ports)),
         })
     }
 
@@ -130,7 +151,7 @@ impl Site {
         let hosts = self.nodes.iter().filter(|node| node.role == Role::Host).map(|node| node.address.clone());
         Entrance {
             hosts: hosts.collect(),
-            credentials: self.certs.as_ref().map(|(certs, _)| certs.credentials()),
+            credentials: self.certs.as_ref().map(|certs| certs.node.credentials()),
         }
     }
 }
@@ -162,6 +183,22 @@ fn flags(workload: &Workload) -> Flags {
     let memory =
         workload.memory_bytes.map(|bytes| (Role::Host, vec![format!("--memory={}", for_host(bytes))]));
     budget.into_iter().chain(memory).collect()
+}
+
+/// Has the file store, and the embedded registry if that is here, serve their metrics on loopback.
+fn serve_counters(
+    flags: &mut Flags,
+    ports: &mut Vec<Port>,
+    has_registry: bool,
+    is_secure: bool,
+) -> Result<Vec<Counter>> {
+    let registry = has_registry.then_some((Role::Registry, Program::Registry));
+    let serve = |(role, program)| {
+        let http = Port::reserve_among(ports)?;
+        flags.entry(role).or_default().push(format!("--http={http}"));
+        Ok(Counter::of_node(program, &http, is_secure))
+    };
+    registry.into_iter().chain([(Role::FileStore, Program::FileStore)]).map(serve).collect()
 }
 
 fn binary() -> Result<PathBuf> {

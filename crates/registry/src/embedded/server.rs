@@ -23,7 +23,11 @@ pub async fn serve(env: &Env, store: impl Store, listener: Box<dyn Listener>) ->
     let (writes, waiting_writes) = mpsc::channel(MAX_WAITING_WRITES);
     let handler =
         Handler { env: env.clone(), incarnation: Incarnation(env.secret()), state: state.clone(), writes };
-    let server = Server::new(env, None).serve(move |call| handler.handle(call));
+    let count_request = env.metrics().report_requests();
+    let server = Server::new(env, None).serve(move |call| {
+        count_request();
+        handler.handle(call)
+    });
     tokio::select! {
         biased;
         failed = write(&state, &store, waiting_writes) => failed,

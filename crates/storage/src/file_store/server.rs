@@ -43,7 +43,14 @@ pub async fn serve(
         upload_turns: Semaphore::new(MAX_UPLOADS),
         read_turns: Semaphore::new(MAX_READS),
     });
-    Server::new(env, None).serve(move |call| instance.clone().handle(call)).run(listener).await
+    let count_request = env.metrics().report_requests();
+    let handle = move |call| {
+        if !matches!(call, FileStoreCall::Piece(_) | FileStoreCall::SetConditions(_)) {
+            count_request();
+        }
+        instance.clone().handle(call)
+    };
+    Server::new(env, None).serve(handle).run(listener).await
 }
 
 struct Instance<S> {
