@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-python audit soak mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -17,15 +17,25 @@ demo: build
 
 # The quick checks: formatting, clippy, unit tests, formats, the mutants' fit, the tests that documents cite, and a few seeds.
 check: lint
-	cargo test --workspace --locked --quiet --lib --bin anabranch-mutants --test guarantees
-	cargo test --workspace --locked --quiet --test seeds one_seed_twice
+	@scripts/require nextest
+	cargo nextest run --workspace --locked --lib --bin anabranch-mutants --test guarantees --test seeds \
+		-E 'not binary(seeds) or test(one_seed_twice)'
 
 # Everything is built first, since a build would replace programs that other tests are running.
+# With enough cores, the simulated tests run beside those of real processes, at the lowest priority.
 test: tools lint lint-python
-	cargo build --locked
+	cargo build --workspace --locked --bins --tests --examples
 	cargo test --workspace --locked --doc
-	scripts/run-tests 'cd python && $(VENV)/pytest' \
-		'target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6'
+	$(MAKE) --keep-going --output-sync --jobs=$$(($$(nproc) < 16 ? 1 : 2)) test-simulated test-real
+
+test-simulated:
+	nice -n 19 cargo nextest run --workspace --locked --profile simulated
+
+test-real:
+	umask 022; failed=0; \
+	cargo nextest run --workspace --locked --profile real || failed=1; \
+	(cd python && $(VENV)/pytest) || failed=1; \
+	target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6 && exit $$failed
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
 test-python: lint-python
@@ -102,7 +112,7 @@ bench-takeover:
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
-	@scripts/require rustfmt clippy etcd curl jq prometheus chromium chromedriver
+	@scripts/require rustfmt clippy nextest etcd curl jq prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
