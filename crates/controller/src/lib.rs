@@ -6,7 +6,9 @@
 //! | `policy` | judgements that may be wrong without harm: who is dead, where load goes, when to scale. No I/O |
 //! | `leader` | the one task that joins those two to clients, hosts and the log |
 //! | `election` | standing by, and taking over |
+//! | `continuity` | since when the cluster has kept running, which decides what hosts may delete |
 
+mod continuity;
 mod election;
 #[cfg(test)]
 mod fingerprint;
@@ -14,6 +16,7 @@ mod leader;
 mod policy;
 mod settings;
 mod state;
+mod tuning;
 
 pub use election::run;
 pub use settings::{Limits, Settings};

@@ -5,6 +5,7 @@
 //! log describes, without I/O. Those last two know nothing of the first three.
 
 mod container;
+mod continuity;
 mod flush_timer;
 mod frontend;
 mod health_report;

@@ -19,7 +19,6 @@ use anabranch_wire::rpc::{Inbound, PeerSettings, Server, ServerLimits};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use crate::Settings;
 use crate::container::{BulkScheduler, ContainerContext};
 use crate::frontend::access::Access;
 use crate::frontend::datagrams::Datagrams;
@@ -37,6 +36,7 @@ use crate::storage_identity::badge::Badged;
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
+use crate::{Settings, continuity};
 
 pub(crate) struct Host {
     pub env: Env,
@@ -104,6 +104,7 @@ pub async fn run(
             turns: Arc::new(BulkScheduler::new(env)),
             rounds: rounds.clone(),
             voucher_key: Default::default(),
+            continuity: Default::default(),
             report_due: Arc::default(),
             quotas: quota_table,
         },
@@ -124,8 +125,7 @@ pub async fn run(
     env.metrics().examine_with(move || {
         examined.upgrade().map(|host| health_report(&host.host_report(), host.is_drained()))
     });
-    let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
-    let for_health = host.clone();
+    let [for_events, for_orders, for_control, for_health] = std::array::from_fn(|_| host.clone());
     let server = Server::new(env, Some(cluster))
         .with_boot(boot)
         .with_membership(host.logs.membership())
@@ -176,6 +176,7 @@ impl Host {
     ) {
         match call {
             OrdersCall::Assign(Inbound { request, responder, .. }) => {
+                continuity::on_message_from(request.leader, &self.context.continuity);
                 self.assign(request);
                 responder.reply(&());
             }
@@ -187,6 +188,16 @@ impl Host {
                 self.env.spawn(self.clone().report(report)).detach();
             }
             OrdersCall::ApplyOrders(obey) => self.obey(obey),
+            OrdersCall::SetContinuity(Inbound { request, responder, .. }) => {
+                if request.host == self.boot {
+                    continuity::on_word(request.continuity, &self.context.continuity);
+                }
+                responder.reply(&());
+            }
+            OrdersCall::ConfirmClaim(Inbound { request, responder, .. }) => self.answer(
+                responder,
+                |host| async move { host.context.claim.confirm(request, host.boot).await },
+            ),
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
                 responder.finish(self.container(request.container).map(|container| {
                     let mut usage = container.inspect(State::usage);
@@ -200,6 +211,7 @@ impl Host {
     }
 
     fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<ApplyOrders>) {
+        continuity::on_message_from(request.leader, &self.context.continuity);
         let owned = self.container(request.container).ok().filter(|it| it.epoch >= request.epoch);
         let obeying =
             owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));

@@ -34,6 +34,18 @@ impl LogClient {
         self.roster().values().cloned().collect()
     }
 
+    /// Waits until [`LogClient::log_servers`] gives something other than `known`.
+    pub async fn await_other_log_servers(&self, known: &[LogServerRecord]) {
+        if self.roster.clone().wait_for(|roster| roster.values().ne(known)).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// The registry's, as this process last found them. It makes no request.
+    pub fn last_incarnations(&self) -> Vec<anabranch_registry::Incarnation> {
+        self.witnesses.incarnations.lock().clone()
+    }
+
     /// Whether any such log server takes this process for a member of its own cluster.
     pub async fn is_known_to_any(&self, is_meant: impl Fn(&LogServerRecord) -> bool) -> bool {
         let ask = async |server: LogServerRecord| {

@@ -46,7 +46,7 @@ pub(crate) struct Witnesses {
     marks: Arc<Mutex<BTreeMap<NodeName, ConfirmedMarks>>>,
     recencies: Arc<Mutex<BTreeMap<NodeName, (BootId, Recency)>>>,
     /// Those that this process last found. With etcd, only it can check them.
-    incarnations: Arc<Mutex<Vec<Incarnation>>>,
+    pub incarnations: Arc<Mutex<Vec<Incarnation>>>,
 }
 
 impl Witnesses {

@@ -11,6 +11,7 @@
 mod boot;
 mod budget;
 mod compaction;
+mod continuity;
 #[cfg(test)]
 mod fingerprint;
 mod folder;

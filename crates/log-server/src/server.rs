@@ -19,6 +19,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::boot::{Booted, boot};
 use crate::compaction::compact_files;
+use crate::continuity::ContinuityMemory;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_incarnations, note_marks, remember_marks, require_current_registry};
@@ -94,6 +95,7 @@ impl LogServer {
             write_limit: watch::Sender::new(None),
             confirmed: watch::Sender::new(confirmed),
             reads: Semaphore::new(READS_AT_ONCE),
+            continuity: ContinuityMemory::new(noted.mark.identity.boot),
         });
         let examined = Arc::downgrade(&shared);
         env.metrics().examine_with(move || {
@@ -155,6 +157,7 @@ pub(crate) struct Shared {
     pub write_limit: watch::Sender<Option<u64>>,
     pub confirmed: watch::Sender<ConfirmedMarks>,
     reads: Semaphore,
+    continuity: ContinuityMemory,
 }
 
 pub(crate) struct State {
@@ -225,6 +228,14 @@ impl Shared {
                 let registry = registry.clone();
                 let check = async move { responder.reply(&registry.is_still_in_any(&request.0).await) };
                 self.env.spawn(check).detach();
+            }
+            LogServerCall::GetUnbrokenSince(Inbound { request, responder, .. }) => {
+                let (this, registry) = (self.clone(), registry.clone());
+                let answer = async move { responder.finish(this.continuity.get(&registry, request).await) };
+                self.env.spawn(answer).detach();
+            }
+            LogServerCall::SetUnbrokenSince(call) => {
+                call.responder.finish(self.continuity.set(&call.request))
             }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");

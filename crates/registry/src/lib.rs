@@ -4,6 +4,7 @@
 
 mod backend;
 mod boots;
+mod continuity;
 pub mod embedded;
 mod etcd;
 #[cfg(test)]

@@ -11,6 +11,7 @@ use anabranch_model::{
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use serde::{Deserialize, Serialize};
 
+pub use crate::continuity::{ContinuityNonce, DeletionClaim};
 use crate::{Record, Registry, Swap};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

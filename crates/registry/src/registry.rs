@@ -129,6 +129,16 @@ impl Registry {
         })
     }
 
+    /// Writes a record over whatever is there. Waits for the registry for as long as it takes.
+    pub async fn put<R: Record>(&self, key: &R::Key, value: &R) -> Result<()> {
+        let path = path::<R>(key);
+        let mut found = self.persevere(|| self.backend.get(&path)).await?;
+        while let Swap::Conflict(later) = self.swap_encoded(key, found.map(|it| it.revision), value).await? {
+            found = later;
+        }
+        Ok(())
+    }
+
     async fn swap_encoded<R: Record>(
         &self,
         key: &R::Key,

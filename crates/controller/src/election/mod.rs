@@ -33,6 +33,7 @@ use crate::election::challenge::{outdo, outdo_unheard, reaches_log_servers};
 use crate::election::role::{ControllerRole, RoleCell};
 use crate::election::standbys::Standbys;
 use crate::leader::{ControllerContext, lead};
+use crate::state::State;
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
 const FIRST_RESTRAINT: u32 = 2;
@@ -98,8 +99,9 @@ pub async fn run(
         Ok(cluster) => cluster,
         Err(error) => return error,
     };
-    let logs = match LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await
-    {
+    let register = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone());
+    let (logs, incarnations) = futures::join!(register, registry.incarnations());
+    let logs = match logs {
         Ok(logs) => logs,
         Err(error) => return error,
     };
@@ -123,6 +125,7 @@ pub async fn run(
         settings,
         standbys: standbys.clone(),
         handover: Default::default(),
+        continuity: Default::default(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
         serves_all: Arc::default(),
@@ -160,6 +163,9 @@ pub async fn run(
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
     let contested = watch::Sender::new(None);
     let beat = heartbeat::beat(context.clone(), contested.subscribe());
+    let for_continuity = context.clone();
+    let continuity =
+        env.spawn(async move { for_continuity.continuity.run(&for_continuity, incarnations).await });
     let mut candidate = Candidate {
         context,
         node,
@@ -176,6 +182,7 @@ pub async fn run(
         biased;
         never = server.run(listener) => match never {},
         Err(error) = candidate.run() => error,
+        Err(error) = continuity => error,
         never = beat => match never {},
     }
 }
@@ -228,7 +235,8 @@ impl Candidate {
             if has_led {
                 tracing::warn!(%epoch, "no longer leading");
                 self.context.env.count("controller_deposed");
-                (self.duels, self.failed_takeovers) = (self.duels + 1, 0);
+                // With the same epoch, it has given the log up by itself.
+                (self.duels, self.failed_takeovers) = (self.duels + u32::from(successor > epoch), 0);
             } else if successor > epoch {
                 // With the same epoch, another standby was only quicker to claim.
                 (self.duels, self.failed_takeovers) = (self.duels + 1, self.failed_takeovers + 1);
@@ -262,7 +270,7 @@ impl Candidate {
         let take_over = async {
             let log = Log::take_over(&self.context.logs, LogId::Controller, epoch, &waiting).await?;
             *has_led = true;
-            Replicated::recover(log, &waiting).await
+            Replicated::<State>::recover(log, &waiting).await
         };
         let replicated = tokio::select! {
             biased;
@@ -276,7 +284,14 @@ impl Candidate {
             self.post.take_up(ControllerRole::Leading(standing));
             self.set_standing(standing);
         };
-        Err(lead(&self.context, replicated, inbox, note_standing).await)
+        let is_unused = replicated.state().placement.seats.is_empty();
+        tokio::select! {
+            biased;
+            ended = self.context.continuity.lead(&self.context, epoch, is_unused) => {
+                Err(ended.map_or_else(Stopped::Failed, |()| Stopped::Superseded(epoch)))
+            }
+            stopped = lead(&self.context, replicated, inbox, note_standing) => Err(stopped),
+        }
     }
 
     fn set_standing(&self, standing: LeaderStatus) {

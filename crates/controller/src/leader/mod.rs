@@ -40,7 +40,7 @@ use anabranch_registry::records::{HostRecord, Salvage};
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
 use anabranch_wire::calls::health::{Component, LinkReport, Reach, Verdict};
-use anabranch_wire::calls::orders::{HostReport, OrdersApplied};
+use anabranch_wire::calls::orders::{HostReport, LeaderId, OrdersApplied};
 use anabranch_wire::calls::standby::LeaderStatus;
 use anabranch_wire::rpc::{Inbound, Peers};
 use anabranch_wire::voucher::VoucherKey;
@@ -49,6 +49,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use self::in_flight_calls::InFlightCall;
 use self::replicated_state::ReplicatedState;
 use crate::Settings;
+use crate::continuity::ContinuityTracker;
 use crate::election::handover::Handover;
 use crate::election::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
@@ -75,6 +76,7 @@ pub struct ControllerContext {
     pub settings: Settings,
     pub standbys: Standbys,
     pub handover: Handover,
+    pub continuity: ContinuityTracker,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.
@@ -198,6 +200,7 @@ fn ready<T>(first: Option<T>, rest: &mut mpsc::UnboundedReceiver<T>) -> impl Ite
 impl Leader {
     fn new(context: &ControllerContext, replicated: Replicated<State>, events: Events) -> Self {
         let (env, now, state) = (&context.env, context.env.now(), replicated.state());
+        let id = LeaderId { epoch: replicated.log().epoch(), boot: context.logs.boot() };
         let mut leader = Self {
             context: context.clone(),
             epoch: replicated.log().epoch(),
@@ -216,7 +219,7 @@ impl Leader {
             backlog: backlog::Backlog::new(),
             caller: None,
             hosts: hosts::Hosts::new(context, state, &events),
-            order_senders: order_dispatcher::OrderDispatcher::new(context, state, &events),
+            order_senders: order_dispatcher::OrderDispatcher::new(context, id, state, &events),
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anabranch_model::{Address, NodeName, OwnerEpoch};
+use anabranch_model::{Address, BootId, NodeName, OwnerEpoch};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::health::{LinkReport, Observe};
-use anabranch_wire::calls::orders::{Assign, Report};
+use anabranch_wire::calls::orders::{Assign, Continuity, LeaderId, Report, SetContinuity};
 use anabranch_wire::rpc::Peer;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
@@ -42,7 +42,11 @@ pub fn host_records(context: ControllerContext) -> impl Stream<Item = Vec<HostRe
 }
 
 pub async fn find_hosts(context: ControllerContext, events: Events) {
-    host_records(context).for_each(async |records| drop(events.send(Event::Enrolled(records)))).await;
+    let enrol = async |records: Vec<_>| {
+        context.continuity.on_hosts_listed(&records);
+        events.send(Event::Enrolled(records)).ok();
+    };
+    host_records(context.clone()).for_each(enrol).await;
 }
 
 /// Hands on a host's reports on its links, through any failures.
@@ -120,6 +124,7 @@ impl Monitor {
             if report.assigned < self.assign.borrow().version {
                 self.assign.mark_changed();
             }
+            let (boot, mut told) = (report.boot, self.tell_continuity(report.boot, report.continuity));
             self.events.send(Event::Reported(report.into())).ok();
             next = loop {
                 tokio::select! {
@@ -128,11 +133,25 @@ impl Monitor {
                         drop(self.peer.call(&**self.assign.borrow()));
                     },
                     Ok(()) = others.changed(), if is_first => self.assign.mark_changed(),
+                    () = self.context.continuity.await_change_for(boot, told.unbroken_since) => {
+                        told = self.tell_continuity(boot, told);
+                    }
                     next = reports.next() => break next,
                 }
             };
         }
         heard
+    }
+
+    /// Sends it unless the host has it already. A call that is lost shows in the next report.
+    fn tell_continuity(&self, host: BootId, known: Continuity) -> Continuity {
+        let leader = LeaderId { epoch: self.epoch, boot: self.context.logs.boot() };
+        let continuity =
+            Continuity { leader, unbroken_since: self.context.continuity.unbroken_since_for(host) };
+        if continuity != known && known.leader.epoch <= self.epoch {
+            drop(self.peer.call(&SetContinuity { host, continuity }));
+        }
+        continuity
     }
 
     /// A cluster that is restored from a backup begins with a placement that names the original's hosts, to which its

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Lsn, OrderNumber};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::orders::{ApplyOrders, Assign, Order, OrdersApplied};
+use anabranch_wire::calls::orders::{ApplyOrders, Assign, LeaderId, Order, OrdersApplied};
 use tokio::sync::watch;
 
 use super::in_flight_calls::{InFlightCall, InFlightCalls};
@@ -33,6 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct OrderDispatcher {
     context: ControllerContext,
+    leader: LeaderId,
     events: Events,
     pace: Pace,
     order_senders: BTreeMap<ContainerId, OrderSender>,
@@ -82,12 +83,13 @@ struct OrderSender {
 }
 
 impl OrderDispatcher {
-    pub fn new(context: &ControllerContext, state: &State, events: &Events) -> Self {
+    pub fn new(context: &ControllerContext, leader: LeaderId, state: &State, events: &Events) -> Self {
         let inherit = |(container, queue): (_, &Queue)| {
             (container, OrderSender { ever_sent: queue.last_released(), ..OrderSender::default() })
         };
         Self {
             context: context.clone(),
+            leader,
             events: events.clone(),
             pace: Pace::new(context.settings.host_calls_per_s, context.env.now()),
             order_senders: state.queues.iter().map(inherit).collect(),
@@ -153,7 +155,7 @@ impl OrderDispatcher {
                 routes.insert(container, (self.context.peers.node(&host.host, &host.address), epoch));
             }
         }
-        self.assign.send_replace(Arc::new(assign));
+        self.assign.send_replace(Arc::new(Assign { leader: self.leader, ..assign }));
         for (container, order_sender) in &mut self.order_senders {
             let new = routes.remove(container);
             let seat = |route: &Route| route.as_ref().map(|(peer, epoch)| (peer.address().clone(), *epoch));
@@ -174,6 +176,7 @@ impl OrderDispatcher {
             (self.context.env.clone(), self.order_senders.entry(container).or_default().route.subscribe());
         let epoch = route.borrow().as_ref().map(|(_, epoch)| *epoch).unwrap_or_default();
         let request = ApplyOrders {
+            leader: self.leader,
             container,
             epoch,
             first: ApplyOrders::UNNUMBERED,
@@ -259,7 +262,15 @@ impl OrderDispatcher {
                     if is_urgent {
                         order_sender.asked_urgently_at = Some(order_sender.heard(queue));
                     }
-                    let request = ApplyOrders { container, epoch, first, orders, logged, is_urgent };
+                    let request = ApplyOrders {
+                        leader: self.leader,
+                        container,
+                        epoch,
+                        first,
+                        orders,
+                        logged,
+                        is_urgent,
+                    };
                     order_sender.obey(&self.context, &self.events, request, now);
                     self.pace.spend(1, now);
                 }

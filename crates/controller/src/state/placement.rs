@@ -163,6 +163,7 @@ impl Placement {
         }
         hosts.retain(|&host, it| !(self.draining.contains(host) && it.containers.is_empty()));
         Assign {
+            leader: Default::default(),
             version: self.version,
             hosts: hosts.into_values().collect(),
             sick_log_servers: self.sick_log_servers(),

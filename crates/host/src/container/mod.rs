@@ -35,7 +35,7 @@ use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::events::Source;
-use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, OrdersApplied, Phase};
+use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
@@ -71,6 +71,8 @@ pub(crate) struct ContainerContext {
     pub turns: Arc<BulkScheduler>,
     pub rounds: Arc<ReceiveBatcher>,
     pub voucher_key: watch::Sender<VoucherKey>,
+    /// It names the leader before any of its assignments or orders is acted on.
+    pub continuity: watch::Sender<Continuity>,
     /// Has the host report to the controller now.
     pub report_due: Arc<Notify>,
     /// Only a secure cluster has any.
@@ -146,6 +148,7 @@ impl Container {
             voucher_key,
             report_due,
             quotas,
+            continuity: _,
         } = context;
         let is_read_only = machine.log().salvage().is_some();
         let object_check = match is_read_only || !tiering::gc::has_objects(machine.state()) {

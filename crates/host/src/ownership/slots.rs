@@ -348,6 +348,7 @@ impl Host {
             boot: self.boot,
             assigned: slots.assigned.version,
             former_leader: OwnerEpoch::default(),
+            continuity: *self.context.continuity.borrow(),
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),
             out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),

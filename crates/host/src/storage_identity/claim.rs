@@ -20,6 +20,7 @@ use anabranch_model::{BootId, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::{LogServerRecord, Salvage, StorageClaim, StorageSpares};
 use anabranch_registry::{Registry, Revision};
+use anabranch_wire::calls::orders::{ClaimOutcome, ConfirmClaim};
 use tokio::sync::{Notify, SetOnce};
 
 use super::badge::Badged;
@@ -69,6 +70,12 @@ impl Claim {
             true => Err(Error::Unavailable(reason.into())),
             false => Ok(()),
         }
+    }
+
+    pub async fn confirm(&self, request: ConfirmClaim, boot: BootId) -> Result<ClaimOutcome> {
+        let is_unopposed =
+            request.skips_challenge || self.storage.challenge(&self.registry, boot).await.is_ok();
+        Ok(if is_unopposed { ClaimOutcome::Unopposed } else { ClaimOutcome::Opposed })
     }
 
     /// Looks afresh, as must be done just before objects are deleted.

@@ -186,6 +186,7 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
         };
         // One of these is the next that it expects.
         let obey = ApplyOrders {
+            leader: Default::default(),
             container,
             epoch,
             first: OrderNumber(1),

@@ -51,6 +51,7 @@ fn a_container_keeps_no_results_of_later_cuts_for_as_long_as_a_pull_takes() {
         }
         let (epoch, logged) = Default::default();
         let question = ApplyOrders {
+            leader: Default::default(),
             container,
             epoch,
             first: OrderNumber(0),

@@ -218,6 +218,7 @@ fn a_question_about_waiting_orders_is_answered_again_without_the_log() {
         let owner = peer_at(&rig, &*rig.owner_of(container).await);
         let (epoch, logged) = Default::default();
         let question = ApplyOrders {
+            leader: Default::default(),
             container,
             epoch,
             first: OrderNumber(0),

@@ -148,6 +148,7 @@ pub async fn call<C: Call>(rig: &Rig, request: &C) -> Result<C::Reply> {
 /// Offers the container an order in the place of the controller's next one, as a bug might.
 pub async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<OrdersApplied> {
     let obey = |first, orders| ApplyOrders {
+        leader: Default::default(),
         container,
         epoch: Default::default(),
         first,

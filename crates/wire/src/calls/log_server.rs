@@ -6,7 +6,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anabranch_model::{BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn, OwnerEpoch, Result};
+use anabranch_model::{
+    Address, BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn, OwnerEpoch, Result,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +27,26 @@ crate::service! {
         8: Vouch -> bool,
         9: MakeMark -> MarkNumber,
         10: CheckIncarnations -> bool,
+        20: GetUnbrokenSince -> Option<OwnerEpoch>,
+        21: SetUnbrokenSince -> (),
     }
+}
+
+/// Asks for the lowest value that this boot of the server has been given. Any other boot fails the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUnbrokenSince {
+    pub boot: BootId,
+    /// The server answers only if its own registry has this nonce for this controller.
+    pub controller: Address,
+    pub nonce: u64,
+}
+
+/// Has a server keep in memory the leader's epoch since which the cluster has run without a break.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetUnbrokenSince {
+    /// Any other boot fails the call.
+    pub boot: BootId,
+    pub since: OwnerEpoch,
 }
 
 /// Has the server ask the registry, now, whether any of these still lasts.

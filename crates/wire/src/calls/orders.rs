@@ -21,7 +21,53 @@ crate::service! {
         2: Report -> HostReport,
         3: ApplyOrders -> OrdersApplied,
         7: GetClientUsage -> BTreeMap<ClientId, Usage>,
+        8: SetContinuity -> (),
+        9: ConfirmClaim -> ClaimOutcome,
     }
+}
+
+/// A leader of the controllers. A copy of the cluster counts the same epochs, so the boot is part of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderId {
+    /// It is 0 only in the default, which stands for no leader.
+    pub epoch: OwnerEpoch,
+    pub boot: BootId,
+}
+
+/// A leader's word on how long the cluster has certainly kept running. It is never stored, so a copy of the cluster lacks it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuity {
+    pub leader: LeaderId,
+    /// The earliest leader's epoch since which there has been no break, or 0 if there has been none since the cluster was
+    /// created or its storage was claimed. `None` while the leader has not said.
+    pub unbroken_since: Option<OwnerEpoch>,
+}
+
+impl Continuity {
+    /// Whether an object that was made under this leader's epoch is known to be this cluster's alone, and so may be deleted.
+    pub fn covers(&self, made_under: OwnerEpoch) -> bool {
+        self.unbroken_since.is_some_and(|since| since <= made_under)
+    }
+}
+
+/// Sent whenever [`HostReport::continuity`] is not what the leader would say.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetContinuity {
+    /// Any other boot ignores it.
+    pub host: BootId,
+    pub continuity: Continuity,
+}
+
+/// An operator has claimed long-term storage. The host asks afresh, through the storage, whether another cluster runs there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConfirmClaim {
+    pub skips_challenge: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimOutcome {
+    Unopposed,
+    Opposed,
 }
 
 /// Where every container belongs. A host ignores a version no higher than one that it has.
@@ -29,6 +75,7 @@ crate::service! {
 /// It takes over each of its containers once for each epoch, and drops those that are not its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assign {
+    pub leader: LeaderId,
     pub version: u64,
     /// The hosts that are up, but for those that are drained, in the order of their names.
     pub hosts: Vec<Assignment>,
@@ -75,6 +122,7 @@ pub struct HostReport {
     pub assigned: u64,
     /// The latest leader that has asked it for reports, other than the one that asks now, or 0.
     pub former_leader: OwnerEpoch,
+    pub continuity: Continuity,
     pub containers: Vec<ContainerReport>,
     /// Those of [`Assignment::successor_for`] that it has caught up with.
     pub ready_for: Vec<ContainerId>,
@@ -188,6 +236,7 @@ pub struct SegmentReport {
 /// Consecutive orders, from number `first`, or none in order to ask what is complete. Repeats change nothing, and nothing is taken after a gap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ApplyOrders {
+    pub leader: LeaderId,
     pub container: ContainerId,
     /// An owner of an earlier epoch takes none of them, since it may lack shadows that they merge.
     pub epoch: OwnerEpoch,

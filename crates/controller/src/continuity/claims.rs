@@ -1,0 +1,115 @@
+//! Acts on `anabranch node claim-storage`, which releases the objects from before a break.
+//!
+//! A claim counts only while a majority of the log servers answer under the boots that it names, so one that a copy finds in
+//! its snapshot does nothing. A host then asks, through the storage, whether another cluster is running there. If one is,
+//! the claim is cancelled, or it would take effect whenever that cluster was next down.
+
+use std::convert::Infallible;
+
+use anabranch_model::{OwnerEpoch, Result};
+use anabranch_platform::Backoff;
+use anabranch_registry::Versioned;
+use anabranch_registry::records::DeletionClaim;
+use anabranch_wire::calls::orders::{ClaimOutcome, ConfirmClaim};
+
+use super::{ContinuityTracker, Findings};
+use crate::leader::ControllerContext;
+use crate::tuning::{CHALLENGE_TIMEOUT, LONGEST_CONTINUITY_PAUSE, SHORTEST_CONTINUITY_PAUSE};
+
+impl Findings {
+    fn holds_objects(&self) -> bool {
+        self.unbroken_since > Some(OwnerEpoch(0))
+    }
+
+    fn admits(&self, claim: &DeletionClaim) -> bool {
+        self.holds_objects() && 2 * self.answering.intersection(&claim.boots).count() > self.log_servers
+    }
+}
+
+/// It watches the registry only while objects are held.
+pub async fn follow(context: &ControllerContext, tracker: &ContinuityTracker) -> Result<Infallible> {
+    let (mut findings, mut known) = (tracker.findings.subscribe(), None);
+    loop {
+        findings.wait_for(Findings::holds_objects).await.map(drop).expect("the tracker holds the sender");
+        let act = async {
+            if let Some(claim) = &known {
+                carry_out(context, tracker, claim).await?;
+            }
+            std::future::pending::<Result<Infallible>>().await
+        };
+        known = tokio::select! {
+            biased;
+            _ = async { findings.wait_for(|it| !it.holds_objects()).await.is_ok() } => None,
+            later = await_other_claim(context, known.as_ref()) => Some(later?),
+            Err(error) = act => return Err(error),
+        };
+    }
+}
+
+async fn await_other_claim(
+    ControllerContext { env, registry, .. }: &ControllerContext,
+    known: Option<&Versioned<DeletionClaim>>,
+) -> Result<Versioned<DeletionClaim>> {
+    let mut backoff = Backoff::new(SHORTEST_CONTINUITY_PAUSE, LONGEST_CONTINUITY_PAUSE);
+    loop {
+        let mut listing = registry.list_patiently::<DeletionClaim>().await?;
+        match listing.entries.pop() {
+            Some((_, claim)) if known.is_none_or(|it| it.revision != claim.revision) => return Ok(claim),
+            _ if registry.watch::<DeletionClaim>(listing.revision).await.is_ok() => backoff.reset(),
+            _ => backoff.wait(env).await,
+        }
+    }
+}
+
+async fn carry_out(
+    context: &ControllerContext,
+    tracker: &ContinuityTracker,
+    Versioned { value: claim, revision }: &Versioned<DeletionClaim>,
+) -> Result<()> {
+    let ControllerContext { env, registry, .. } = context;
+    let mut findings = tracker.findings.subscribe();
+    let mut backoff = Backoff::new(SHORTEST_CONTINUITY_PAUSE, LONGEST_CONTINUITY_PAUSE);
+    for attempt in 0.. {
+        let session =
+            findings.wait_for(|it| it.admits(claim)).await.expect("the tracker holds the sender").session;
+        match ask_a_host(context, tracker, claim, attempt).await {
+            Some(ClaimOutcome::Unopposed) => {
+                tracing::info!(
+                    "long-term storage is claimed, so objects from before the last break may be deleted"
+                );
+                env.count("claim_granted");
+                let lowered = (session, OwnerEpoch(0));
+                tracker.leadership.send_modify(|it| it.iter_mut().for_each(|it| it.own_value = lowered));
+                break;
+            }
+            Some(ClaimOutcome::Opposed) => {
+                tracing::error!(
+                    "the claim of long-term storage is cancelled, since another cluster is running there"
+                );
+                env.count("claim_opposed");
+                registry.swap(DeletionClaim::KEY, Some(*revision), &DeletionClaim::default()).await?;
+                break;
+            }
+            None => backoff.wait(env).await,
+        }
+    }
+    Ok(())
+}
+
+/// Each attempt goes to the next host.
+async fn ask_a_host(
+    ControllerContext { env, peers, .. }: &ControllerContext,
+    tracker: &ContinuityTracker,
+    claim: &DeletionClaim,
+    attempt: usize,
+) -> Option<ClaimOutcome> {
+    let host = {
+        let leadership = tracker.leadership.borrow();
+        let hosts = &leadership.as_ref()?.hosts;
+        hosts.get(attempt.checked_rem(hosts.len())?)?.clone()
+    };
+    let call = peers
+        .node(&host.name, &host.address)
+        .call_while_wanted(&ConfirmClaim { skips_challenge: claim.skips_challenge });
+    env.timeout(CHALLENGE_TIMEOUT, call).await?.ok()
+}

@@ -1,0 +1,152 @@
+//! What is a break in a cluster's running, and what is not. Hosts delete nothing from before the last one.
+
+use std::sync::Arc;
+
+use anabranch_model::{BootId, LogId, OwnerEpoch};
+use anabranch_registry::records::{DeletionClaim, LogRecord};
+use anabranch_registry::{Location, Registry};
+use anabranch_sim::Process;
+use anabranch_wire::calls::orders::Report;
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::{Node, World};
+use futures::StreamExt;
+
+use crate::rig::{Rig, SECOND};
+use crate::scene::restart;
+
+const PORT: u16 = 7400;
+
+pub fn registry_on(world: &World, node: &str) -> Registry {
+    Location::Embedded(world.node(node).address(PORT)).connect(&world.env())
+}
+
+/// What the host has been told.
+pub async fn unbroken_since(world: &World, host: &Node) -> Option<u64> {
+    let peer =
+        Peer::new(&world.env(), host.address(PORT), PeerSettings { cluster: None, rpc_timeout: 5 * SECOND });
+    let leader = (OwnerEpoch(0), world.node("observer").address(PORT), BootId(0));
+    let (report, _) =
+        peer.subscribe(&Report { interval_ms: 1000, leader }, 1 << 20).next().await.unwrap().unwrap();
+    report.continuity.unbroken_since.map(|it| it.0)
+}
+
+async fn require_unbroken_since(rig: &Rig, expected: u64) {
+    rig.world.sleep(30 * SECOND).await;
+    for host in rig.deployment.hosts() {
+        assert_eq!(unbroken_since(&rig.world, &host.node).await, Some(expected), "at {}", host.node);
+    }
+}
+
+async fn leaders_epoch(rig: &Rig) -> u64 {
+    rig.leader().await;
+    let record = registry_on(&rig.world, "registry").get_patiently::<LogRecord>(&LogId::Controller).await;
+    record.unwrap().unwrap().value.owner.epoch.0
+}
+
+/// Restarts, all at once, the processes whose names begin with any of these.
+fn restart_all(rig: &Rig, prefixes: &[&str]) {
+    let is_meant = |it: &&Arc<Process>| prefixes.iter().any(|prefix| it.node.name().starts_with(prefix));
+    rig.deployment.cluster.processes().iter().filter(is_meant).for_each(restart);
+}
+
+/// Gives the epoch of the first leader after it.
+async fn power_cut(rig: &Rig) -> u64 {
+    let before = leaders_epoch(rig).await;
+    restart_all(rig, &[""]);
+    rig.world.sleep(30 * SECOND).await;
+    let since =
+        unbroken_since(&rig.world, &rig.deployment.hosts()[0].node).await.expect("the host has been told");
+    assert!(since > before && since <= leaders_epoch(rig).await, "{since}, after a leader of epoch {before}");
+    since
+}
+
+async fn restart_one_by_one(rig: &Rig) {
+    let mut processes = rig.deployment.cluster.processes();
+    rig.world.rng().shuffle(&mut processes);
+    for process in &processes {
+        restart(process);
+        rig.world.sleep(SECOND).await;
+        rig.deployment.finish("a whole cluster", rig.client.wait_until_whole(3, |_| {})).await;
+    }
+}
+
+fn on_seeds(seeds: u64, scenario: impl AsyncFn(&Rig)) {
+    for seed in 0..seeds {
+        World::run(seed, async |world| {
+            let rig = Rig::start(&world, Default::default(), 3).await;
+            require_unbroken_since(&rig, 0).await;
+            scenario(&rig).await
+        });
+    }
+}
+
+#[test]
+fn rolling_restarts_are_no_break() {
+    on_seeds(6, async |rig| {
+        restart_one_by_one(rig).await;
+        restart_one_by_one(rig).await;
+        require_unbroken_since(rig, 0).await;
+    });
+}
+
+#[test]
+fn it_is_no_break_while_most_log_servers_keep_running_or_one_controller_keeps_the_registry() {
+    on_seeds(4, async |rig| {
+        let leader = rig.leader().await;
+        let steps: [&[&str]; 5] = [
+            &["log", "host", leader.node.name()],
+            &["registry"],
+            &["log"],
+            &["controller", "host"],
+            &["registry", "controller", "host", "log-1"],
+        ];
+        for step in steps {
+            restart_all(rig, step);
+            require_unbroken_since(rig, 0).await;
+        }
+    });
+}
+
+#[test]
+fn a_restart_of_every_controller_and_of_most_log_servers_is_a_break() {
+    on_seeds(4, async |rig| {
+        let before = leaders_epoch(rig).await;
+        restart_all(rig, &["controller", "log-0", "log-1"]);
+        rig.world.sleep(30 * SECOND).await;
+        assert!(unbroken_since(&rig.world, &rig.deployment.hosts()[0].node).await > Some(before));
+    });
+}
+
+#[test]
+fn a_break_lasts_through_rolling_restarts_until_a_claim_and_the_claim_then_does() {
+    on_seeds(4, async |rig| {
+        let since = power_cut(rig).await;
+        restart_one_by_one(rig).await;
+        require_unbroken_since(rig, since).await;
+        DeletionClaim::make(&registry_on(&rig.world, "registry"), false).await.unwrap();
+        require_unbroken_since(rig, 0).await;
+        restart_one_by_one(rig).await;
+        require_unbroken_since(rig, 0).await;
+    });
+}
+
+#[test]
+fn a_claim_from_before_a_break_does_not_count() {
+    on_seeds(2, async |rig| {
+        DeletionClaim::make(&registry_on(&rig.world, "registry"), true).await.unwrap();
+        let since = power_cut(rig).await;
+        require_unbroken_since(rig, since).await;
+    });
+}
+
+/// A copy may know the objects of the leader's own epoch, so only a later one lets new objects be deleted.
+#[test]
+fn a_leader_that_runs_through_a_break_leads_again_under_a_later_epoch() {
+    on_seeds(6, async |rig| {
+        let (before, leader) = (leaders_epoch(rig).await, rig.leader().await);
+        rig.deployment.controllers.iter().filter(|it| it.node != leader.node).for_each(|it| it.crash());
+        restart_all(rig, &["registry", "log"]);
+        require_unbroken_since(rig, before + 1).await;
+        assert_eq!(leaders_epoch(rig).await, before + 1);
+    });
+}
