@@ -7,6 +7,7 @@
 //! Applying first also keeps a record that breaks an invariant out of the log: see [`Replicated::propose_or_halt`].
 
 use anabranch_model::{Lsn, codec};
+use anabranch_schema::Migration;
 use anabranch_wire::calls::log_server::SpaceClass;
 use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
@@ -38,6 +39,11 @@ pub trait StateMachine: Default + Serialize + DeserializeOwned {
 
     /// Must depend on nothing but the state and its arguments.
     fn apply(&mut self, record: Self::Record, body: BodyPlace);
+
+    /// How to read the records and snapshots of an earlier version, if they can be read.
+    fn migration(_version: u8) -> Option<&'static Migration> {
+        None
+    }
 
     /// For a state that grows by more than its records: a count that grows at least as fast as its encoding does.
     fn charged_bytes(&self) -> u64 {

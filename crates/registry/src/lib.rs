@@ -4,12 +4,14 @@
 
 mod backend;
 mod boots;
+mod continuity;
 pub mod embedded;
 mod etcd;
 #[cfg(test)]
 mod fingerprint;
 mod location;
 mod marks;
+mod migration;
 mod quotas;
 pub mod records;
 mod registry;

@@ -158,7 +158,7 @@ impl Subscription {
         let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
         let request =
             Subscribe { no_relay, container, segment, range, from, until, linger_ms, ticks, preview };
-        let replies = route.peer.subscribe_at_leisure(&request, self.window_bytes);
+        let replies = route.peer.subscribe_deferrable(&request, self.window_bytes);
         Ok((route, replies))
     }
 

@@ -23,10 +23,10 @@ pub struct Lateness(BTreeMap<ContainerId, Record>);
 
 #[derive(Default)]
 struct Record {
-    /// For each unanswered call, when it was sent, or when its leisure ends.
+    /// For each unanswered call, when it was sent, or until when it may be deferred.
     owed: Vec<Instant>,
     last: Option<(Instant, Answer)>,
-    /// Of the last call that was served, and had no leisure.
+    /// Of the last call that was served, and was not deferrable.
     latency: Option<Duration>,
 }
 

@@ -10,10 +10,11 @@ use anabranch_ledger::{BodyPlace, Replicated, SpaceClass, StateMachine};
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result, codec};
+use anabranch_schema::Migration;
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
-use crate::state::{Change, Record, State};
+use crate::state::{Change, Record, State, migration};
 
 impl StateMachine for State {
     const VERSION: u8 = CONTROLLER_LOG.version;
@@ -21,6 +22,10 @@ impl StateMachine for State {
 
     fn apply(&mut self, record: Record, _: BodyPlace) {
         self.apply(record);
+    }
+
+    fn migration(version: u8) -> Option<&'static Migration> {
+        (version == migration::RELEASED_VERSION).then(|| &*migration::RELEASED)
     }
 
     /// A record of a few bytes can begin a transaction, or make thousands of segments.

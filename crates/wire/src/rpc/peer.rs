@@ -165,7 +165,7 @@ impl Peer {
     }
 
     /// For a stream that may be quiet for long. See [`Peer::call_deferrable`].
-    pub fn subscribe_at_leisure<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
+    pub fn subscribe_deferrable<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
         self.start_stream(
             Header { is_deferrable: true, ..request_for(C::METHOD) },
             request,
