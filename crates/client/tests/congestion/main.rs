@@ -1,0 +1,46 @@
+//! Trouble must make clients' traffic fall. These tests count what crosses the network, in a small cluster and in a large
+//! one, since a probe or a retry that is harmless alone can swamp the one host on which all clients converge.
+
+#[allow(dead_code)]
+#[path = "../cluster/cluster.rs"]
+mod cluster;
+#[allow(dead_code)]
+#[path = "../cluster/events.rs"]
+mod events;
+
+mod chokes;
+mod idle;
+mod outages;
+mod terminals;
+
+use std::time::Duration;
+
+use anabranch_world::{Node, Traffic, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// What a node sends, and what it is sent, in the next seconds.
+async fn traffic_of(world: &World, node: &Node, seconds: u32) -> (Traffic, Traffic) {
+    let before = (node.sent(), node.received());
+    world.sleep(SECOND * seconds).await;
+    (node.sent() - before.0, node.received() - before.1)
+}
+
+/// Makes a test of a scenario for 10 hosts, and another for 80.
+macro_rules! at_10_and_80_hosts {
+    ($($scenario:ident),* $(,)?) => {$(
+        mod $scenario {
+            #[test]
+            fn at_10_hosts() {
+                crate::cluster::run_with(true, 10, 1, super::$scenario);
+            }
+
+            #[test]
+            fn at_80_hosts() {
+                crate::cluster::run_with(true, 80, 1, super::$scenario);
+            }
+        }
+    )*};
+}
+use at_10_and_80_hosts;
