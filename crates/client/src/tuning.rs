@@ -4,14 +4,20 @@ use std::time::Duration;
 
 // The budget for everything beyond first tries. A token pays for one small request.
 
-/// How many tokens a client can save up. That is enough to follow a failover without waiting for any.
-pub const BUDGET_TOKENS: u32 = 20;
-/// Time adds a token this often. That is about a quarter of what a card terminal sends when all is well.
-pub const BUDGET_FLOOR_INTERVAL: Duration = Duration::from_millis(500);
-/// A store that is slow but moving is thus sent at most an eighth more requests, beyond the floor.
+/// How many tokens a client can save up. That is enough to check on two late requests in every way.
+pub const SAVED_TOKENS: u32 = 10;
+/// A store that is slow but moving is thus sent at most an eighth more requests that are optional.
 pub const TOKENS_PER_SUCCESS: f64 = 0.125;
-/// How far the most urgent requests may overdraw the budget.
-pub const BUDGET_OVERDRAFT: f64 = 8.0;
+/// An idle client saves a token this often, which is more than the watches of its readers need.
+pub const IDLE_SAVING_INTERVAL: Duration = Duration::from_secs(4);
+/// The floor gives a token this often. That is about a quarter of what a card terminal sends when all is well.
+pub const FLOOR_INTERVAL: Duration = Duration::from_millis(500);
+/// How many of the floor's tokens can be spent at once.
+pub const FLOOR_TOKENS: u32 = 8;
+/// How far the most urgent requests may overdraw the floor.
+pub const FLOOR_OVERDRAFT: f64 = 8.0;
+/// A probe that finds the gateway prompt gets this share of its price back, so a long wait is probed ever more seldom.
+pub const PROMPT_PROBE_REFUND: f64 = 0.75;
 /// A connection costs more packets than a request, and a handshake. At a higher price, the floor would mend too slowly.
 pub const DIAL_TOKENS: f64 = 2.0;
 

@@ -361,7 +361,7 @@ fn call(
         .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(max_defer_ms.into())));
     let sent_at = hosts.env.now();
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
-        let call = if max_defer_ms > 0 { Peer::call_deferrable } else { Peer::call_with };
+        let call = if max_defer_ms > 0 || route.is_watched { Peer::call_deferrable } else { Peer::call_with };
         let write = Write { no_relay: route.direct, from_relay: false, max_defer_ms, appends };
         (call(&route.peer, &write, body), route)
     });

@@ -63,7 +63,7 @@ impl Hosts {
         sent: Instant,
         reply: impl Future<Output = T>,
     ) -> Result<T> {
-        let Route { peer, direct, container } = route;
+        let Route { peer, direct, container, .. } = route;
         let is_in_vain = |state: &State| {
             if !state.is_in_use(peer) && !state.routing.lists(peer.address()) {
                 return Some(Error::Interrupted(format!("{} has left the routes", peer.address())));

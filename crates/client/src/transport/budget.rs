@@ -1,13 +1,17 @@
 //! The one budget that pays for everything a client sends beyond its first tries.
 //!
 //! Whatever a client does about trouble, tens of thousands do at once. So every retry, enquiry, watch, ping, dial and
-//! hedge costs tokens. Successes earn them, and time adds a small floor. A client whose requests all fail therefore
-//! sends less than one whose requests succeed, however many of them are waiting. Nothing resets the budget.
+//! hedge costs tokens, which successes earn. Nothing resets the budget.
+//!
+//! Most of those messages are *optional*: they only make trouble end a little sooner. They stop when the savings have run
+//! out, so a congested cluster gets little more than its first tries. The others are *essential*, since a request might
+//! never end without them, and they can also draw on a small floor that time refills. A client whose requests all fail
+//! therefore sends less than one whose requests succeed, however many of them are waiting.
 //!
 //! What proves to have been worth sending is refunded: a retry that is served, or a probe that is answered promptly.
 //! So when trouble ends, the first success pays for the next try, and a backlog clears within a few round trips.
 //!
-//! When the tokens have run out, each purpose takes its turn, and within a purpose each container does. So lasting
+//! When the floor has run out too, each purpose takes its turn, and within a purpose each container does. So lasting
 //! trouble of one kind cannot keep the client from mending another.
 
 use std::sync::Arc;
@@ -20,7 +24,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex as Queue, Notify, OwnedMutexGuard};
 
 use crate::tuning::{
-    BUDGET_FLOOR_INTERVAL, BUDGET_OVERDRAFT, BUDGET_TOKENS, DIAL_TOKENS, TOKENS_PER_SUCCESS,
+    DIAL_TOKENS, FLOOR_INTERVAL, FLOOR_OVERDRAFT, FLOOR_TOKENS, IDLE_SAVING_INTERVAL, PROMPT_PROBE_REFUND,
+    SAVED_TOKENS, TOKENS_PER_SUCCESS,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,22 +58,25 @@ impl Purpose {
     }
 }
 
-/// How far something may overdraw the budget. Trouble that has just begun must not wait behind trouble that has lasted.
+/// All but the first are essential. Trouble that has just begun must not wait behind trouble that has lasted, so the last
+/// two may overdraw the floor.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
+    Optional,
     Normal,
     /// The first reaction to new trouble.
     Fresh,
-    /// The first watch, or a change of gateway. Without those the client might never hear of a move.
+    /// The only watch, or a change of gateway. Without those the client might never hear of a move.
     Vital,
 }
 
 impl Priority {
-    fn overdraft(self) -> f64 {
+    fn overdraft(self) -> Option<f64> {
         match self {
-            Self::Normal => 0.0,
-            Self::Fresh => BUDGET_OVERDRAFT / 2.0,
-            Self::Vital => BUDGET_OVERDRAFT,
+            Self::Optional => None,
+            Self::Normal => Some(0.0),
+            Self::Fresh => Some(FLOOR_OVERDRAFT / 2.0),
+            Self::Vital => Some(FLOOR_OVERDRAFT),
         }
     }
 }
@@ -89,7 +97,8 @@ enum QueueId {
 }
 
 struct Account {
-    bucket: TokenBucket,
+    savings: TokenBucket,
+    floor: TokenBucket,
     /// All that successes and refunds have ever added.
     earnings: f64,
 }
@@ -99,53 +108,72 @@ struct Reservation<'a>(&'a Budget, f64);
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        self.0.account.lock().bucket.put(self.1);
+        self.0.account.lock().floor.put(self.1);
     }
 }
 
 impl Budget {
     pub fn new(env: &Env) -> Self {
-        let account =
-            Account { bucket: TokenBucket::new(BUDGET_FLOOR_INTERVAL, BUDGET_TOKENS), earnings: 0.0 };
+        let account = Account {
+            savings: TokenBucket::new(IDLE_SAVING_INTERVAL, SAVED_TOKENS),
+            floor: TokenBucket::new(FLOOR_INTERVAL, FLOOR_TOKENS),
+            earnings: 0.0,
+        };
         Self { env: env.clone(), account: account.into(), earned: Notify::new(), queues: Mutex::default() }
     }
 
     pub fn on_success(&self) {
-        self.earn(TOKENS_PER_SUCCESS);
+        self.earn(TOKENS_PER_SUCCESS, true);
     }
 
     pub fn refund(&self, purpose: Purpose) {
-        self.earn(purpose.tokens());
+        match purpose {
+            Purpose::Hedge => self.earn(PROMPT_PROBE_REFUND, true),
+            // These may be served by a congested host, so the floor's tokens must not turn into savings.
+            Purpose::Retry(_) | Purpose::Resubscription(_) => self.earn(purpose.tokens(), false),
+            _ => self.earn(purpose.tokens(), true),
+        }
     }
 
     /// For what is of use only at once.
     pub fn try_spend(&self, purpose: Purpose, priority: Priority) -> bool {
-        let (bucket, now) = (&mut self.account.lock().bucket, self.env.now());
-        let is_affordable = bucket.tokens(now) + priority.overdraft() >= purpose.tokens();
-        if is_affordable {
-            bucket.take(purpose.tokens(), now);
+        let (Account { savings, floor, .. }, now) = (&mut *self.account.lock(), self.env.now());
+        if priority.overdraft().is_some_and(|overdraft| floor.tokens(now) + overdraft >= purpose.tokens()) {
+            floor.take(purpose.tokens(), now);
+            return true;
         }
-        is_affordable
+        savings.try_take(purpose.tokens(), now)
     }
 
-    /// Waits until it can be afforded.
+    /// Waits until something essential can be afforded.
     pub async fn spend(&self, purpose: Purpose, priority: Priority) {
+        assert!(priority != Priority::Optional, "only what is essential waits for the floor");
         if !self.try_spend(purpose, priority) {
             Box::pin(self.spend_in_turn(purpose)).await;
         }
     }
 
+    /// For a check that is optional now, and essential if it is still wanted at `essential_at`. Returns whether it waited.
+    pub async fn spend_by(&self, purpose: Purpose, essential_at: Instant) -> bool {
+        let must_wait = !self.try_spend(purpose, Priority::Optional);
+        if must_wait {
+            self.env.sleep_until(essential_at).await;
+            self.spend(purpose, Priority::Normal).await;
+        }
+        must_wait
+    }
+
     /// The first in the queue takes its tokens at once and then waits for them to be earned, so that those who overdraw
-    /// cannot starve it. While they keep the budget in debt, the queue gets about half of the floor.
+    /// cannot starve it. While they keep the floor in debt, the queue gets about half of it.
     async fn spend_in_turn(&self, purpose: Purpose) {
         self.env.count("client_budget_exhausted");
         let _own_turn = self.turn_in(QueueId::Purpose(purpose)).await;
         let _kinds_turn = self.turn_in(QueueId::Kind(purpose.kind())).await;
         let _turn = self.turn_in(QueueId::Common).await;
         let (debt, earnings) = {
-            let (Account { bucket, earnings }, now) = (&mut *self.account.lock(), self.env.now());
-            bucket.take(purpose.tokens(), now);
-            ((-bucket.tokens(now)).clamp(0.0, 2.0 * purpose.tokens()), *earnings)
+            let (Account { floor, earnings, .. }, now) = (&mut *self.account.lock(), self.env.now());
+            floor.take(purpose.tokens(), now);
+            ((-floor.tokens(now)).clamp(0.0, 2.0 * purpose.tokens()), *earnings)
         };
         let mut reservation = Reservation(self, purpose.tokens());
         let repaid = async {
@@ -167,9 +195,13 @@ impl Budget {
         queue.lock_owned().await
     }
 
-    fn earn(&self, tokens: f64) {
+    /// A debt to the floor is repaid before anything is saved.
+    fn earn(&self, tokens: f64, may_save: bool) {
         let mut account = self.account.lock();
-        account.bucket.put(tokens);
+        match may_save && account.floor.tokens(self.env.now()) >= 0.0 {
+            true => account.savings.put(tokens),
+            false => account.floor.put(tokens),
+        }
         account.earnings += tokens;
         drop(account);
         self.earned.notify_waiters();
@@ -222,7 +254,21 @@ mod tests {
                 }
             };
             env.timeout(100 * SECOND, futures::future::join(join_all(retries), watches)).await;
-            assert!((200..=20 + 8 + 200).contains(&sent.get()), "{sent:?}");
+            assert!((200..=10 + 25 + 8 + 8 + 200).contains(&sent.get()), "{sent:?}");
+        });
+    }
+
+    #[test]
+    fn what_is_optional_gets_nothing_from_the_floor_or_from_refunded_retries() {
+        World::run(0, async |world| {
+            let (budget, mut sent) = (Budget::new(&world.env()), 0);
+            for _ in 0..200 {
+                budget.spend(RETRY, Priority::Normal).await;
+                budget.refund(RETRY);
+                world.sleep(SECOND / 2).await;
+                sent += u32::from(budget.try_spend(Purpose::Enquiry, Priority::Optional));
+            }
+            assert_eq!(sent, 10 + 24);
         });
     }
 

@@ -14,12 +14,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::StoreClock;
-use super::budget::Purpose;
+use super::budget::{Priority, Purpose};
 use super::datagram_client::Expected;
 use super::health::Circuit;
 use super::watches::{Connect, Interest};
 use super::{Hosts, State};
-use crate::tuning::DATAGRAM_LATE_AFTER;
+use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER};
 
 impl Hosts {
     /// Takes appends for one container. `None` means that they must go by a connection.
@@ -60,7 +60,10 @@ impl Hosts {
         Some(async move {
             match hosts.exchange(&datagram, container, expected).await {
                 Some(answer) => Ok(hosts.accept(&owner, container, answer, is_named, now)),
-                None => Err(hosts.on_unanswered(&owner, container, now)),
+                None => {
+                    hosts.env.count("datagram_unanswered");
+                    Err(Error::Interrupted(format!("{owner} did not answer a datagram")))
+                }
             }
         })
     }
@@ -85,6 +88,14 @@ impl Hosts {
         let sent = self.env.now();
         let exchange = self.post.exchange(&self.env, datagram, &mut expected);
         match self.env.timeout(DATAGRAM_LATE_AFTER, exchange).await {
+            Some(None) => {
+                let (state, owner) = (&mut *self.state.lock(), &expected.datagram.host);
+                // Unless it has been abandoned, it could not even be sent.
+                if state.routing.owner(container) == Some(owner) && self.env.now() >= state.offline_until {
+                    state.health.on_datagram_lost(owner, sent, self.env.now());
+                }
+                None
+            }
             Some(answer) => answer,
             None => Box::pin(self.await_late_answer(expected, container, sent)).await,
         }
@@ -108,8 +119,10 @@ impl Hosts {
                     let (now, asked_at) = (env.now(), *asked_at.lock());
                     let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
                     let answer = env.timeout(window, expected.answer()).await.flatten();
-                    if answer.is_none() {
-                        self.refund_if_prompt(Purpose::Enquiry, asked_at);
+                    // A loss on a congested path is no reason to use a connection, which would take more packets.
+                    if answer.is_none() && now < asked_at + LATE_AFTER {
+                        self.budget.refund(Purpose::Enquiry);
+                        self.state.lock().health.on_datagram_lost(owner, sent, now);
                     }
                     answer
                 }
@@ -117,7 +130,10 @@ impl Hosts {
                     let (State { health, watches, .. }, now) = (&mut *self.state.lock(), env.now());
                     watches.discount(owner, now);
                     health.on_timeout(owner, health.timeout(now), now);
-                    health.stop_datagrams(owner, now);
+                    match self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
+                        true => health.stop_datagrams(owner, now),
+                        false => health.on_datagram_lost(owner, sent, now),
+                    }
                     self.post.abandon(|host, _| host == owner);
                     None
                 }
@@ -127,15 +143,6 @@ impl Hosts {
         let has_moved = |state: &State| (state.routing.owner(container) != Some(owner)).then_some(());
         let interest = Interest { suspect: owner, since: sent, connect: Connect::Never };
         self.unless_moved(interest, has_moved, answer).await.ok().flatten()
-    }
-
-    fn on_unanswered(&self, owner: &Address, container: ContainerId, sent: Instant) -> Error {
-        self.env.count("datagram_unanswered");
-        let (mut state, now) = (self.state.lock(), self.env.now());
-        if state.routing.owner(container) == Some(owner) && now >= state.offline_until {
-            state.health.on_datagram_lost(owner, sent, now);
-        }
-        Error::Interrupted(format!("{owner} did not answer a datagram"))
     }
 
     fn accept(
@@ -179,6 +186,7 @@ impl Hosts {
             state.refusing_for.insert(container, Duration::from_millis(refusing_for_ms.into()));
         } else {
             state.refusing_for.remove(&container);
+            state.last_served = Some((container, now));
         }
         let is_misrouted = has_failed && state.routing.owner(container) == Some(owner);
         drop(state);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Hosts;
-use super::budget::{Priority, Purpose, jittered};
+use super::budget::{Purpose, jittered};
 use super::datagram_client::SentDatagram;
 use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING};
 
@@ -61,30 +61,29 @@ impl Hosts {
         sent: Instant,
         asked_at: &Mutex<Instant>,
     ) -> Infallible {
-        let (mut priority, mut is_held) = (Priority::Fresh, false);
+        let mut is_held = false;
         let share = jittered(PROBE_INTERVAL, &self.env).div_duration_f64(PROBE_INTERVAL);
         loop {
             let (now, last) = (self.env.now(), *asked_at.lock());
             is_held |= self.post.take_held(write);
-            let due = {
+            let (due, timeout) = {
                 let health = &self.state.lock().health;
                 let pause = match is_held {
                     true => (last - sent).min(health.longest_pause()).max(PROBE_INTERVAL),
                     false => (3 * (last - sent)).min(health.timeout(now) / 2),
                 };
-                last + pause.mul_f64(share).max(health.loss_timeout(now))
+                (last + pause.mul_f64(share).max(health.loss_timeout(now)), health.timeout(now))
             };
             if now < due {
                 // The round trip may be found to be shorter meanwhile.
                 self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await;
                 continue;
             }
-            if !self.budget.try_spend(Purpose::Enquiry, priority) {
-                self.budget.spend(Purpose::Enquiry, priority).await;
+            if self.budget.spend_by(Purpose::Enquiry, last + timeout).await {
                 // The answers that have earned it may be the first of a backlog that is clearing.
                 self.env.sleep(LATE_FLOOR).await;
             }
-            (priority, is_held, *asked_at.lock()) = (Priority::Normal, false, self.env.now());
+            (is_held, *asked_at.lock()) = (false, self.env.now());
             self.env.timeout(LATE_AFTER, self.post.enquire(&self.env, write)).await;
         }
     }

@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 
 use super::budget::{Priority, Purpose};
 use super::{Awaited, Hosts, Need, Route, Wait, retry};
-use crate::tuning::{GATEWAY_HEAD_START, HOSTS_CONSULTED, SHORTEST_RETRY_PAUSE, SLOW_PING};
+use crate::tuning::{GATEWAY_HEAD_START, HOSTS_CONSULTED, LATE_FLOOR, SHORTEST_RETRY_PAUSE, SLOW_PING};
 
 /// How far a probe goes.
 #[derive(Clone, Copy)]
@@ -76,7 +76,7 @@ impl Hosts {
         loop {
             self.env.sleep(pause).await;
             pause = SLOW_PING.min(pause * 2);
-            if self.budget.try_spend(Purpose::Hedge, Priority::Normal) {
+            if self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
                 tokio::select! {
                     biased;
                     _ = self.probe_through(gateway, probe) => {}
@@ -91,7 +91,8 @@ impl Hosts {
         let mut pause = GATEWAY_HEAD_START;
         loop {
             self.env.sleep(pause).await;
-            let priority = if pause == GATEWAY_HEAD_START { Priority::Fresh } else { Priority::Normal };
+            // The first completes what the probe of the gateway has begun.
+            let priority = if pause == GATEWAY_HEAD_START { Priority::Normal } else { Priority::Optional };
             pause = self.settings.patience.min(pause * 2);
             if let Ok(other) = self.route(Need::Gateway(Some(gateway)))
                 && other.peer.address() != gateway
@@ -107,10 +108,14 @@ impl Hosts {
 
     async fn probe_through(&self, route: &Route, probe: Probe) -> bool {
         self.env.count("gateway_probed");
+        let sent = self.env.now();
         let error = match probe {
             Probe::Gateway => route.peer.call(&WatchRoutes { known: u64::MAX, wait_ms: 0 }).await.err(),
             Probe::Controller => route.peer.call(&CheckLeader).await.err(),
         };
+        if self.env.now() < sent + LATE_FLOOR {
+            self.budget.refund(Purpose::Hedge);
+        }
         error.is_none_or(|error| error.is_refusal())
     }
 }

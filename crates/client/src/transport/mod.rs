@@ -45,7 +45,7 @@ use tokio::sync::{Notify, watch};
 
 pub use self::store_clock::StoreClock;
 use crate::Settings;
-use crate::tuning::{NEVER, SLOW_PING, STALE_AFTER};
+use crate::tuning::{LATE_AFTER, NEVER, STALE_AFTER};
 pub use await_reply::Wait;
 pub use backoff::{Resume, Retries, Sent};
 pub use budget::Purpose;
@@ -91,6 +91,8 @@ struct State {
     /// When the routes were last asked for because their changes did not fit in a datagram.
     routes_fetched_at: Option<Instant>,
     search: Option<Search>,
+    /// The last container that stored a datagram, and when.
+    last_served: Option<(ContainerId, Instant)>,
     /// The probes and dials that are under way, or are waiting for the budget.
     paid_tasks: FxHashSet<(Purpose, Address)>,
     /// For how long each container that has just refused a datagram says that it has been refusing all.
@@ -124,6 +126,12 @@ impl State {
         if !self.routing.is_gateway(host) {
             self.slow_gateway = Some(host.clone());
         }
+    }
+
+    /// Whether another host has just stored a datagram. Its answer would have told of later routes.
+    fn is_served_elsewhere(&self, suspect: &Address, now: Instant) -> bool {
+        self.last_served
+            .is_some_and(|(id, at)| now < at + PROBE_INTERVAL && self.routing.owner(id) != Some(suspect))
     }
 
     /// Lets a connection close once its calls have ended.
@@ -174,6 +182,8 @@ pub struct Route {
     /// The peer is taken for the owner. It should refuse rather than relay, so that a mistake is found out.
     pub direct: bool,
     container: Option<ContainerId>,
+    /// The client has other ways to hear that the peer has failed, so a waiting write need not be sent heartbeats.
+    pub is_watched: bool,
 }
 
 impl Hosts {
@@ -195,6 +205,7 @@ impl Hosts {
             watches: Watches::default(),
             routes_fetched_at: None,
             search: None,
+            last_served: None,
             paid_tasks: FxHashSet::default(),
             refusing_for: FxHashMap::default(),
             lateness: Lateness::default(),
@@ -352,13 +363,14 @@ impl Hosts {
         if is_stale {
             state.routes_checked_at = now;
         }
+        let is_watched = direct || state.health.cluster().is_some();
         drop(state);
         if is_unknown {
             self.watch_routes(Interest { suspect: peer.address(), since: now, connect: Connect::Never });
         } else if is_stale {
             self.check_routes(peer.clone());
         }
-        Ok(Route { peer, direct, container })
+        Ok(Route { peer, direct, container, is_watched })
     }
 
     /// Times a call with a transaction's appends. What it gives must be called with the answer.
@@ -383,7 +395,7 @@ impl Hosts {
             &state.routing.apart_from(slow, &state.health),
             self.env.now(),
         );
-        (!holders.is_empty() && self.budget.try_spend(Purpose::Hedge, Priority::Fresh))
+        (!holders.is_empty() && self.budget.try_spend(Purpose::Hedge, Priority::Optional))
             .then(|| holders[self.env.random() as usize % holders.len()])
     }
 
@@ -424,7 +436,7 @@ impl Hosts {
 
     /// A host that answers promptly is not overloaded, so asking it has done no harm.
     fn refund_if_prompt(&self, purpose: Purpose, sent: Instant) {
-        if self.env.now() < sent + SLOW_PING {
+        if self.env.now() < sent + LATE_AFTER {
             self.budget.refund(purpose);
         }
     }

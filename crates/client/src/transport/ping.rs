@@ -41,11 +41,11 @@ impl Hosts {
                 health.longest_pause()
             };
             if let Some(wanted_at) = due.take_if(|due| *due <= now) {
-                self.ping_once(peer, wanted_at, now < sent + PROBE_INTERVAL).await;
+                self.ping_once(route, wanted_at).await;
                 let pause = jittered(((now - sent) / 2).min(longest_pause), &self.env).max(PROBE_INTERVAL);
                 due = (wait == Wait::Suspicious).then(|| self.env.now() + pause);
             } else if peer.is_mid_frame() {
-                self.ping_once(peer, now, false).await;
+                self.ping_once(route, now).await;
             }
             let check_at = self.env.now() + CRAWL_CHECK_INTERVAL;
             self.env.sleep_until(due.map_or(check_at, |due| due.min(check_at))).await;
@@ -53,15 +53,15 @@ impl Hosts {
     }
 
     /// Returns once the host has been sent a ping since `wanted_at`, for this request or for another.
-    async fn ping_once(self: &Arc<Self>, peer: &Peer, wanted_at: Instant, is_fresh: bool) {
+    async fn ping_once(self: &Arc<Self>, Route { peer, direct, .. }: &Route, wanted_at: Instant) {
+        // All workers wait at the same slow owner, while each gateway has only its share of the clients.
+        let delay = if *direct { self.state.lock().health.longest_pause() } else { SLOW_PING };
         loop {
             let Some(due) = self.state.lock().health.next_ping(peer.address(), wanted_at) else { return };
             if self.env.now() < due {
                 self.env.sleep_until(due).await;
             } else {
-                self.budget
-                    .spend(Purpose::Ping, if is_fresh { Priority::Fresh } else { Priority::Normal })
-                    .await;
+                self.budget.spend_by(Purpose::Ping, wanted_at + jittered(delay, &self.env)).await;
                 self.begin_paid_ping(peer);
             }
         }
@@ -71,7 +71,7 @@ impl Hosts {
     pub(super) fn ping_if_due(self: &Arc<Self>, peer: &Peer) {
         let now = self.env.now();
         let is_due = self.state.lock().health.next_ping(peer.address(), now).is_some_and(|at| at <= now);
-        if is_due && self.budget.try_spend(Purpose::Ping, Priority::Normal) {
+        if is_due && self.budget.try_spend(Purpose::Ping, Priority::Optional) {
             self.begin_paid_ping(peer);
         }
     }
@@ -100,7 +100,7 @@ impl Hosts {
         let pings = async {
             // A slow one may have waited out trouble that is now over, and must not leave the timeouts long.
             if self.ping(peer).await.is_some_and(|took| took > SLOW_PING)
-                && self.budget.try_spend(Purpose::Ping, Priority::Fresh)
+                && self.budget.try_spend(Purpose::Ping, Priority::Optional)
             {
                 self.ping(peer).await;
             }

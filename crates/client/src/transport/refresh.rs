@@ -12,7 +12,7 @@ use anabranch_wire::routes::{RouteChanges, Routes};
 use anabranch_wire::rpc::Peer;
 
 use super::StoreClock;
-use super::budget::Purpose;
+use super::budget::{Priority, Purpose};
 use super::{Hosts, State};
 use crate::tuning::{SLOW_PING, TROUBLE_MEMORY};
 
@@ -131,7 +131,11 @@ impl Hosts {
         env.sleep(TROUBLE_MEMORY.mul_f64(env.random_fraction())).await;
         let Some(hosts) = hosts.upgrade() else { return };
         let state = &mut *hosts.state.lock();
-        if state.routing.lists(&host) && !state.health.has_failed(&host) && env.now() >= state.offline_until {
+        if state.routing.lists(&host)
+            && !state.health.has_failed(&host)
+            && env.now() >= state.offline_until
+            && hosts.budget.try_spend(Purpose::Dial, Priority::Optional)
+        {
             env.count("client_moved_to_new_host");
             if let Some(former) = state.routing.replace_gateway(Some(host)).filter(|_| state.peers.len() == 1)
             {

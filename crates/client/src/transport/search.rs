@@ -2,7 +2,7 @@
 //!
 //! Watches go only to hosts that the routes list, and most go only where that costs no connection. All of those may be
 //! cut off, or gone. So failures that last are taken as a sign that the routes are old, whatever the errors say. It
-//! costs one connection every few seconds, however many requests fail.
+//! costs one connection every few seconds, however many requests fail, and none while other hosts answer datagrams.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,7 +38,7 @@ impl Search {
 }
 
 impl Hosts {
-    /// Notes that a request failed at `suspect`. Returns whether failures have lasted so long that it has asked elsewhere.
+    /// Notes that a request failed at `suspect`. Returns whether failures have lasted so long that a search is due.
     pub(super) fn search_if_stuck(self: &Arc<Self>, suspect: &Address, error: &Error) -> bool {
         // Only a host that does serve the container says these.
         if error.is_refusal() || matches!(error, Error::Throttled | Error::NoRoom { .. }) {
@@ -49,6 +49,9 @@ impl Hosts {
             (&mut state.search, state.health.timeout(now).max(state.health.longest_pause()));
         if now < state.offline_until || !Search::is_due(search, now, timeout) {
             return false;
+        }
+        if state.is_served_elsewhere(suspect, now) {
+            return true;
         }
         let addresses = Vec::from_iter(state.routing.known_addresses());
         let turn = &mut search.as_mut().expect("one is due").turn;

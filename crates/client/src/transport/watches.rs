@@ -137,14 +137,21 @@ impl Hosts {
             return now + PROBE_INTERVAL;
         };
         let would_tell = |it: &Watch| it.serves(connect) && !it.is_at_silent_host && it.host != *suspect;
-        let priority =
-            if state.watches.live.iter().any(would_tell) { Priority::Fresh } else { Priority::Vital };
+        // Every answer to a datagram brings later routes too, if only a little later.
+        let would_hear = state.watches.live.iter().any(would_tell)
+            || (connect != Connect::ForGood && state.is_served_elsewhere(suspect, now));
+        let priority = match (would_hear, connect) {
+            (false, _) => Priority::Vital,
+            (true, Connect::ForThisWatch) if !has_datagrams => Priority::Fresh,
+            (true, _) => Priority::Optional,
+        };
         let cluster = state.health.cluster_by_datagram(&host).filter(|_| has_datagrams);
         let needs_dial = cluster.is_none() && !state.peers.contains_key(&host);
         if !self.budget.try_spend(if needs_dial { Purpose::Dial } else { Purpose::Watch }, priority) {
             return now + SLOW_PING;
         }
         self.env.count("routes_watched");
+        tracing::trace!(%host, %suspect, needs_dial, "leaving a watch");
         let lasts = match needs_dial && connect == Connect::ForThisWatch {
             true => SHORTEST_WATCH,
             false => jittered(needed_for.min(LONGEST_WATCH), &self.env).max(SHORTEST_WATCH),

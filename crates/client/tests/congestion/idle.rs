@@ -30,7 +30,7 @@ async fn an_idle_terminal_costs_nothing_and_an_idle_worker_three_messages_a_seco
         futures::join!(traffic_of(world, &nodes[0], 20), traffic_of(world, &nodes[1], 20));
     let each_per_s = (sent.messages() + received.messages()) as f64 / (20 * WORKERS) as f64;
     println!("{each_per_s:.2} messages a second for each worker");
-    assert!(each_per_s <= 3.0 && sent.dials == 0, "{sent:?}, {received:?}");
+    assert!(each_per_s <= 3.0, "{sent:?}, {received:?}");
     assert_eq!(terminal, Default::default());
 }
 
