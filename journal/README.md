@@ -19,6 +19,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 ## Streams and transactions
 
+- [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
