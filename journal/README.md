@@ -13,6 +13,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [ledger-model](ledger-model.md): what a model of that protocol found.
 - [journal-layout](journal-layout.md): how a log server lays out its disk.
 - [room](room.md): one rule for what may enter a log that is filling up.
+- [reads-without-entries](reads-without-entries.md): why only a change takes room in the controller's log.
 - [registry](registry.md): etcd and the embedded registry, and what they cost.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.

@@ -1,6 +1,6 @@
 # Bug 150: without security, a stream could not be deleted while the controller's log was full
 
-This is fixed in part, and [the rest](#what-is-open) is **open**. It lost nothing. The deletion, which would have freed the log, waited for long-term storage to return.
+This is fixed, in two steps. The [second](#what-the-first-fix-left) replaced the first. It lost nothing. The deletion, which would have freed the log, waited for long-term storage to return.
 
 ## How it showed
 
@@ -26,12 +26,13 @@ since other clients may repeat them for as long as the log is full. Nothing chan
 
 Without security, a stalled log takes an entry from the reserve about once a second while such calls wait. The part for takeovers and for freeing room is not touched. No format or protocol changed.
 
-## What is open
+## What the first fix left
 
 Clients that go on asking for request ids or opening streams use up the listings' share in a long outage. A deletion then waits, as it did before. With a budget of 2 MB the share took about 80 entries.
 A worker that gives up on each renewal and tries again does this. One that waits for its renewal takes one entry. No fix was tried: without security, nothing tells a deletion's request id from another.
 
-Expected to fail: `a_stream_can_be_deleted_on_a_full_log_without_security_though_a_worker_has_kept_renewing`, in `control`.
+Opening a stream and getting a request id now [write nothing](../reads-without-entries.md), so the listings' share is gone. The test is
+`a_stream_can_be_deleted_on_a_full_log_without_security_though_a_worker_has_kept_renewing`, in `control`.
 
 ## What failed on the way
 

@@ -1,6 +1,6 @@
 # Bug 151: request ids that pile up on a full log use up the reserve
 
-This bug is **open**. It stalls writes. It is a way to [bug 23](23-reserve.md) that its fix left.
+This is fixed. It stalled writes. It was a way to [bug 23](23-reserve.md) that its fix left.
 
 ## How it showed
 
@@ -15,15 +15,15 @@ Restarting every node ended the stall in six runs of eight. Larger budgets and c
 A full log turns away the calls that add to the controller's state, but not `NewRequestId`. Each adds a record to the open batch, and the next placement carries all of them into the reserve.
 The records also count towards the expected size of the next snapshot, which may keep servers from asking for one. That part is from reading.
 
-## What to do
-
-Restart every node. Raising the log servers' `--budget` should give the room back too, but was not run.
-
-## Why it is not fixed
+## A repair that failed
 
 It was found after the code had been frozen for the last check. One repair was tried, and not merged: a full log took only eight ids into each batch, apart from an administrator's.
 The test below and seven other cases then passed, but 50 ids a second with 1,200 restarts still stopped writes, even after every node was restarted. Five a second did not, with or without the fix of bug 150. Why it still failed was not traced.
 
+## Fix
+
+Request ids are [no longer logged](../reads-without-entries.md), and no other call's record is applied before it has room. So nothing that a client sends can pile up in the open batch.
+
 ## Tests
 
-Expected to fail: `a_full_cluster_recovers_though_very_many_request_ids_were_asked_for_before_hosts_restarted`, in `control`.
+`a_full_cluster_recovers_though_very_many_request_ids_were_asked_for_before_hosts_restarted` and those of `log_space`, in `control`.

@@ -4,6 +4,7 @@ pub mod check;
 pub mod commit;
 pub mod group;
 pub mod ledger;
+pub mod requests;
 mod set;
 
 pub use set::Set;

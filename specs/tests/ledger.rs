@@ -156,3 +156,21 @@ fn without_the_mark_an_old_disk_is_believed() {
 fn without_lineage_a_wiped_server_is_believed_after_its_second_restart() {
     without(Rule::Lineage, BAD_DISKS).breaks(LOSS_IS_EXPLAINED);
 }
+
+const ROLL_TO_SPARES: Ledgers = Ledgers { spares: 1, rolls: 1, entries: 0, restarts: 1, ..SMALL };
+
+#[test]
+fn only_the_owner_is_confirmed_though_it_rolls_and_members_restart() {
+    ROLL_TO_SPARES.holds(&[CONFIRMED_WHILE_ROLLING]);
+}
+
+#[test]
+fn a_restarted_member_would_confirm_a_deposed_owner() {
+    without(Rule::ConfirmationNeedsSameBoot, ROLL_TO_SPARES).breaks(ONLY_THE_OWNER_IS_CONFIRMED);
+}
+
+#[test]
+fn either_ledger_of_a_roll_alone_would_confirm_a_deposed_owner() {
+    without(Rule::ConfirmationNeedsOldLedger, ROLL_TO_SPARES).breaks(ONLY_THE_OWNER_IS_CONFIRMED);
+    without(Rule::ConfirmationNeedsNewLedger, ROLL_TO_SPARES).breaks(ONLY_THE_OWNER_IS_CONFIRMED);
+}

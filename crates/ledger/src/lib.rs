@@ -6,6 +6,7 @@
 
 mod batch;
 mod client;
+mod confirmation;
 mod copier;
 mod ensemble;
 mod find_tail;
@@ -39,6 +40,7 @@ mod witnesses;
 
 pub use anabranch_wire::calls::log_server::{Entry, LogSpace, Parts, SpaceClass};
 pub use client::{LogClient, Node};
+pub use confirmation::Confirmation;
 pub use log::Log;
 pub use lost_disk::declare_lost;
 pub use ownership::Stopped;

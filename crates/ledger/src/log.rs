@@ -16,7 +16,10 @@ use crate::ownership::Ownership;
 use crate::shared::{Progress, Shared};
 use crate::takeover::Opened;
 use crate::window::Window;
-use crate::{LogClient, LogReader, Stopped, maintenance, repair, replicator, roll, salvage, takeover};
+use crate::{
+    Confirmation, LogClient, LogReader, Stopped, confirmation, maintenance, repair, replicator, roll,
+    salvage, takeover,
+};
 
 /// Between surveys, a snapshot may grow by one part in this many of a server's budget.
 const UNANNOUNCED_SHARE: u64 = 32;
@@ -51,6 +54,7 @@ impl Log {
         let window = Window::new(ledger, rooms, client.settings.max_lag_bytes);
         let progress = Progress {
             acknowledged: ledger.first,
+            confirmed: Confirmation::default(),
             room: window.room(),
             has_quorum: true,
             has_servers_to_roll_to: true,
@@ -66,6 +70,7 @@ impl Log {
             window: Mutex::new(window),
             ownership: ownership.into(),
             wanted_truncation: watch::Sender::new((record.start, record.checkpoint)),
+            wanted_confirmation: watch::Sender::default(),
             record: watch::Sender::new(record.clone()),
             progress: watch::Sender::new(progress),
             tenure: Mutex::new(tenure),
@@ -123,6 +128,18 @@ impl Log {
     /// the log, as data does, or the next urgent one would carry it into the reserve. [`Log::watch`] tells of the end.
     pub fn is_full(&self) -> bool {
         self.shared.window.lock().is_full()
+    }
+
+    /// Whether a quorum would have room for an entry of this class and size, after those that wait.
+    pub fn has_room_for(&self, class: SpaceClass, bytes: u64) -> bool {
+        !self.shared.window.lock().is_full_for(class, bytes)
+    }
+
+    /// Once [`Progress::confirmed`] has reached the result, this process is known to have been the owner at some time
+    /// after this call. Nothing is written.
+    pub fn confirm_ownership(&self) -> Confirmation {
+        self.shared.wanted_confirmation.send_modify(|wanted| wanted.0 += 1);
+        *self.shared.wanted_confirmation.borrow()
     }
 
     /// Waits until the entry `lsn` is acknowledged.
@@ -232,6 +249,7 @@ async fn run(shared: Arc<Shared>, replicators: Vec<Task>) {
         Err(stopped) = roll::keep_best_servers(&shared, replicators) => stopped,
         Err(stopped) = maintenance::write_truncations(&shared) => stopped,
         Err(stopped) = maintenance::survey_servers(&shared) => stopped,
+        Err(stopped) = confirmation::check_when_asked(&shared) => stopped,
         Err(stopped) = repair::keep_copies(&shared) => stopped,
     };
     shared.stop(stopped);

@@ -14,12 +14,14 @@ use tokio::sync::{Notify, watch};
 use crate::ownership::Ownership;
 use crate::window::Window;
 use crate::witnesses::Testimony;
-use crate::{LogClient, Stopped};
+use crate::{Confirmation, LogClient, Stopped};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
     /// Every entry before this is durable, and will be there for every later owner.
     pub acknowledged: Lsn,
+    /// See [`Log::confirm_ownership`](crate::Log::confirm_ownership).
+    pub confirmed: Confirmation,
     pub room: LogSpace,
     /// Whether enough servers are answering. If not, the log may well have another owner by now.
     pub has_quorum: bool,
@@ -44,6 +46,7 @@ pub(crate) struct Shared {
     pub progress: watch::Sender<Progress>,
     /// The start and the checkpoint that the user has asked for.
     pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
+    pub wanted_confirmation: watch::Sender<Confirmation>,
     /// Incarnations of the registry that had begun when this was last known to be the log's owner.
     pub tenure: Mutex<Testimony>,
     /// Servers that missed their last survey. Reads try them last.

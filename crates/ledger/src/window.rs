@@ -26,7 +26,6 @@ pub(crate) struct Window {
     appended_bytes: u64,
     /// The latest entry of each space class above the lowest.
     last_control: Option<Lsn>,
-    last_listing: Option<Lsn>,
     last_administration: Option<Lsn>,
     last_reclaim: Option<Lsn>,
     /// Oldest first. Never empty.
@@ -41,6 +40,7 @@ struct Kept {
     offset_bytes: u64,
 }
 
+#[derive(Clone)]
 pub(crate) struct OpenLedger {
     pub number: LedgerNumber,
     pub first: Lsn,
@@ -118,7 +118,6 @@ impl Window {
             acknowledged: ledger.first,
             appended_bytes: 0,
             last_control: None,
-            last_listing: None,
             last_administration: None,
             last_reclaim: None,
             ledgers: vec![OpenLedger::new(ledger, rooms)],
@@ -149,6 +148,10 @@ impl Window {
 
     pub fn newest_ledger(&self) -> &OpenLedger {
         self.ledgers.last().expect("a ledger is always open")
+    }
+
+    pub fn open_ledgers(&self) -> &[OpenLedger] {
+        &self.ledgers
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -184,10 +187,15 @@ impl Window {
 
     /// Whether, for want of room, no quorum would take one more entry of [`SpaceClass::Control`] after those that wait.
     pub fn is_full(&self) -> bool {
+        self.is_full_for(SpaceClass::Control, 0)
+    }
+
+    /// The same for any class, and for an entry of `unsent_bytes`.
+    pub fn is_full_for(&self, class: SpaceClass, unsent_bytes: u64) -> bool {
         let entries = self.next - self.acknowledged + 1;
-        let needed_bytes = self.unacknowledged_bytes() + entries * ENTRY_CHARGE_BYTES;
+        let needed_bytes = self.unacknowledged_bytes() + unsent_bytes + entries * ENTRY_CHARGE_BYTES;
         self.ledgers.iter().any(|ledger| {
-            let short = ledger.well().filter(|follower| follower.room.control_bytes < needed_bytes).count();
+            let short = ledger.well().filter(|it| it.room.free_bytes_for(class) < needed_bytes).count();
             short > 0 && ledger.well().count() - short < ledger.quorum
         })
     }
@@ -197,7 +205,6 @@ impl Window {
         match space_class {
             SpaceClass::Data => {}
             SpaceClass::Control => self.last_control = Some(self.next),
-            SpaceClass::Listing => self.last_listing = Some(self.next),
             SpaceClass::Administration => self.last_administration = Some(self.next),
             SpaceClass::Reclaim => self.last_reclaim = Some(self.next),
         }
@@ -216,7 +223,6 @@ impl Window {
             _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.space_class,
             this if this <= self.last_reclaim => SpaceClass::Reclaim,
             this if this <= self.last_administration => SpaceClass::Administration.max(kept.space_class),
-            this if this <= self.last_listing => SpaceClass::Listing.max(kept.space_class),
             this if this <= self.last_control => SpaceClass::Control.max(kept.space_class),
             _ => kept.space_class,
         };

@@ -85,6 +85,7 @@ impl Budget {
         LogSpace {
             free_bytes: self.free_bytes(journal, SpaceClass::Data),
             control_bytes: self.free_bytes(journal, SpaceClass::Control),
+            administration_bytes: self.free_bytes(journal, SpaceClass::Administration),
             total_bytes: room(self.file_limit(journal, SpaceClass::Data), unused),
             budget_bytes: self.file_limit(journal, SpaceClass::Data) as u64 * journal.geometry().file_bytes,
             // Logs are truncated until half is free, and data must fit in that twice. A full disk may be cleared.
@@ -201,7 +202,6 @@ impl Budget {
         let withheld_bytes = match space_class {
             SpaceClass::Data => for_deletions + for_all,
             SpaceClass::Control => for_deletions + for_reclaim.midpoint(for_all),
-            SpaceClass::Listing => for_deletions + for_reclaim.midpoint(for_reclaim.midpoint(for_all)),
             SpaceClass::Administration => for_reclaim,
             SpaceClass::Reclaim => 0,
         };

@@ -84,7 +84,12 @@ impl Queue {
 
     pub fn less_waiting(&self, room: LogSpace) -> LogSpace {
         let less = |bytes: u64| bytes.saturating_sub(self.waiting_bytes);
-        LogSpace { free_bytes: less(room.free_bytes), control_bytes: less(room.control_bytes), ..room }
+        LogSpace {
+            free_bytes: less(room.free_bytes),
+            control_bytes: less(room.control_bytes),
+            administration_bytes: less(room.administration_bytes),
+            ..room
+        }
     }
 
     fn admit(&mut self, env: &Env, store: &mut Store) {

@@ -4,6 +4,7 @@
 //! what a reply says is remembered beside the server and acted on at any later time, or never. That covers
 //! delay, loss, repeats, pauses and the death of an owner. An entry's bytes are the epoch of its author.
 
+mod confirmation;
 mod promises;
 mod server;
 mod takeover;
@@ -67,6 +68,12 @@ pub enum Rule {
     Mark,
     /// A disk that once failed the test of the mark stays in doubt, however it fares at later starts.
     Lineage,
+    /// A member that has restarted, and so forgotten its fence, cannot confirm an owner.
+    ConfirmationNeedsSameBoot,
+    /// While a roll's outcome is unknown, an owner is confirmed by a quorum of the old ledger…
+    ConfirmationNeedsOldLedger,
+    /// …and of the new.
+    ConfirmationNeedsNewLedger,
 }
 
 #[derive(Clone, Copy, Debug)]

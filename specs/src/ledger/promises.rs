@@ -9,7 +9,9 @@ pub const KEEPS_ACKNOWLEDGED: &str = "while only a minority has failed, the log 
 pub const LOSS_IS_EXPLAINED: &str = "a loss takes a quorum of failures, with a roll-back that the mark missed or a server that was declared lost";
 pub const ON_A_QUORUM: &str = "each entry of the log is on a quorum, less the disks that failed";
 pub const CAN_RECOVER: &str = "while only a minority has failed, the others suffice for a takeover";
+pub const ONLY_THE_OWNER_IS_CONFIRMED: &str = "no owner is confirmed once a later one has opened a ledger";
 
+pub const CONFIRMED_WHILE_ROLLING: &str = "an owner is confirmed while a roll's outcome is unknown";
 pub const NEW_OWNER_ACKNOWLEDGES: &str = "a later owner acknowledges an entry";
 pub const ADOPTS_UNACKNOWLEDGED: &str = "a takeover keeps an entry that was never acknowledged";
 pub const DROPS_UNACKNOWLEDGED: &str = "a takeover drops an entry that a server holds";
@@ -31,6 +33,13 @@ pub(super) fn all() -> Vec<Property<Ledgers>> {
         }),
         Property::always(ON_A_QUORUM, on_a_quorum),
         Property::always(CAN_RECOVER, can_recover),
+        Property::<Ledgers>::always(ONLY_THE_OWNER_IS_CONFIRMED, |model, state| {
+            let latest = state.listed().map(|(_, ledger)| ledger.writer).max().unwrap_or(0);
+            (0..latest.into()).all(|owner| !model.would_be_confirmed(state, owner))
+        }),
+        Property::<Ledgers>::sometimes(CONFIRMED_WHILE_ROLLING, |model, state| {
+            matches!(state.owners[0], Owner::Rolling { .. }) && model.would_be_confirmed(state, 0)
+        }),
         Property::<Ledgers>::sometimes(NEW_OWNER_ACKNOWLEDGES, |_, state| {
             state.ledgers.iter().any(|ledger| ledger.writer > 0 && ledger.acknowledged > ledger.first)
         }),

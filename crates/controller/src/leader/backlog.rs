@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, GroupName, Resource, Result, StreamId, TxnId};
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 
 use super::access::caller_of;
+use super::log_space::{self, SpaceWaiters};
+use super::replicated_state::log_is_full;
 use super::{Leader, TURN_SIZE};
 use crate::policy::FairQueue;
 use crate::state::Owner;
@@ -25,6 +26,7 @@ pub type Account = Arc<AtomicU64>;
 
 pub struct Backlog {
     queue: FairQueue<Owner, Work>,
+    without_room: SpaceWaiters<(Owner, Work)>,
     /// Those that are in the queue.
     jobs: BTreeSet<Job>,
     waiting_bytes: BTreeMap<Owner, Account>,
@@ -37,6 +39,16 @@ enum Work {
     /// It was waiting for a stream. It may have taken effect already, so it cannot be turned away as not applied.
     Woken(ControlCall, Option<OnBehalfOf>),
     Job(Job),
+}
+
+impl Work {
+    fn turn_away(self, error: Error) {
+        match self {
+            Self::Call(call, _) => call.fail(&error),
+            Self::Woken(call, _) => call.fail(&error.in_doubt()),
+            Self::Job(_) => {}
+        }
+    }
 }
 
 /// Each looks at the state afresh, so one that is asked for twice is queued once.
@@ -53,6 +65,7 @@ impl Backlog {
     pub fn new() -> Self {
         Self {
             queue: FairQueue::new(),
+            without_room: SpaceWaiters::new(),
             jobs: BTreeSet::new(),
             waiting_bytes: BTreeMap::new(),
             crowded: BTreeSet::new(),
@@ -76,6 +89,7 @@ impl Backlog {
 
     pub fn drop_woken(&mut self) {
         self.queue.retain(|work| !matches!(work, Work::Woken(..)));
+        self.without_room.take(|_| true).into_iter().for_each(|(_, work)| work.turn_away(log_is_full()));
     }
 }
 
@@ -103,8 +117,21 @@ impl Leader {
 
     pub(super) fn work_off_backlog(&mut self) {
         self.start_time_slice();
+        for (client, work) in self.backlog.without_room.take(|class| self.journal.has_room_for(class)) {
+            self.backlog.queue.push(client, work);
+        }
         for _ in 0..TURN_SIZE {
             let Some((client, work)) = self.backlog.queue.pop() else { return };
+            if let Work::Call(call, caller) | Work::Woken(call, caller) = &work
+                && let Some(class) = log_space::needed_by(call, caller, self.context.env.is_secure())
+                && !self.journal.has_room_for(class)
+                && self.require_allowed(call).is_ok()
+            {
+                self.context.env.count("call_awaited_log_space");
+                let surplus = self.backlog.without_room.push(class, (client, work));
+                surplus.into_iter().for_each(|(_, work)| work.turn_away(log_is_full()));
+                continue;
+            }
             let began = self.context.env.now();
             match work {
                 Work::Call(call, caller) => match self
@@ -152,7 +179,7 @@ impl Leader {
     fn require_room_for(&mut self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         match call {
             ControlCall::GetStatus(_) => {}
-            _ if adds_to_state(call) => self.require_log()?,
+            _ if log_space::adds_to_state(call) => self.require_quorum().and(self.journal.require_ready())?,
             _ => self.require_quorum()?,
         }
         if matches!(call, ControlCall::Abort(_)) { Ok(()) } else { self.require_quota(caller) }
@@ -176,43 +203,12 @@ impl Leader {
             let account = &self.backlog.waiting_bytes[&client];
             self.waits.drop_callers_of(account);
             self.commits.drop_callers_of(account);
-            // The status page's listings wait for a full log, and share their limit with whoever else has a certificate.
-            if client.is_none() && self.journal.is_full() {
-                self.journal.drop_answers();
-            }
-        }
-    }
-
-    /// For a call with which an administrator finds out what is wrong, or frees something. Listings and
-    /// polls may be repeated for as long as the log is full, so they must leave room for the rest.
-    pub(super) fn share_of_reserve(&self, call: &ControlCall) -> Option<SpaceClass> {
-        use ControlCall as C;
-        let is_from_host = matches!(call, C::Identify(_) | C::GetOwner(_) | C::GetMap(_));
-        let has_certificate = self.context.env.is_secure() && !is_from_host;
-        let is_administrator =
-            self.caller.as_ref().map_or(has_certificate, |it| it.principal.is_cluster_admin());
-        // Without security anyone may delete a stream. The calls that lead up to that have other uses, and are repeated.
-        let is_insecure = !self.context.env.is_secure();
-        match call {
-            C::DeleteStream(_) if is_insecure => Some(SpaceClass::Administration),
-            C::OpenStream(_) | C::NewRequestId(_) if is_insecure => Some(SpaceClass::Listing),
-            _ if !is_administrator || adds_to_state(call) => None,
-            C::GetStatus(_) => None,
-            C::ListStreams(_) | C::ListGroups(_) | C::ListTxns(_) | C::DescribeStream(_) => {
-                Some(SpaceClass::Listing)
-            }
-            C::GetPending(_) | C::GetDrain(_) | C::GetUsage(_) => Some(SpaceClass::Listing),
-            _ => Some(SpaceClass::Administration),
+            let without_room = self.backlog.without_room.take_if(|(owner, _)| *owner == client);
+            without_room.into_iter().for_each(|(_, work)| work.turn_away(log_is_full()));
         }
     }
 }
 
 fn client_of(caller: &Option<OnBehalfOf>) -> Owner {
     caller.as_ref().map(|caller| caller.principal.client.clone())
-}
-
-fn adds_to_state(call: &ControlCall) -> bool {
-    use ControlCall as C;
-    matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
-        || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_))
 }

@@ -41,7 +41,11 @@ impl Leader {
         let (containers, state) = (self.containers(), self.state());
         let is_due =
             state.streams.iter().next().is_none() || self.hosts.placer.is_settled(&state.placement, self.now);
-        if !is_due || self.salvage.is_some() || !self.hosts.spread.is_uneven(&containers) {
+        if !is_due
+            || self.journal.is_full()
+            || self.salvage.is_some()
+            || !self.hosts.spread.is_uneven(&containers)
+        {
             return;
         }
         if self.balancing.evened.0 != containers {

@@ -52,17 +52,18 @@ impl Leader {
         let FreeClient { request_id, client, deletes_groups, .. } = call.request;
         let subject = Subject::Client(client.clone());
         let record = has_no_token.map(|()| Some(Record::FreeClient { client, deletes_groups }));
-        match self.require_quorum().and_then(|()| self.once(request_id, subject, |_| record)) {
+        match self
+            .require_quorum()
+            .and(self.journal.require_room(SpaceClass::Administration))
+            .and_then(|()| self.once(request_id, subject, |_| record))
+        {
             Ok(()) => {
                 let orders = self.state().queues.iter().map(|(container, queue)| (container, queue.last()));
                 self.freeing.push((call.responder, orders.collect()));
                 self.answer_freed();
-                // Containers hear of the record only once it is durable.
-                self.journal.when_confirmed(|| ());
             }
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
-        self.journal.allow_reserve(SpaceClass::Administration);
     }
 
     pub(super) fn answer_freed(&mut self) {
@@ -71,7 +72,6 @@ impl Leader {
         let freed: Vec<_> = self.freeing.extract_if(.., |(_, orders)| orders.iter().all(is_obeyed)).collect();
         for (responder, _) in freed {
             self.journal.answer(responder, Ok(()));
-            self.journal.allow_reserve(SpaceClass::Administration);
         }
     }
 }

@@ -111,6 +111,7 @@ impl Leader {
         let serving: Vec<_> = serving.map(|report| report.container).collect();
         for &stream in containers.iter().flat_map(|report| &report.to_open) {
             if let Some(open) = self.state().admit_open(stream)
+                && !self.journal.is_full()
                 && self.salvage.is_none()
             {
                 self.context.env.count("stream_opened");

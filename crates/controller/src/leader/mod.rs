@@ -13,12 +13,14 @@ mod commits;
 mod groups;
 mod hosts;
 mod in_flight_calls;
+mod log_space;
 mod monitor;
 mod nodes;
 mod order_dispatcher;
 mod periodic_tasks;
 mod read_only;
 mod replicated_state;
+mod request_ids;
 mod requests;
 mod route;
 mod scales;
@@ -33,7 +35,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
+use anabranch_ledger::{LogClient, Progress, Replicated, SpaceClass, Stopped};
 use anabranch_model::{ContainerId, Error, Lsn, Machine, NodeName, OrderNumber, OwnerEpoch, Result};
 use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::{HostRecord, Salvage};
@@ -143,6 +145,7 @@ struct Leader {
     balancing: balancing::Balancing,
     periodic_tasks: periodic_tasks::PeriodicTasks,
     freeing: clients::Freeing,
+    request_ids: request_ids::RequestIds,
     request_rates: requests::RequestRates,
 }
 
@@ -225,6 +228,7 @@ impl Leader {
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
             freeing: Vec::new(),
+            request_ids: request_ids::RequestIds::new(replicated.log().epoch()),
             request_rates: requests::RequestRates::new(),
             balancing: balancing::Balancing::default(),
             periodic_tasks: periodic_tasks::PeriodicTasks::new(state, now),
@@ -284,9 +288,6 @@ impl Leader {
         let (before, Settings { tick, rpc_timeout, .. }) = (self.now, &self.context.settings);
         self.now = self.context.env.now();
         let is_stalled = self.journal.stalled_for(self.now) > *rpc_timeout;
-        if has_quorum && is_stalled && self.journal.use_reserve_if_allowed() {
-            self.context.env.count("administrator_used_reserve");
-        }
         if has_quorum && !is_stalled && !self.journal.is_full() && self.hosts.placer.is_reachable() {
             // A longer gap between turns means that this process was not running.
             self.uptime = self.uptime + Duration::min(self.now - before, 2 * *tick);
@@ -307,6 +308,9 @@ impl Leader {
     /// Gives the time of the next turn, should nothing arrive before it.
     fn end_turn(&mut self) -> Instant {
         let next_tick = self.run_periodic_tasks();
+        if self.has_quorum && self.journal.use_reserve_if_needed() {
+            self.context.env.count("administrator_used_reserve");
+        }
         let next_flush = self.journal.flush(self.now, self.may_place());
         self.order_senders.follow(&self.journal);
         self.settle_doubt();
@@ -366,13 +370,15 @@ impl Leader {
     }
 
     fn require_log(&self) -> Result<()> {
-        self.require_quorum().and_then(|()| self.journal.require_room())
+        self.require_quorum().and_then(|()| self.journal.require_room(SpaceClass::Control))
     }
 
-    /// For a call that only an administrator may make. It can use the reserve, so a full log does not turn it away.
+    /// For a call that only an administrator may make. It can use more of the reserve.
     fn require_log_for_administrator(&self) -> Result<()> {
         match self.context.env.is_secure() {
-            true => self.require_quorum().and_then(|()| self.journal.require_ready()),
+            true => {
+                self.require_quorum().and_then(|()| self.journal.require_room(SpaceClass::Administration))
+            }
             false => self.require_log(),
         }
     }
@@ -382,7 +388,6 @@ impl Leader {
             return call.fail(&error);
         }
         self.caller = caller;
-        let space_class = self.share_of_reserve(&call);
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),
             ControlCall::OpenStream(call) => self.open_stream(call),
@@ -427,18 +432,16 @@ impl Leader {
             ControlCall::GetOwner(call) => self.get_owner(call),
         }
         self.caller = None;
-        if let Some(space_class) = space_class {
-            self.journal.allow_reserve(space_class);
-        }
     }
 
     fn propose(&mut self, record: Record) {
         let is_certain = matches!(record, Record::Progress(_));
         self.log_clock();
-        if !matches!(record, Record::Placement(_))
-            && let Some(withholding) = self.order_senders.withhold_orders(self.journal.state())
-        {
-            self.journal.propose(withholding);
+        if !matches!(record, Record::Placement(_)) {
+            self.log_request_ids();
+            if let Some(withholding) = self.order_senders.withhold_orders(self.journal.state()) {
+                self.journal.propose(withholding);
+            }
         }
         self.journal.propose(record);
         self.changes.extend(self.journal.state().changes.iter().map(|change| (change.clone(), is_certain)));

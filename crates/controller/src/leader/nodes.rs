@@ -11,7 +11,6 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
@@ -91,9 +90,6 @@ impl Leader {
                 Err(error) => !error.is_refusal(),
             };
         self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| may_go_on))));
-        if self.context.env.is_secure() {
-            self.journal.allow_reserve(SpaceClass::Administration);
-        }
     }
 
     pub(super) fn get_drain(&mut self, Inbound { request, responder, .. }: Inbound<GetDrain>) {

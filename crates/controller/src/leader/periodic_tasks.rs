@@ -63,6 +63,7 @@ impl Leader {
         self.tend_groups();
         let (settings, now) = (self.context.settings.clone(), self.uptime);
         if lap(&mut self.periodic_tasks.swept, settings.sweep_interval, now).is_some() {
+            self.log_request_ids();
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
         }
         if let Some(span) = lap(&mut self.periodic_tasks.sampled, settings.sample_interval, now) {

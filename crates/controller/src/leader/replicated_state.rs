@@ -1,20 +1,21 @@
 //! The state, and the gate on all that is learned from it.
 //!
-//! The state runs ahead of the log. So an answer is held until the records before it are durable, and one that a
-//! deposed leader must not give is held for an entry that was not yet sent when the request arrived.
+//! The state runs ahead of the log. So an answer is held until the records before it are durable. One that a deposed
+//! leader must not give is also held until a quorum of log servers has confirmed this leader, after the request arrived.
+//! That writes no entry, so reads go on while the log is full.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{BodyPlace, Replicated, SpaceClass, StateMachine};
+use anabranch_ledger::{BodyPlace, Confirmation, Replicated, SpaceClass, StateMachine};
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::formats::CONTROLLER_LOG;
-use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result, codec};
+use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result};
 use anabranch_schema::Migration;
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
-use crate::state::{Change, Record, State, migration};
+use crate::state::{Change, PlacementChange, Record, State, migration};
 
 impl StateMachine for State {
     const VERSION: u8 = CONTROLLER_LOG.version;
@@ -34,19 +35,7 @@ impl StateMachine for State {
     }
 }
 
-/// Records are still taken on a full log until they come to this much, so that a moment without room turns no call away.
-const GRACE_BYTES: usize = 4096;
-
 type Answer = Box<dyn FnOnce() + Send>;
-
-/// A part of the servers' reserve that an administrator's calls may use, with one entry at a time.
-struct ReserveShare {
-    space_class: SpaceClass,
-    /// Such a call is waiting for the entries before this.
-    awaited: Option<Lsn>,
-    /// The latest entry to be given the share is before this.
-    used: Lsn,
-}
 
 pub struct ReplicatedState {
     replicated: Replicated<State>,
@@ -61,11 +50,11 @@ pub struct ReplicatedState {
     placed: bool,
     /// The same for a release of orders, since those may be what makes room.
     released: bool,
-    /// What has been proposed since the log last had room.
-    bytes_while_full: usize,
-    /// The most urgent first.
-    shares: [ReserveShare; 2],
+    /// The entries before this may use the administrators' part of the reserve.
+    reserved: Lsn,
     held: VecDeque<(Lsn, Answer)>,
+    /// Each is held for its entries too, once it is confirmed.
+    unconfirmed: VecDeque<(Confirmation, Lsn, Answer)>,
     /// When the log last moved on, or had nothing to do, and how far it had got.
     moved: (Instant, Lsn),
 }
@@ -82,12 +71,8 @@ impl ReplicatedState {
             urgent: false,
             placed: false,
             released: false,
-            bytes_while_full: 0,
-            shares: [SpaceClass::Administration, SpaceClass::Listing].map(|space_class| ReserveShare {
-                space_class,
-                awaited: None,
-                used: durable,
-            }),
+            reserved: durable,
+            unconfirmed: VecDeque::new(),
             held,
             moved: (now, durable),
         }
@@ -116,15 +101,17 @@ impl ReplicatedState {
     pub fn propose(&mut self, record: Record) {
         let is_note = matches!(
             record,
-            Record::Clock(_) | Record::Progress(_) | Record::WithholdOrders(_) | Record::ReleaseOrders(_)
+            Record::Clock(_)
+                | Record::RequestIdsIssued { .. }
+                | Record::Progress(_)
+                | Record::WithholdOrders(_)
+                | Record::ReleaseOrders(_)
         );
         self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
         self.placed |= matches!(record, Record::Placement(_));
-        if self.is_full() {
-            self.bytes_while_full += codec::encoded_bytes(&record) as usize;
-        }
+        let is_vital = !is_note && !is_observation(&record);
         self.proposed = self.replicated.propose(record, SpaceClass::Control).next();
-        if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
+        if is_vital || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
         }
     }
@@ -159,35 +146,36 @@ impl ReplicatedState {
         self.held.push_back((self.vital, Box::new(answer)));
     }
 
+    /// As [`ReplicatedState::when_durable`], and also not until this controller is known to have led after now.
     pub fn when_confirmed(&mut self, answer: impl FnOnce() + Send + 'static) {
-        let confirmed = self.ask_for_confirmation();
-        self.held.push_back((confirmed, Box::new(answer)));
+        // An entry that has yet to be sent will show that anyway.
+        if self.vital > self.replicated.log().next() {
+            return self.when_durable(answer);
+        }
+        self.unconfirmed.push_back((self.replicated.log().confirm_ownership(), self.vital, Box::new(answer)));
     }
 
-    /// Once the log is durable that far, this controller is known to have led after now.
+    /// For an answer that says nothing of the state.
+    pub fn when_known_to_lead(&mut self, answer: impl FnOnce() + Send + 'static) {
+        self.unconfirmed.push_back((self.replicated.log().confirm_ownership(), Lsn(0), Box::new(answer)));
+    }
+
+    /// Once the log is durable that far, this controller is known to have led after now. All later answers wait for it.
     pub fn ask_for_confirmation(&mut self) -> Lsn {
-        self.urgent = true;
-        self.replicated.barrier().next()
+        (self.urgent, self.vital) = (true, self.replicated.barrier().next());
+        self.vital
     }
 
-    /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.
-    pub fn allow_reserve(&mut self, space_class: SpaceClass) {
-        for share in self.shares.iter_mut().filter(|share| share.space_class == space_class) {
-            share.awaited = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
+    /// A change is applied only if there is room for it, and must then be logged, since every answer waits for it. On a
+    /// full log it is an administrator's, or another log has taken its room meanwhile. Either may use the administrators'
+    /// part of the reserve. Returns whether that has just been allowed.
+    pub fn use_reserve_if_needed(&mut self) -> bool {
+        let is_needed = self.vital > self.reserved.max(self.durable()) && self.is_full();
+        if is_needed {
+            (self.urgent, self.reserved) =
+                (true, self.replicated.barrier_at(SpaceClass::Administration).next());
         }
-    }
-
-    /// For a log that has stalled. Returns whether it did.
-    pub fn use_reserve_if_allowed(&mut self) -> bool {
-        let durable = self.durable();
-        for share in self.shares.iter_mut().take_while(|share| share.used <= durable) {
-            if share.awaited.take().is_some_and(|lsn| lsn > durable) {
-                share.used = self.replicated.barrier_at(share.space_class).next();
-                self.urgent = true;
-                return true;
-            }
-        }
-        false
+        is_needed
     }
 
     /// Has even what no one is waiting for sent.
@@ -198,14 +186,10 @@ impl ReplicatedState {
     /// Sends the open batch if that is due, or says when it will be.
     ///
     /// A log that is full or far behind gets no more entries that it cannot take, because the next placement would carry
-    /// them all into the servers' reserve. Calls share the open batch meanwhile. So do placements, unless `may_place`.
+    /// them all into the servers' reserve. Notes share the open batch meanwhile. So do placements, unless `may_place`.
     pub fn flush(&mut self, now: Instant, may_place: bool) -> Option<Instant> {
         let (is_full, places) = (self.is_full(), self.released || (self.placed && may_place));
-        if !is_full {
-            self.bytes_while_full = 0;
-        }
-        let may_use_reserve =
-            places || self.shares.iter().any(|share| share.used > self.replicated.log().next());
+        let may_use_reserve = places || self.reserved > self.replicated.log().next();
         if !may_use_reserve && (is_full || !self.is_ready()) {
             return None;
         }
@@ -230,7 +214,13 @@ impl ReplicatedState {
 
     /// Gives up to `limit` of the answers that are due, and says whether there are more.
     pub fn release(&mut self, limit: usize) -> bool {
-        let durable = self.durable();
+        let (durable, confirmed) = (self.durable(), self.replicated.log().progress().confirmed);
+        while let Some((_, lsn, answer)) = self.unconfirmed.pop_front_if(|(it, ..)| *it <= confirmed) {
+            self.held.insert(
+                self.held.partition_point(|(earlier, _)| *earlier <= lsn.max(durable)),
+                (lsn, answer),
+            );
+        }
         let due = self.held.iter().take(limit + 1).take_while(|(lsn, _)| *lsn <= durable).count();
         self.held.drain(..due.min(limit)).for_each(|(_, answer)| answer());
         due > limit
@@ -239,6 +229,7 @@ impl ReplicatedState {
     /// Their callers hear that the outcome is unknown.
     pub fn drop_answers(&mut self) {
         self.held.clear();
+        self.unconfirmed.clear();
     }
 
     /// How long the log has had entries to acknowledge without acknowledging any.
@@ -260,13 +251,13 @@ impl ReplicatedState {
         self.replicated.log().is_ready()
     }
 
-    pub fn require_room(&self) -> Result<()> {
-        if self.bytes_while_full > GRACE_BYTES && self.is_full() {
-            return Err(Error::Unavailable(
-                "the controller's log is far behind, since its servers are full".into(),
-            ));
-        }
-        self.require_ready()
+    /// Whether a change of this class may be applied now.
+    pub fn has_room_for(&self, class: SpaceClass) -> bool {
+        self.replicated.log().has_room_for(class, self.replicated.open_bytes() as u64)
+    }
+
+    pub fn require_room(&self, class: SpaceClass) -> Result<()> {
+        if self.has_room_for(class) { self.require_ready() } else { Err(log_is_full()) }
     }
 
     pub fn require_ready(&self) -> Result<()> {
@@ -274,4 +265,14 @@ impl ReplicatedState {
             .then_some(())
             .ok_or_else(|| Error::Unavailable("the controller's log is far behind".into()))
     }
+}
+
+pub fn log_is_full() -> Error {
+    Error::Unavailable("the controller's log is far behind, since its servers are full".into())
+}
+
+/// Whether it only says what the leader has seen of a node. No answer rests on that, and a full log may hold it back.
+fn is_observation(record: &Record) -> bool {
+    use PlacementChange::{HostBooted, HostDown, HostUp, Verdict};
+    matches!(record, Record::Placement(HostUp { .. } | HostDown(_) | HostBooted(..) | Verdict(..)))
 }

@@ -20,9 +20,18 @@ pub type RequestRates = BTreeMap<ClientName, Instant>;
 
 impl Leader {
     pub(super) fn new_request_id(&mut self, call: Inbound<NewRequestId>) {
-        self.propose(Record::NewRequestId { memory_bytes: self.bounds().limits.request_bytes });
-        let id = RequestId { number: self.state().requests.last(), nonce: self.context.env.random() };
-        self.journal.answer(call.responder, Ok(id));
+        let nonce = self.context.env.random();
+        let id = self.request_ids.issue().map(|number| RequestId { number, nonce });
+        self.journal.when_known_to_lead(call.responder.prepare(id.as_ref()));
+    }
+
+    /// A change may supersede all requests that have begun, or have them expire, so the state must know of them first.
+    pub(super) fn log_request_ids(&mut self) {
+        let count = self.request_ids.highest().0.saturating_sub(self.state().requests.last().0);
+        if count > 0 {
+            let memory_bytes = self.bounds().limits.request_bytes;
+            self.journal.propose(Record::RequestIdsIssued { count, memory_bytes });
+        }
     }
 
     /// Proposes what `admit` returns, unless the request has been handled before or a later one has come first.
@@ -88,7 +97,10 @@ impl Leader {
             ControlCall::Scale(call) => call.request.request_id,
             _ => return Ok(()),
         };
-        let Some(Err(Error::Forgotten(_))) = self.state().requests.outcome(id) else { return Ok(()) };
+        let Some(Err(Error::Forgotten(_))) = self.state().requests.outcome(id, self.request_ids.highest())
+        else {
+            return Ok(());
+        };
         self.context.env.count("request_forgotten_while_waiting");
         Err(Error::Interrupted("the request has waited for longer than its outcome is kept".into()))
     }
@@ -100,7 +112,7 @@ impl Leader {
 
     /// What the caller's request must be answered, unless it is yet to be handled.
     pub(super) fn outcome_of(&self, id: RequestId) -> Option<Result<()>> {
-        self.state().requests.outcome(self.own(id))
+        self.state().requests.outcome(self.own(id), self.request_ids.highest())
     }
 
     fn own(&self, id: RequestId) -> RequestId {

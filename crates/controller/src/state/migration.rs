@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use anabranch_schema::{Changes, Migration};
+use anabranch_schema::{Changes, Migration, fields};
 
 use super::{Record, State};
 
@@ -14,6 +14,11 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .renamed("ContainerAssignment", "home", "preferred_host")
         .renamed("Queue", "last_relief", "last_reclaim")
+        .converted(
+            "Record",
+            "NewRequestId",
+            fields!(|memory_bytes: u64| Record::RequestIdsIssued { count: 1, memory_bytes }),
+        )
         .build()
 });
 

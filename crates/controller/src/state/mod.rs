@@ -61,7 +61,9 @@ pub enum Record {
     Placement(PlacementChange),
     Progress(Progress),
 
-    NewRequestId {
+    /// Raises the highest request number by `count`. Ids are issued without a record, and this goes with the next change.
+    RequestIdsIssued {
+        count: u64,
         /// The most that outcomes and fences may take from now on.
         memory_bytes: u64,
     },
@@ -177,7 +179,7 @@ impl State {
             }
             Record::ReleaseOrders(container) => self.queues.release(container),
 
-            Record::NewRequestId { memory_bytes } => self.requests.issue(memory_bytes),
+            Record::RequestIdsIssued { count, memory_bytes } => self.requests.issue(count, memory_bytes),
             Record::Request(request) => self.settle_request(*request),
 
             Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),

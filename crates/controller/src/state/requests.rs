@@ -63,14 +63,14 @@ impl Subject {
 }
 
 impl Requests {
-    /// The number that was last issued.
+    /// The highest number that had been issued at the last change.
     pub fn last(&self) -> RequestNumber {
         self.last
     }
 
-    /// What a call with this id must be answered, unless it is yet to be handled.
-    pub fn outcome(&self, id: RequestId) -> Option<Result<()>> {
-        if !(1..=self.last.0).contains(&id.number.0) {
+    /// What a call with this id must be answered, unless it is yet to be handled. No number above `issued` exists yet.
+    pub fn outcome(&self, id: RequestId, issued: RequestNumber) -> Option<Result<()>> {
+        if !(1..=issued.0).contains(&id.number.0) {
             return Some(Err(Error::Invalid(format!("this cluster has not issued the request id {id}"))));
         }
         if id.number <= self.forgotten {
@@ -107,9 +107,9 @@ impl Requests {
         Ok(Record::Request(Box::new(Request { id, outcome: effect.map(|record| (subject, record)) })))
     }
 
-    pub(super) fn issue(&mut self, max_bytes: u64) {
+    pub(super) fn issue(&mut self, count: u64, max_bytes: u64) {
         self.max_bytes = max_bytes;
-        self.last = self.last.next();
+        self.last.0 += count;
     }
 
     /// For a change that no request made: it supersedes all that have begun.

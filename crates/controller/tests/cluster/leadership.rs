@@ -11,9 +11,7 @@ use futures::future::{join, join4};
 use crate::cluster::*;
 use crate::tills::{KEYS, ONE_EVENT_BYTES, Tills, contents, contents_after, one_event};
 
-/// In the last seed, a container moves away and back. Nothing else goes wrong.
 #[test]
-#[should_panic(expected = "left: (1, 2)")] // Known bug 144
 fn run_without_faults_has_no_takeover_even_on_a_slow_network() {
     for seed in 0..4 {
         run(seed, 3, async |cluster @ Cluster { world, .. }| {

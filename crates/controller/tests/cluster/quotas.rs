@@ -178,9 +178,16 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         };
         while env.timeout(20 * SECOND, append(16 << 10, SpaceClass::Administration)).await.is_some() {}
         let mut answered = 0;
-        while env.timeout(5 * SECOND, root.call(&ListTxns)).await.is_some() {
+        let delete = async || {
+            let request = DeleteGroup { request_id: root.request_id().await, group: "none".parse().unwrap() };
+            root.call(&request).await.unwrap();
+        };
+        while env.timeout(5 * SECOND, delete()).await.is_some() {
             answered += 1;
             assert!(answered < 1000, "an administrator may use all of the reserve");
+        }
+        for _ in 0..1000 {
+            env.timeout(5 * SECOND, root.call(&ListTxns)).await.expect("a listing needs no room").unwrap();
         }
         env.timeout(20 * SECOND, append(0, SpaceClass::Reclaim)).await.expect("there is room").unwrap();
     });

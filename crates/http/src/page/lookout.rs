@@ -11,7 +11,6 @@ use anabranch_wire::calls::control::{
     DescribeStream, GetStatus, GroupDescription, ListGroups, ListStreams, ListTxns, Status,
     StreamDescription, StreamSummary, TxnSummary,
 };
-use anabranch_wire::calls::log_server::ENTRY_CHARGE_BYTES;
 use anabranch_wire::rpc::{Call, PeerSettings, Peers};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -22,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub struct View {
     pub taken: Timestamp,
     pub status: Status,
-    /// These need the controller's log, and the status does not. So that is shown even when they cannot be.
+    /// These need a quorum of the controller's log servers, and the status does not. So that is shown even when they cannot be.
     pub contents: Result<Contents>,
 }
 
@@ -59,17 +58,13 @@ impl Lookout {
         }
         let taken = self.env.wall_clock();
         let view = match self.ask(GetStatus).await {
-            Ok(status) => Ok(Arc::new(View { taken, contents: self.contents(&status).await, status })),
+            Ok(status) => Ok(Arc::new(View { taken, contents: self.contents().await, status })),
             Err(error) => Err(error),
         };
         latest.insert((self.env.now(), view)).1.clone()
     }
 
-    /// On a full log each listing spends some of the servers' reserve, which an administrator's listings will need.
-    async fn contents(&self, status: &Status) -> Result<Contents> {
-        if is_controllers_log_full(status) {
-            return Err(Error::Unavailable("the log servers have no room for the controller's log".into()));
-        }
+    async fn contents(&self) -> Result<Contents> {
         let (streams, groups, transactions) =
             tokio::try_join!(self.ask(ListStreams), self.ask(ListGroups { only: None }), self.ask(ListTxns))?;
         Ok(Contents { streams, groups, transactions })
@@ -97,14 +92,4 @@ impl Lookout {
         let silence = || Err(Error::Unavailable("the leader, or the registry, does not answer".into()));
         self.env.timeout(PATIENCE, ask).await.unwrap_or_else(silence)
     }
-}
-
-/// Whether, for want of room, no majority of its servers would take an ordinary entry.
-fn is_controllers_log_full(status: &Status) -> bool {
-    status.logs.iter().filter(|it| it.log == LogId::Controller).any(|log| {
-        let members = status.log_servers.iter().filter(|it| log.servers.contains(&it.name));
-        let (full, roomy): (Vec<_>, Vec<_>) =
-            members.filter_map(|it| it.room).partition(|room| room.control_bytes < ENTRY_CHARGE_BYTES);
-        !full.is_empty() && 2 * roomy.len() <= log.servers.len()
-    })
 }

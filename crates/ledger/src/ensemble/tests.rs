@@ -17,6 +17,7 @@ fn servers(words: &str) -> Vec<Candidate> {
             budget_bytes: 200,
             largest_event_bytes: 25,
             control_bytes: 10,
+            administration_bytes: 10,
             snapshot_bytes: 0,
         },
         shunned: word.ends_with('!'),

@@ -9,6 +9,7 @@ const ROOMY: LogSpace = LogSpace {
     budget_bytes: 1 << 31,
     largest_event_bytes: 1 << 28,
     control_bytes: 1 << 30,
+    administration_bytes: 1 << 30,
     snapshot_bytes: 0,
 };
 const FULL: LogSpace = LogSpace { free_bytes: 0, ..ROOMY };

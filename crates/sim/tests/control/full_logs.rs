@@ -96,23 +96,24 @@ fn a_new_leader_truncates_a_log_that_has_filled_its_servers_though_nothing_else_
         let (rig, env) = (start(world, with_budget(4 << 20, sized(3, 3))).await, world.env());
         let (leader, standbys) = (rig.leader().await, standbys(&rig).await);
         standbys.iter().for_each(|standby| standby.lose_power());
+        let transaction = rig.client.begin(TEN_MINUTES).await.unwrap();
         if has_fault {
             rig.deployment.cluster.lose_registry_writes_of(&leader);
         }
-        // Each listing leaves an entry among the events. It adds nothing to the state, for which servers would keep
+        // Each renewal leaves an entry among the events. It adds nothing to the state, for which servers would keep
         // room that the successor could use.
         let write = async {
             for _ in 0..30 {
                 rig.write(100, 4000).await.unwrap()
             }
         };
-        let list = async {
+        let renew = async {
             for _ in 0..5000 {
-                rig.client.streams().await.ok();
+                transaction.renew(TEN_MINUTES).await.ok();
                 env.sleep(ms(2)).await;
             }
         };
-        let ended = futures::join!(env.timeout(120 * SECOND, write), env.timeout(120 * SECOND, list));
+        let ended = futures::join!(env.timeout(120 * SECOND, write), env.timeout(120 * SECOND, renew));
         assert_eq!((ended.0.is_none(), ended.1.is_none()), (has_fault, has_fault), "whether each stalled");
         world.sleep(30 * SECOND).await;
 

@@ -283,8 +283,14 @@ fn an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover() {
         load.stop_storage().await;
         let (env, Rig { client, stream, .. }) = (world.env(), &*load.rig);
         while env.timeout(10 * SECOND, stream.tail()).await.is_some() {}
-        while env.timeout(10 * SECOND, client.transactions()).await.is_some() {}
+        // Each takes a block, so these come to twice the reserve.
+        for _ in 0..1000 {
+            env.timeout(10 * SECOND, client.delete_group("none")).await;
+        }
         assert!(world.count("administrator_used_reserve") > 0);
+        for _ in 0..1000 {
+            env.timeout(10 * SECOND, client.transactions()).await.expect("a listing needs no room").unwrap();
+        }
 
         load.rig.deployment.hosts()[0].crash();
         load.require_recovery().await;

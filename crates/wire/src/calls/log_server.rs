@@ -129,9 +129,7 @@ pub enum SpaceClass {
     Data,
     /// Merges, seals and the controller's records. These may use a quarter of the reserve.
     Control,
-    /// What a listing is waiting for, if an administrator or a node asked. It may use three eighths of the reserve.
-    Listing,
-    /// What else an administrator is waiting for. It may use half of the reserve, and leaves the rest for getting out again.
+    /// An administrator's changes, such as a deletion. These may use half of the reserve, and leave the rest for getting out again.
     Administration,
     /// What lets a log be truncated: tiering's records, snapshots and a takeover's copies. These may use it all.
     Reclaim,
@@ -151,8 +149,22 @@ pub struct LogSpace {
     pub largest_event_bytes: u64,
     /// What is free for [`SpaceClass::Control`].
     pub control_bytes: u64,
+    /// What is free for [`SpaceClass::Administration`].
+    pub administration_bytes: u64,
     /// What the server's logs expect their snapshots to take, one of each.
     pub snapshot_bytes: u64,
+}
+
+impl LogSpace {
+    /// What frees room is never held back for want of it.
+    pub fn free_bytes_for(&self, class: SpaceClass) -> u64 {
+        match class {
+            SpaceClass::Data => self.free_bytes,
+            SpaceClass::Control => self.control_bytes,
+            SpaceClass::Administration => self.administration_bytes,
+            SpaceClass::Reclaim => u64::MAX,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -88,7 +88,7 @@ impl Story {
 
     fn once(&mut self, id: RequestId, subject: Subject, effect: Result<Option<Record>>) -> Result<()> {
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
-        self.state.requests.outcome(id).unwrap_or_else(|| {
+        self.state.requests.outcome(id, self.state.requests.last()).unwrap_or_else(|| {
             self.enact(self.state.requests.admit(id, subject, effect).map(Some)).and(outcome)
         })
     }
@@ -99,7 +99,7 @@ impl Story {
     }
 
     fn request_id(&mut self) -> RequestId {
-        self.apply(Record::NewRequestId { memory_bytes: self.limits.request_bytes });
+        self.apply(Record::RequestIdsIssued { count: 1, memory_bytes: self.limits.request_bytes });
         RequestId { number: self.state.requests.last(), nonce: 0 }
     }
 
