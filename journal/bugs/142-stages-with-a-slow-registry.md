@@ -1,6 +1,6 @@
 # Bug 142: with a slow registry and a small log, stages redo most of their work
 
-**Open.** It breaks P1 of [the promises](../../docs/promises.md) as the audit judges it, which allows stages two minutes to catch up. It loses nothing.
+This is fixed. It broke P1 of [the promises](../../docs/promises.md) as the audit judges it, which allows stages two minutes to catch up. It lost nothing.
 
 ## How it showed
 
@@ -51,9 +51,27 @@ The audit's own run was not measured for each kind of worker. It has three stage
 | with 132's reverted | 2,520, 2,717, 2,710 |
 | without either, on seed 0 | 2,408 |
 
+## Fix
+
+Three mechanisms limited what a worker read: a trial for new or throttled workers, a flush whenever a transaction doubled, and a budget after failures. They are now [one window](../../crates/client/src/worker/slow_start.rs).
+It begins at 128 KiB for each second between commits, from 32 KiB to 1 MiB. Under throttling it is what the store takes in a second, in the interval between commits, or in half the deadline for writes, whichever is least.
+One quick flush no longer ends the caution, since the window at most doubles. A batch never goes beyond it.
+
+| seed 0, one worker of each kind | written | committed and read | time |
+| --- | --- | --- | --- |
+| a prompt registry, before | 4,458 | 3,600 | 8.4 s |
+| and after | 3,932 | 3,600 | 7.4 s |
+| 400 ms late, before | 17,163 | 2,571 | stopped at 120 s |
+| and after | 6,722 | 3,600 | 90 s |
+
+Patient workers alone take 56 s. The waste that is left was not traced; some of these workers have a deadline of 50 ms or a life of 200 ms.
+
+A first window of 32 KiB for every worker was considered and not built. By arithmetic, 3,000 workers on 60 hosts would then make over a million more calls in their first transactions.
+Shrinking the window whenever a flush is slow was not built either: a store whose every flush takes over a second would then get 32 KiB at a time.
+
 ## Tests
 
-In `cargo test --workspace --test pipeline slow_registry`, one for each row of the first table in the simulator. `stages_with_short_deadlines_and_lives_catch_up_on_a_small_log_though_the_registry_is_slow` is expected to fail.
+In `cargo test --workspace --test pipeline slow_registry`, one for each row of the first table in the simulator. Each also bounds the work that is done again.
 
 ## What failed on the way
 

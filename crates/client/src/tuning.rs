@@ -152,16 +152,16 @@ pub const BATCHES_PER_MEMBER_TIMEOUT: u32 = 10;
 pub const BATCHES_PER_TRANSACTION_TIMEOUT: u32 = 4;
 /// A renewal is due when the transaction still has as long to live as it has lived.
 pub const RENEWALS_PER_TIMEOUT: u32 = 2;
-/// A worker whose transactions keep failing reads one part in this many, so that it soon finds a size that commits.
-pub const READ_BUDGET_CUT: usize = 4;
-/// On trial, a worker's first flush comes after this much input, which even a throttled store takes soon.
-pub const LEAST_PORTION_BYTES: usize = 512 << 10;
-/// Its next portion is what the store would take in this time, so that little is lost if it is killed.
-pub const PORTION_TIME: Duration = Duration::from_secs(1);
-/// A transaction of up to this much input is never flushed for having grown, since even a throttled store takes it soon.
-pub const UNCHECKED_GROWTH_BYTES: usize = 4 << 20;
-/// A store that takes this much in that time is not throttling, and needs no more trial flushes.
-pub const PASSING_PORTION_BYTES: usize = 8 << 20;
+/// A lost transaction cuts the worker's window to one part in this many of itself, so a size that commits is soon found.
+pub const WINDOW_CUT: usize = 4;
+/// A throttled store gets what it takes in this time, so that little is lost if the worker is killed.
+pub const WINDOW_TIME: Duration = Duration::from_secs(1);
+/// A new worker counts on the store to take this much until its first commit. Even a throttled store nearly always does.
+pub const INITIAL_WINDOW_BYTES_PER_S: f64 = 128.0 * 1024.0;
+/// However seldom it commits, it hears of throttling within this much.
+pub const LARGEST_INITIAL_WINDOW_BYTES: usize = 1 << 20;
+/// A smaller flush would cost the store mostly its overhead.
+pub const LEAST_WINDOW_BYTES: usize = SMALL_APPEND_BYTES;
 /// How often in a row a worker does incomplete work again before it tells its stage. One bad event would make it do so
 /// for ever, while a write that is cancelled now and then needs no error.
 pub const MAX_SILENT_REDOS: u32 = 10;

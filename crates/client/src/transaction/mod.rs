@@ -228,6 +228,10 @@ impl Transaction {
         matches!(self.phase, Phase::Writing)
     }
 
+    pub(crate) fn unacknowledged_bytes(&self) -> usize {
+        self.streams.values().map(|append_sender| append_sender.look(Shadows::unacknowledged_bytes)).sum()
+    }
+
     /// Whether any container has said that it is short of room.
     pub(crate) fn was_throttled(&self) -> bool {
         self.streams.values().any(|append_sender| append_sender.look(Shadows::was_throttled))

@@ -100,6 +100,10 @@ impl Shadows {
         self.unacknowledged_bytes == 0
     }
 
+    pub fn unacknowledged_bytes(&self) -> usize {
+        self.unacknowledged_bytes
+    }
+
     pub fn was_throttled(&self) -> bool {
         self.was_throttled
     }

@@ -6,13 +6,11 @@
 
 mod batch;
 mod batch_size;
-mod growth;
 mod member;
 mod options;
 mod output;
-mod read_budget;
 mod renewal;
-mod trial;
+mod slow_start;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,13 +24,11 @@ use crate::{ReadOptions, Reader, Start, Stream, Transaction, position};
 use batch::Progress;
 pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
-use growth::Growth;
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
-use read_budget::ReadBudget;
 use renewal::Renewal;
-use trial::Trial;
+use slow_start::SlowStart;
 
 use crate::tuning::{NEVER, PAUSE_FOR_HEARTBEATS};
 
@@ -79,9 +75,7 @@ pub struct Worker {
     batch_size: BatchSize,
     /// The time spent in batches since the worker last made way for the client's own tasks.
     busy: Duration,
-    budget: ReadBudget,
-    trial: Trial,
-    growth: Growth,
+    slow_start: SlowStart,
     idle_commit_at: Instant,
     scratch: BytesMut,
 }
@@ -170,9 +164,7 @@ impl Worker {
             silent_redos: 0,
             batch_size: BatchSize::new(&options),
             busy: Duration::ZERO,
-            budget: ReadBudget::new(options.renew_after()),
-            trial: Trial::new(),
-            growth: Growth::default(),
+            slow_start: SlowStart::new(options.commit_every, hosts.settings.write_deadline),
             idle_commit_at: hosts.env.now() + options.idle_commit_every,
             scratch: BytesMut::new(),
             options,
@@ -208,29 +200,27 @@ impl Worker {
             if self.follow_share().await? {
                 continue;
             }
-            if self.is_throttled() {
-                self.trial.on_throttled();
-            }
-            if self.trial.wants_flush(env.now()) {
+            let bytes =
+                self.slow_start.left_bytes(self.transaction().map_or(0, Transaction::unacknowledged_bytes));
+            if bytes == 0 && !self.slow_start.wants_commit() {
+                env.count("worker_filled_window");
+                self.slow_start.begin_wait(env.now());
                 // Whatever has gone wrong, the commit will tell.
                 self.flush().await.ok();
-                self.trial.note_flushed(env.now());
+                self.slow_start.on_flushed(env.now(), self.is_throttled());
                 continue;
             }
-            if self.growth.wants_flush() {
-                self.flush().await.ok();
-                self.growth.on_stored();
-                continue;
-            }
-            let (due, bytes) = (self.work.as_ref().map(|work| work.tick.due), self.budget.left_bytes());
+            let due = self.work.as_ref().map(|work| work.tick.due);
             let wake_at = due.unwrap_or(self.idle_commit_at);
             let limit = || {
                 let until_commit = match due {
                     Some(due) => due.saturating_duration_since(env.now()),
                     None => self.options.clock().next_tick(env.wall_clock()).1,
                 };
-                let singly = self.budget.takes_events_singly();
-                BatchLimit { events: if singly { 1 } else { self.batch_size.events(until_commit) }, bytes }
+                BatchLimit {
+                    events: self.batch_size.events(self.slow_start.taken_bytes(), until_commit),
+                    bytes,
+                }
             };
             let events = tokio::select! {
                 biased;
@@ -243,8 +233,7 @@ impl Worker {
             let progress = Arc::<Progress>::default();
             self.batch =
                 Some(Given { progress: progress.clone(), events: events.len(), bytes, given_at: env.now() });
-            self.trial.take(bytes);
-            self.growth.take(bytes);
+            self.slow_start.take(bytes);
             return Ok(Step::Events(Batch::new(events, progress)));
         }
     }
@@ -312,8 +301,8 @@ impl Worker {
         }
         let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
         self.busy += batch.took;
-        self.batch_size.record(batch);
-        self.budget.record(batch, bytes);
+        let taken_bytes = self.slow_start.taken_bytes();
+        self.batch_size.record(batch, taken_bytes - bytes..taken_bytes);
     }
 
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
@@ -325,7 +314,7 @@ impl Worker {
             }
         }
         let Work { tick, transaction, is_incomplete, .. } = self.work.as_mut()?;
-        let is_done = !self.wanted.is_empty() || self.budget.left_bytes() == 0;
+        let is_done = !self.wanted.is_empty() || self.slow_start.wants_commit();
         if (is_done && self.options.mode != CommitMode::Stage)
             || *is_incomplete
             || transaction.as_ref().is_some_and(Transaction::is_over)
@@ -378,9 +367,8 @@ impl Worker {
     fn end_work(&mut self) {
         self.finish_batch();
         self.work = None;
-        self.budget.start_again();
-        self.trial.start_again();
-        self.growth.start_again();
+        self.batch_size.start_again();
+        self.slow_start.start_again();
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
     }
 

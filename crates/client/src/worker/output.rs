@@ -6,7 +6,7 @@
 use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result};
 use anabranch_wire::calls::control::{Begin, Enlisted};
 
-use super::batch_size::Timed;
+use super::batch_size::{Overrun, Timed};
 use super::renewal::Renewal;
 use super::{CommitMode, Owed, Work, Worker};
 use crate::transport::Probe;
@@ -65,33 +65,25 @@ impl Worker {
             return Ok(None);
         }
         self.close_batch()?;
+        let (env, was_full) = (self.source.hosts().env.clone(), self.slow_start.wants_commit());
+        self.slow_start.begin_wait(env.now());
         let (transaction, renewal) = self.prepare().await?;
         // The commit itself may wait for other participants, and one that has hung must still time it out.
-        let outcome = match renewal.during(transaction.flush()).await {
+        let (flushed, flushed_at) = (renewal.during(transaction.flush()).await, env.now());
+        let outcome = match flushed {
             Ok(()) => transaction.commit().await,
             Err(error) => Err(error),
         };
-        if let Err(error) = &outcome
-            && let Some(Timed { events, took }) = self.budget.on_failure(error)
-        {
-            let (plural, timeout) = (if events == 1 { "" } else { "s" }, self.options.transaction_timeout);
-            tracing::error!(
-                "a stage's batch of {events} event{plural} took {took:.1?}, and its transaction, whose timeout is \
-                 {timeout:?}, failed. If one event can take so long, raise transaction_timeout, or the stage may \
-                 never get past it"
-            );
-        }
-        if self.is_throttled() {
-            self.trial.on_throttled();
-        } else if outcome.is_ok() {
-            self.trial.end();
+        if let Err(error) = &outcome {
+            self.take_less_after(error);
         }
         match &outcome {
             Ok(_) => {
                 let position = self.reader.position();
                 self.silent_redos = 0;
-                self.budget.on_commit();
-                self.growth.on_stored();
+                self.batch_size.on_commit(self.slow_start.taken_bytes());
+                self.slow_start.on_flushed(flushed_at, self.is_throttled());
+                self.slow_start.on_commit(was_full);
                 self.owed.retain(|owed| position::is_behind(&position, &owed.read_to));
                 self.committed = self.committed.take().map(|_| position);
                 self.end_work();
@@ -109,6 +101,27 @@ impl Worker {
             }
         }
         outcome.map(Some)
+    }
+
+    /// The worker would otherwise make the same transaction again, and lose it in the same way, for ever.
+    fn take_less_after(&mut self, error: &Error) {
+        // These have nothing to do with its size.
+        if matches!(
+            error,
+            Error::Aborted { reason: AbortReason::MemberReplaced | AbortReason::PositionConflict, .. }
+        ) {
+            return;
+        }
+        self.slow_start.on_loss();
+        if let Some(Overrun { batch: Timed { events, took }, bytes }) = self.batch_size.on_loss() {
+            self.slow_start.commit_at(bytes.start);
+            let (plural, timeout) = (if events == 1 { "" } else { "s" }, self.options.transaction_timeout);
+            tracing::error!(
+                "a stage's batch of {events} event{plural} took {took:.1?}, and its transaction, whose timeout is \
+                 {timeout:?}, failed. If one event can take so long, raise transaction_timeout, or the stage may \
+                 never get past it"
+            );
+        }
     }
 
     /// Aborts the open transaction, and goes back to the committed position. Whatever is written before the next step

@@ -52,16 +52,18 @@ fn a_transactions_appends_are_cut_down_to_the_room_in_the_log() {
 /// Waiting for the store times no transaction out. So an operator aborts each one that has been open for that time.
 #[test]
 fn a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it_in_several() {
-    assert!(copy_a_backlog_slowly(true).iter().all(|&aborts| aborts > 0));
+    copy_a_backlog_slowly(true, SECOND);
+    // Its first window is then more than the store takes in that time.
+    assert!(copy_a_backlog_slowly(true, 3 * SECOND).iter().all(|&aborts| aborts > 0));
 }
 
 #[test]
 fn a_worker_whose_backlog_takes_longer_to_store_than_its_timeout_loses_no_transaction() {
-    assert_eq!(copy_a_backlog_slowly(false), [0, 0]);
+    assert_eq!(copy_a_backlog_slowly(false, SECOND), [0, 0]);
 }
 
 /// Gives how many commits failed, in each mode.
-fn copy_a_backlog_slowly(are_old_transactions_aborted: bool) -> [u32; 2] {
+fn copy_a_backlog_slowly(are_old_transactions_aborted: bool, commit_every: Duration) -> [u32; 2] {
     [CommitMode::Worker, CommitMode::Stage].map(|mode| {
         World::run(0, async |world| {
             let rig = with_a_log_smaller_than_an_append(&world).await;
@@ -69,7 +71,7 @@ fn copy_a_backlog_slowly(are_old_transactions_aborted: bool) -> [u32; 2] {
             let sink = rig.client.create_stream("scored", 1, Default::default()).await.unwrap();
             let write_bytes_per_s = Some(10 * FILLER_BYTES as u64);
             rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
-            let (commit_every, transaction_timeout) = (SECOND, 4 * SECOND);
+            let transaction_timeout = 4 * SECOND;
             let options = WorkerOptions { mode, commit_every, transaction_timeout, ..Default::default() };
             let (client, env, mut failures) = (rig.client.clone(), world.env(), 0);
             let _operator = are_old_transactions_aborted.then(|| {

@@ -117,6 +117,7 @@ fn require_stages_to_catch_up(tempers: [Temper; 3], registry_delay: Duration) {
             "the stages did not catch up: they wrote {written}, and committed {read} of {wanted}"
         );
         assert_eq!(read, wanted);
+        assert!(written < wanted * 5 / 2, "the stages wrote {written} to commit {wanted}");
     });
 }
 
@@ -133,9 +134,8 @@ fn stages_with_short_deadlines_and_lives_catch_up_on_a_small_log() {
     require_stages_to_catch_up(EVERY_TEMPER, Duration::ZERO);
 }
 
-/// What a worker sends at once takes longer to store than its deadline or its life.
+/// Half a megabyte then takes longer to store than many a worker's deadline or life.
 #[test]
-#[should_panic(expected = "the stages did not catch up")] // Known bug 142
 fn stages_with_short_deadlines_and_lives_catch_up_on_a_small_log_though_the_registry_is_slow() {
     require_stages_to_catch_up(EVERY_TEMPER, LATE);
 }
