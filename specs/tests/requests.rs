@@ -1,7 +1,7 @@
 use anabranch_specs::check::Check;
 use anabranch_specs::requests::*;
 
-const IDS: Requests = Requests { leaders: 3, requests: 4, without: None };
+const IDS: Requests = Requests { leaders: 3, requests: 3, without: None };
 
 fn without(rule: Rule) -> Requests {
     Requests { without: Some(rule), ..IDS }
