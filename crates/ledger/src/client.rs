@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Address, BootId, ClusterId, Error, Machine, NodeName, Result};
-use anabranch_platform::{Backoff, Env, Task};
-use anabranch_registry::Registry;
+use anabranch_platform::{Env, Task};
 use anabranch_registry::records::LogServerRecord;
+use anabranch_registry::{Registry, WatchState};
 use anabranch_wire::calls::log_server::Identity;
 use anabranch_wire::links::Links;
 use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
@@ -46,7 +46,7 @@ pub struct LogClient {
     prompt: Arc<Peers>,
     lacks_registry: Arc<AtomicBool>,
     cannot_write: Arc<AtomicBool>,
-    _registry_watches: Arc<[Task; 3]>,
+    _registry_watches: Arc<[Task; 2]>,
 }
 
 impl LogClient {
@@ -86,13 +86,7 @@ impl LogClient {
         let peers = || Arc::new(Peers::of_node(env, peer_settings, &registration));
         let (sender, roster) = watch::channel(Roster::default());
         let lacks_registry = Arc::<AtomicBool>::default();
-        let follow = follow_roster(
-            env.clone(),
-            registry.clone(),
-            sender,
-            settings.rpc_timeout,
-            lacks_registry.clone(),
-        );
+        let follow = follow_roster(registry.clone(), sender, settings.rpc_timeout, lacks_registry.clone());
         let register = register(registry.clone(), node.clone(), boot, registration.clone());
         // While the roster is empty, no server can be called.
         let task = env.spawn(async move {
@@ -110,7 +104,7 @@ impl LogClient {
             cannot_write.clone(),
         ));
         let witnesses = Witnesses::default();
-        let incarnations = env.spawn(witnesses.clone().note_incarnations(env.clone(), registry.clone()));
+        registry.keep_incarnations_known();
         let (bulk, prompt) = (peers(), peers());
         Self {
             env: env.clone(),
@@ -127,7 +121,7 @@ impl LogClient {
             prompt,
             lacks_registry,
             cannot_write,
-            _registry_watches: [task, write_watch, incarnations].into(),
+            _registry_watches: [task, write_watch].into(),
         }
     }
 
@@ -163,7 +157,7 @@ impl LogClient {
 
     /// Fails if the registry lacks something that it has confirmed to a log server that this process has heard from.
     pub async fn require_current_registry(&self) -> Result<()> {
-        self.witnesses.require_current(&self.registry).await
+        self.witnesses.marks.require_still_current(&self.registry).await
     }
 
     /// Where calls to log servers are timed.
@@ -261,38 +255,20 @@ async fn watch_writes(
 }
 
 async fn follow_roster(
-    env: Env,
     registry: Registry,
     roster: watch::Sender<Roster>,
     rpc_timeout: Duration,
     lacks_registry: Arc<AtomicBool>,
 ) {
-    let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
-    let mut allowed = rpc_timeout;
+    let mut servers = registry.follow::<LogServerRecord>();
     loop {
-        let follow = async {
-            let mut listing = pin!(registry.list::<LogServerRecord>());
-            let listing = match env.timeout(allowed, &mut listing).await {
-                Some(listing) => listing,
-                None => {
-                    lacks_registry.store(true, Relaxed);
-                    listing.await
-                }
-            };
-            lacks_registry.store(listing.is_err(), Relaxed);
-            let listing = listing?;
-            let servers =
-                listing.entries.into_iter().map(|(_, stored)| (stored.value.name.clone(), stored.value));
-            let servers = Roster::new(servers.collect());
-            roster.send_if_modified(|known| *std::mem::replace(known, servers.clone()) != *servers);
-            registry.watch::<LogServerRecord>(listing.revision).await
-        };
-        let outcome = follow.await;
         // A watch that has failed may have waited a whole timeout, and the next try need not add another.
-        allowed = if outcome.is_ok() { rpc_timeout } else { rpc_timeout / 4 };
-        match outcome {
-            Ok(()) => backoff.reset(),
-            Err(_) => backoff.wait(&env).await,
+        let allowed = if servers.view().is_read() { rpc_timeout / 4 } else { rpc_timeout };
+        match servers.next_or_outage(allowed).await {
+            WatchState::Reading => {}
+            state => lacks_registry.store(state == WatchState::Failed, Relaxed),
         }
+        let latest = Roster::new(servers.view().values().map(|it| (it.name.clone(), it.clone())).collect());
+        roster.send_if_modified(|known| *std::mem::replace(known, latest.clone()) != *latest);
     }
 }

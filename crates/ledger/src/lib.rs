@@ -16,6 +16,7 @@ mod heads;
 mod log;
 mod lost_disk;
 mod maintenance;
+mod mark_check;
 mod membership;
 mod ownership;
 mod preload;

@@ -72,7 +72,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         let (sent, known) = (client.env.now(), Testimony::known_to(client, &open.members));
         // Without a quorum it may have been fenced unawares.
         let has_quorum = log.progress.borrow().has_quorum;
-        let still_open = has_quorum.then(|| client.witnesses.still_open(open, &log.tenure.lock()));
+        let still_open = has_quorum.then(|| log.tenure.lock().still_open(open));
         let request = GetReplicaStatus { still_open, ..log.survey_request() };
         log.announced_bytes.store(request.snapshot_bytes, Relaxed);
         let answers = client.survey(request, servers, usize::MAX).await;

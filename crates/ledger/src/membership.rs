@@ -43,7 +43,7 @@ impl LogClient {
 
     /// The registry's, as this process last found them. It makes no request.
     pub fn last_incarnations(&self) -> Vec<anabranch_registry::Incarnation> {
-        self.witnesses.incarnations.lock().clone()
+        self.registry.known_incarnations()
     }
 
     /// Whether any such log server takes this process for a member of its own cluster.

@@ -1,7 +1,6 @@
 //! Tells owners whether the cluster can only be read. See [`Salvage`].
 
 use anabranch_model::Result;
-use anabranch_platform::Backoff;
 use anabranch_registry::records::Salvage;
 
 use crate::shared::Shared;
@@ -18,12 +17,7 @@ pub(crate) async fn stop_when_declared(log: &Shared) -> Stopped {
     if log.salvage.is_some() {
         return std::future::pending().await;
     }
-    let (LogClient { env, registry, .. }, mut backoff) = (&log.client, Backoff::default());
-    loop {
-        match registry.list::<Salvage>().await {
-            Ok(listing) if !listing.entries.is_empty() => return Stopped::Superseded(log.epoch),
-            Ok(listing) if registry.watch::<Salvage>(listing.revision).await.is_ok() => backoff.reset(),
-            _ => backoff.wait(env).await,
-        }
-    }
+    let mut declared = log.client.registry.follow::<Salvage>();
+    while declared.next().await.records.is_empty() {}
+    Stopped::Superseded(log.epoch)
 }

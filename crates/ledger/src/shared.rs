@@ -126,10 +126,17 @@ impl Shared {
         ownership: &mut Ownership,
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
-        self.update_if(ownership, || std::future::ready(Ok(())), change).await
+        let LogClient { witnesses, registry, .. } = &self.client;
+        if !witnesses.marks.is_checked(registry) {
+            witnesses.marks.require_current(registry).await?;
+        }
+        ownership.update(change).await?;
+        witnesses.marks.require_still_current(registry).await?;
+        self.record.send_replace(Arc::new(ownership.record().clone()));
+        Ok(())
     }
 
-    /// As [`Shared::update`], with one more `check` both times.
+    /// As [`Shared::update`], for a roll. Both times it reads every mark, and makes one more `check`.
     pub async fn update_if<F: Future<Output = Result<(), Stopped>>>(
         &self,
         ownership: &mut Ownership,
@@ -137,9 +144,9 @@ impl Shared {
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
         let LogClient { witnesses, registry, .. } = &self.client;
-        futures::try_join!(witnesses.require_current(registry).err_into(), check())?;
+        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check())?;
         ownership.update(change).await?;
-        futures::try_join!(witnesses.require_current(registry).err_into(), check())?;
+        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check())?;
         self.record.send_replace(Arc::new(ownership.record().clone()));
         Ok(())
     }

@@ -97,7 +97,7 @@ pub(crate) async fn open_next_ledger(
     // A stale registry would have the log end where an older ledger did.
     let tenure = own.with_answers(&witnesses.answers);
     let ((), mut salvage, ()) = futures::try_join!(
-        client.witnesses.require_current(&client.registry).err_into(),
+        client.witnesses.marks.require_current(&client.registry).err_into(),
         client.find_salvage().err_into(),
         takeover.confirm_ownership(&tenure)
     )?;
@@ -202,7 +202,7 @@ impl Takeover<'_> {
             };
             match answer {
                 Ok(Ok(tail)) => {
-                    self.client.witnesses.note(&server, tail.confirmed);
+                    self.client.witnesses.marks.record(&server, tail.confirmed);
                     recovery_timer.note_answer(&server, env.now());
                     evidence.add(server.clone(), tail);
                 }

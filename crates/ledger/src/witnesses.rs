@@ -1,14 +1,13 @@
 //! Keeps owners from acting on a registry that has gone back in time.
 //!
-//! Every answer to a survey or a fence says what the registry has confirmed to that server. The answers are
-//! remembered, because a server that finds the registry stale exits, and the only ones left may be those that have not
-//! noticed yet.
+//! The first defence is to [compare it with the servers' marks](crate::mark_check). This one is for when no server that
+//! answers has seen the time that is lost.
 //!
 //! A ledger's members may have been down or cut off for all the time that the registry lacks, while the log went on with
 //! others. So a takeover that finds no witness of that time must hear from enough other servers to meet one of those.
 //!
-//! A witness shows that the registry has not been restarted since the ledger was last known to be open, which needs no
-//! clock. A registry can also be set back while it runs, so some server must have kept reading it, too.
+//! A witness shows that the registry is still in an incarnation in which the ledger was known to be open. That needs no
+//! clock, so it holds through an election or an outage of any length.
 //!
 //! A restore also undoes the claim that deposed an owner. So an owner that opens a ledger needs a witness as well.
 
@@ -18,74 +17,44 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{BootId, LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_platform::Env;
+use anabranch_model::{LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result};
+use anabranch_platform::Backoff;
 use anabranch_registry::records::{Ledger, LogServerRecord, Member};
-use anabranch_registry::{Incarnation, Marks, Registry};
-use anabranch_wire::calls::log_server::{
-    CheckIncarnations, ConfirmedMarks, GetReplicaStatus, Recency, ReplicaStatus, StillOpen,
-};
+use anabranch_registry::{Incarnation, Marks};
+use anabranch_wire::calls::log_server::{CheckIncarnations, GetReplicaStatus, ReplicaStatus, StillOpen};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use crate::client::Roster;
 use crate::lost_disk::not_declared_lost;
+use crate::mark_check::MarkCheck;
 use crate::settings::{LEAST_QUORUM, quorum};
 use crate::survey::Answers;
 use crate::{LogClient, Stopped};
 
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Each try asks the registry and every log server, and a wait may last until an operator acts.
+const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A witness is usually confirmed within this, and then no more servers need be asked.
 const WITNESS_HEAD_START: Duration = Duration::from_millis(50);
-const INCARNATIONS_EVERY: Duration = Duration::from_secs(1);
 
 /// What each log server last said. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Witnesses {
-    marks: Arc<Mutex<BTreeMap<NodeName, ConfirmedMarks>>>,
-    recencies: Arc<Mutex<BTreeMap<NodeName, (BootId, Recency)>>>,
-    /// Those that this process last found. With etcd, only it can check them.
-    pub incarnations: Arc<Mutex<Vec<Incarnation>>>,
+    pub marks: MarkCheck,
+    /// With etcd, only that server can check them.
+    incarnations: Arc<Mutex<BTreeMap<NodeName, Vec<Incarnation>>>>,
 }
 
 impl Witnesses {
-    pub fn note(&self, server: &NodeName, confirmed: ConfirmedMarks) {
-        self.marks.lock().insert(server.clone(), confirmed);
-    }
-
     pub fn note_holdings(&self, server: &NodeName, holdings: &ReplicaStatus) {
-        self.note(server, holdings.confirmed);
-        self.recencies.lock().insert(server.clone(), (holdings.identity.boot, holdings.recency.clone()));
+        self.marks.record(server, holdings.confirmed);
+        self.incarnations.lock().insert(server.clone(), holdings.recency.incarnations.clone());
     }
+}
 
-    pub async fn note_incarnations(self, env: Env, registry: Registry) {
-        loop {
-            let present = registry.incarnations().await;
-            if !present.is_empty() {
-                *self.incarnations.lock() = present;
-            }
-            env.sleep(INCARNATIONS_EVERY).await;
-        }
-    }
-
-    pub fn still_open(&self, ledger: &Ledger, tenure: &Testimony) -> StillOpen {
-        let recencies = self.recencies.lock();
-        let heard = ledger.members.iter().filter_map(|member| recencies.get(&member.server));
-        StillOpen {
-            ledger: ledger.number,
-            as_of: heard.map(|(boot, recency)| (*boot, recency.uptime)).collect(),
-            incarnations: distinct(tenure.incarnations.iter()),
-        }
-    }
-
-    /// Fails if the registry lacks something that it has confirmed. Waits for it for as long as it takes.
-    pub async fn require_current(&self, registry: &Registry) -> Result<()> {
-        // What is heard during the read may be later than the read.
-        let heard = self.marks.lock().clone();
-        let marks = Marks::read(registry).await?;
-        heard.iter().try_for_each(|(server, confirmed)| marks.require(server, *confirmed))
-    }
+fn retries() -> Backoff {
+    Backoff::new(RETRY_AFTER.0, RETRY_AFTER.1)
 }
 
 fn distinct<'a>(incarnations: impl Iterator<Item = &'a Incarnation>) -> Vec<Incarnation> {
@@ -105,38 +74,37 @@ pub(crate) struct Testimony {
 impl Testimony {
     /// Those that this process and `members` have found. They count once the log then proves to be still its own.
     pub fn known_to(client: &LogClient, members: &[Member]) -> Self {
-        let incarnations = client.witnesses.incarnations.lock().clone();
+        let incarnations = client.registry.known_incarnations();
         let mut known = Self { incarnations, servers: Vec::new(), roster: client.roster() };
-        let recencies = client.witnesses.recencies.lock();
-        for (server, (_, recency)) in members.iter().filter_map(|it| recencies.get_key_value(&it.server)) {
-            known.add(server, &recency.incarnations);
+        let theirs = client.witnesses.incarnations.lock();
+        for (server, incarnations) in members.iter().filter_map(|it| theirs.get_key_value(&it.server)) {
+            known.add(server, incarnations);
         }
         known
     }
 
-    /// Those that had begun when `ledger` was last known to be open, if some server has kept reading the registry since.
-    fn for_ledger(ledger: &Ledger, answers: &Answers) -> Option<Self> {
-        let read_for = answers.values().map(|it| it.recency.registry_read_for).max()?;
-        let (mut testimony, mut is_recent) = (Self::default(), false);
-        for Member { server, identity } in &ledger.members {
-            let Some(now) = answers.get(server).filter(|now| now.identity == *identity) else { continue };
-            let word = now.recency.still_open.as_ref().filter(|(open, ..)| *open == ledger.number);
-            // The ledger is bound to this boot, so it was open at some time since.
-            let age = word.map_or(now.recency.uptime, |(_, age, _)| *age);
-            is_recent |= age <= read_for.saturating_add(Recency::LONGEST_GAP);
-            testimony.add(server, &now.recency.incarnations_at_boot);
-            testimony.incarnations.extend(word.iter().flat_map(|(.., incarnations)| incarnations));
-        }
-        is_recent.then_some(testimony)
+    /// An owner's word, given these of its tenure.
+    pub fn still_open(&self, ledger: &Ledger) -> StillOpen {
+        StillOpen { ledger: ledger.number, incarnations: distinct(self.incarnations.iter()) }
     }
 
-    /// Those that had begun before enough servers for any log had started, if a `quorum` have kept reading
-    /// the registry ever since they first started.
+    /// Those that had begun when `ledger` was last known to be open, if a member that has not restarted has answered.
+    fn for_ledger(ledger: &Ledger, answers: &Answers) -> Option<Self> {
+        let mut testimony = Self::default();
+        for Member { server, identity } in &ledger.members {
+            let Some(now) = answers.get(server).filter(|now| now.identity == *identity) else { continue };
+            // The ledger is bound to this boot, so it was open at some time since.
+            testimony.add(server, &now.recency.incarnations_at_boot);
+            let word = now.recency.still_open.iter().filter(|word| word.ledger == ledger.number);
+            testimony.incarnations.extend(word.flat_map(|word| &word.incarnations));
+        }
+        (!testimony.servers.is_empty()).then_some(testimony)
+    }
+
+    /// Those that had begun before enough servers for any log had started, if a `quorum` are in
+    /// their first boot.
     fn for_first_start(quorum: usize, answers: &Answers) -> Option<Self> {
-        let has_seen_all = |ReplicaStatus { identity, recency, .. }: &&ReplicaStatus| {
-            identity.is_first_boot()
-                && recency.uptime <= recency.registry_read_for.saturating_add(Recency::LONGEST_GAP)
-        };
+        let has_seen_all = |it: &&ReplicaStatus| it.identity.is_first_boot();
         let mut testimony = Self::default();
         for (server, now) in answers.iter().filter(|(_, it)| it.recency.servers_at_boot < LEAST_QUORUM) {
             testimony.add(server, &now.recency.incarnations_at_boot);
@@ -153,7 +121,7 @@ impl Testimony {
     pub fn with_answers(mut self, answers: &Answers) -> Self {
         for (server, ReplicaStatus { recency, .. }) in answers {
             self.add(server, &recency.incarnations);
-            self.incarnations.extend(recency.still_open.iter().flat_map(|(.., incarnations)| incarnations));
+            self.incarnations.extend(recency.still_open.iter().flat_map(|word| &word.incarnations));
         }
         self
     }
@@ -199,14 +167,14 @@ pub(crate) async fn await_witness(
     };
     let first = survey(needed).await;
     let with_witness = async {
-        let mut answers = first.clone();
+        let (mut answers, mut retries) = (first.clone(), retries());
         loop {
             if let Some(testimony) = testimony(&answers)
                 && testimony.holds(client).await
             {
                 return Heard { answers, has_witness: true };
             }
-            env.sleep(RETRY_AFTER).await;
+            retries.wait(env).await;
             answers = survey(usize::MAX).await;
         }
     };
@@ -243,8 +211,9 @@ pub(crate) async fn confirm_ownership(
         return Ok(());
     }
     let with_witness = async {
+        let mut retries = retries();
         while !tenure().holds(client).await {
-            client.env.sleep(RETRY_AFTER).await;
+            retries.wait(&client.env).await;
         }
     };
     let answers = tokio::select! {
@@ -254,7 +223,7 @@ pub(crate) async fn confirm_ownership(
     };
     match answers.values().map(|holdings| holdings.fence).max().filter(|fence| *fence > epoch) {
         Some(later) => Err(Stopped::Superseded(later)),
-        None => Ok(client.witnesses.require_current(&client.registry).await?),
+        None => Ok(client.witnesses.marks.require_current(&client.registry).await?),
     }
 }
 
@@ -284,7 +253,7 @@ async fn await_enough_servers(
         futures::try_join!(Marks::read(registry), registry.ever_registered::<LogServerRecord>())?;
     // A server that was in its first start may have joined in a time that the registry lacks.
     let mut joining = Vec::from_iter(marks.servers().filter(|it| !registered.contains(it)));
-    let mut has_asked_all = false;
+    let (mut has_asked_all, mut retries) = (false, retries());
     loop {
         let roster = client.roster();
         let named = BTreeSet::from_iter(roster.keys().chain(&joining));
@@ -305,7 +274,7 @@ async fn await_enough_servers(
                 return Ok(heard);
             }
             waiting(awaited);
-            client.env.sleep(RETRY_AFTER).await;
+            retries.wait(&client.env).await;
         }
         heard.extend(client.survey_all(GetReplicaStatus::of(log), usize::MAX).await);
     }

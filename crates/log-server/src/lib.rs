@@ -19,6 +19,7 @@ mod index;
 mod join;
 mod journal;
 mod mark;
+mod mark_total;
 mod marking;
 mod membership;
 mod queue;
@@ -31,6 +32,7 @@ mod server;
 mod settings;
 mod store;
 mod sync_group;
+mod tuning;
 mod writer;
 
 pub use server::{LogServer, run};

@@ -2,70 +2,172 @@
 //!
 //! A mark counts as confirmed only once the registry has then been found current. So a stale registry leaves no trace
 //! on the disk, and the server accepts the right one when that is put back.
+//!
+//! An idle server makes no request, and a busy one only writes its mark. All the marks are read only when the registry
+//! may have gone back: the server's session has changed, as it does with any restore, or the published total has fallen.
 
 use std::convert::Infallible;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anabranch_model::{NodeName, Result};
-use anabranch_registry::{Marks, Registry};
+use anabranch_model::{NodeName, Result, Timestamp};
+use anabranch_platform::Env;
+use anabranch_registry::records::LogServerRecord;
+use anabranch_registry::{MarkTotal, Marks, Registry, Revision, Session, Watched};
 use anabranch_wire::calls::log_server::ConfirmedMarks;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::mark::{MarkFile, Noted, name_taken};
+use crate::mark_total::{Marked, covers, publish_totals};
 use crate::server::Shared;
+use crate::tuning::{ABSENCE, MARK_INTERVAL};
 
-const MARK_INTERVAL: Duration = Duration::from_secs(1);
-
+/// Returns once it has made a last mark, after `stopping` has been notified.
 pub async fn note_marks(
     shared: &Shared,
     registry: &Registry,
     name: &NodeName,
-    mut noted: Noted,
+    noted: Noted,
     stopping: &Notify,
 ) -> Result<()> {
-    let mut due = shared.env.now() + MARK_INTERVAL;
-    loop {
-        let pause = due.saturating_duration_since(shared.env.now());
-        let is_last = tokio::select! {
-            biased;
-            () = stopping.notified() => true,
-            _ = shared.env.timeout(pause, shared.mark_wanted.notified()) => false,
-        };
-        let (durable, has_news) = {
-            let store = &mut shared.state.lock().store;
-            (store.journal.durable(), std::mem::take(&mut store.has_news))
-        };
-        if has_news || durable.0 != noted.mark.position {
-            noted.advance(registry, name, durable).await?;
-        }
-        if is_last {
-            return Ok(());
-        }
-        due = shared.env.now() + MARK_INTERVAL;
-        let marks = require_current_registry(shared, registry, name).await?;
-        if marks.of(name).is_some_and(|mark| mark.identity != noted.mark.identity) {
-            return Err(name_taken(name));
-        }
-        let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
-        marks.require(name, confirmed)?;
-        {
-            let state = &mut *shared.state.lock();
-            state.contacts.note_registry_read();
-            if confirmed.own != shared.confirmed.borrow().own && !state.contacts.is_just_back() {
-                state.lasting_mark = confirmed.own;
-            }
-        }
-        shared.confirmed.send_if_modified(|known| std::mem::replace(known, confirmed) != confirmed);
+    let (marked, marks) = watch::channel(Marked::default());
+    let mut marker = Marker {
+        shared,
+        registry,
+        name,
+        first_mark: noted.revision,
+        noted,
+        marked,
+        totals: registry.follow_one(MarkTotal::KEY),
+        published: 0,
+        servers: registry.follow(),
+        checked_in: None,
+        last_contact: Moment::now(&shared.env),
+        back_at: None,
+    };
+    tokio::select! {
+        biased;
+        outcome = marker.run(stopping) => outcome,
+        Err(error) = publish_totals(&shared.env, registry, name, marks) => Err(error),
     }
 }
 
-/// The logs' owners quote these, so that a takeover can tell whether the registry has been restarted since.
-pub async fn note_incarnations(shared: &Shared, registry: &Registry) -> Infallible {
-    loop {
-        shared.env.sleep(MARK_INTERVAL).await;
-        let incarnations = registry.incarnations().await;
-        shared.state.lock().contacts.note_incarnations(incarnations);
+struct Marker<'a> {
+    shared: &'a Shared,
+    registry: &'a Registry,
+    name: &'a NodeName,
+    noted: Noted,
+    first_mark: Revision,
+    marked: watch::Sender<Marked>,
+    totals: Watched<MarkTotal>,
+    /// The total that the watch last showed.
+    published: u64,
+    servers: Watched<LogServerRecord>,
+    /// The session in which the registry was last found current.
+    checked_in: Option<Session>,
+    last_contact: Moment,
+    /// When the server last got the registry back after an [`ABSENCE`].
+    back_at: Option<Moment>,
+}
+
+impl Marker<'_> {
+    async fn run(&mut self, stopping: &Notify) -> Result<()> {
+        let Shared { env, mark_wanted, .. } = self.shared;
+        let (mut due, mut is_idle) = (env.now() + MARK_INTERVAL, false);
+        loop {
+            let (may_mark, is_last) = tokio::select! {
+                biased;
+                () = stopping.notified() => (true, true),
+                _ = env.timeout(due.saturating_duration_since(env.now()), mark_wanted.notified()) => (true, false),
+                // A busy server takes the total with its next mark, and so writes its disk once for both.
+                () = async { drop(self.totals.next().await) }, if is_idle => (false, false),
+            };
+            let (seen, has_fallen) = self.take_published_total();
+            let marked = if may_mark { self.mark_any_news().await? } else { None };
+            if is_last {
+                return Ok(());
+            }
+            if may_mark {
+                (due, is_idle) = (env.now() + MARK_INTERVAL, marked.is_none());
+            }
+            // The total was seen before the mark was sent, so it cannot include that.
+            let mut total = seen + u64::from(marked.is_some());
+            if has_fallen || self.is_name_contested() || !self.registry.is_in_session(self.checked_in) {
+                total = self.check_all_marks(total).await?;
+            }
+            self.confirm(ConfirmedMarks { own: self.noted.mark.number, total });
+            marked.into_iter().for_each(|marked| _ = self.marked.send_replace(marked));
+        }
+    }
+
+    /// Gives the highest total that the server knows of, and whether the published one has fallen.
+    fn take_published_total(&mut self) -> (u64, bool) {
+        let view = self.totals.view();
+        // The server has read the marks themselves since any earlier one.
+        let published =
+            view.only().filter(|it| covers(Some(it), self.first_mark)).map_or(0, |it| it.value.total);
+        let has_fallen = published < std::mem::replace(&mut self.published, published);
+        (published.max(self.shared.confirmed.borrow().total), has_fallen)
+    }
+
+    async fn mark_any_news(&mut self) -> Result<Option<Marked>> {
+        let (durable, has_news) = {
+            let store = &mut self.shared.state.lock().store;
+            (store.journal.durable(), std::mem::take(&mut store.has_news))
+        };
+        if !has_news && durable.0 == self.noted.mark.position {
+            return Ok(None);
+        }
+        let began = self.shared.env.now();
+        self.noted.advance(self.registry, self.name, durable).await?;
+        let took = (self.shared.env.now() - began).min(ABSENCE);
+        Ok(Some(Marked { revision: self.noted.revision, took }))
+    }
+
+    fn is_name_contested(&self) -> bool {
+        self.servers.view().get(self.name).is_some_and(|it| it.value.identity != self.noted.mark.identity)
+    }
+
+    /// Fails unless the registry has this server's marks, and `total` in all. Gives how many it has.
+    async fn check_all_marks(&mut self, total: u64) -> Result<u64> {
+        let (session, own) = (self.registry.session(), self.shared.confirmed.borrow().own);
+        let marks = Marks::read(self.registry).await?;
+        marks.require(self.name, ConfirmedMarks { own, total })?;
+        if marks.of(self.name).is_some_and(|mark| mark.identity != self.noted.mark.identity) {
+            return Err(name_taken(self.name));
+        }
+        marks.require(self.name, ConfirmedMarks { own: self.noted.mark.number, total })?;
+        let now = Moment::now(&self.shared.env);
+        if now.since(self.last_contact) > ABSENCE {
+            self.back_at = Some(now);
+        }
+        (self.checked_in, self.last_contact) = (session, now);
+        Ok(marks.total())
+    }
+
+    fn confirm(&mut self, confirmed: ConfirmedMarks) {
+        let (before, now) = (*self.shared.confirmed.borrow(), Moment::now(&self.shared.env));
+        if confirmed.own != before.own && self.back_at.is_none_or(|back| now.since(back) >= ABSENCE) {
+            self.shared.state.lock().lasting_mark = confirmed.own;
+        }
+        if confirmed != before {
+            self.last_contact = now;
+            self.shared.confirmed.send_replace(confirmed);
+        }
+    }
+}
+
+/// By both clocks, since the monotonic one stands still while a machine is suspended.
+#[derive(Clone, Copy)]
+struct Moment(Instant, Timestamp);
+
+impl Moment {
+    fn now(env: &Env) -> Self {
+        Self(env.now(), env.wall_clock())
+    }
+
+    fn since(self, earlier: Self) -> Duration {
+        (self.0 - earlier.0).max(self.1.since(earlier.1))
     }
 }
 

@@ -22,7 +22,7 @@ use crate::compaction::compact_files;
 use crate::continuity::ContinuityMemory;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
-use crate::marking::{note_incarnations, note_marks, remember_marks, require_current_registry};
+use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
 use crate::recency::Contacts;
@@ -81,7 +81,7 @@ impl LogServer {
             state: Mutex::new(State {
                 store,
                 sync_group: SyncGroup::default(),
-                contacts: Contacts::new(env, noted.mark.identity.boot, at_boot),
+                contacts: Contacts::new(&registry, at_boot),
                 lasting_mark: earlier_mark,
                 stored_mark: earlier_mark,
                 queue: Queue::default(),
@@ -135,7 +135,6 @@ impl LogServer {
             Err(error) = &mut marks => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
-            never = note_incarnations(&shared, &registry) => match never {},
             never = compact_files(&shared) => match never {},
         };
         // A failing disk is the likeliest to spoil its last batch, and only a mark tells that from a torn write.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::Latencies;
@@ -31,6 +32,7 @@ type Examiner = Box<dyn Fn() -> Option<HealthReport> + Send>;
 pub struct Metrics {
     counts: Mutex<BTreeMap<&'static str, u64>>,
     timings: [Mutex<Latencies>; Timing::Sync as usize + 1],
+    registry_requests: AtomicU64,
     examiner: Mutex<Option<Examiner>>,
 }
 
@@ -41,6 +43,14 @@ impl Metrics {
 
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         self.counts.lock().clone()
+    }
+
+    pub fn count_registry_request(&self) {
+        self.registry_requests.fetch_add(1, Relaxed);
+    }
+
+    pub fn registry_requests(&self) -> u64 {
+        self.registry_requests.load(Relaxed)
     }
 
     pub fn time(&self, timing: Timing, took: Duration) {

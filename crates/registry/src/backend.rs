@@ -1,13 +1,27 @@
 //! What a store must offer to serve as the registry.
 
 use anabranch_model::{Error, Result};
-use anabranch_wire::calls::registry::{Incarnation, Listing, Revision, Swap, Versioned};
+use anabranch_wire::calls::registry::{Incarnation, Listing, RegistryHealth, Revision, Swap, Versioned};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
 /// Well within what etcd takes in one request.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
+
+/// Names the connection that a process's requests take. If it is the same at two moments, all the requests between them were
+/// answered over one unbroken connection, and so by a registry that was not restarted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session(pub(crate) u64);
+
+/// News of the keys under a prefix. After it, their follower has every write up to the listing's revision.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Update {
+    /// It has all the keys, and replaces what came before. Otherwise it has those that were written since.
+    pub is_whole: bool,
+    pub listing: Listing<Bytes>,
+}
 
 /// Every operation is linearizable, and fails within a few seconds if the store cannot answer.
 #[async_trait]
@@ -32,12 +46,65 @@ pub trait Backend: Send + Sync + 'static {
     /// Waits until a key under `prefix` has been written or deleted later than `since`. It may return early.
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()>;
 
+    /// Gives the keys under `prefix`, and then their changes. It ends with an error when it may have missed one, as it
+    /// may if the store was restored.
+    fn follow<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<Update>> {
+        let session = self.session();
+        let next = move |seen: Option<Revision>| async move {
+            if let Some(since) = seen {
+                require_session(session, self.session())?;
+                self.watch(prefix, since).await?;
+                let listing = self.list_changes(prefix, since).await?;
+                require_session(session, self.session())?;
+                // A change that shows no key was a deletion.
+                if !listing.entries.is_empty() {
+                    return Ok(Update { is_whole: false, listing });
+                }
+            }
+            Ok(Update { is_whole: true, listing: self.list(prefix).await? })
+        };
+        let step = move |seen| async move {
+            let update: Update = next(seen).await?;
+            let seen = Some(update.listing.revision);
+            Ok(Some((update, seen)))
+        };
+        stream::try_unfold(None, step).boxed()
+    }
+
+    /// `None` if it cannot tell. Callers then check what they depend on again and again.
+    fn session(&self) -> Option<Session> {
+        None
+    }
+
+    /// Each value under `prefix`, with a number that every write of its key raises by one, whoever makes it.
+    /// The numbers can be compared within one incarnation.
+    async fn count_writes(&self, _prefix: &str) -> Result<Vec<(Bytes, u64)>> {
+        Ok(Vec::new())
+    }
+
+    /// What the store's answers have shown so far. It asks nothing.
+    fn health(&self) -> RegistryHealth {
+        RegistryHealth::default()
+    }
+
+    /// Incarnations that are known to have begun, without asking. They may have ended too.
+    fn begun_incarnations(&self) -> Vec<Incarnation> {
+        Vec::new()
+    }
+
     /// Asks the store for its present incarnations, and gives each as it is learnt. It gives none if it cannot tell.
     ///
     /// If two calls give the same one, in any processes, the store has not been restarted between them.
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         Box::pin(stream::empty())
     }
+}
+
+fn require_session(began: Option<Session>, now: Option<Session>) -> Result<()> {
+    if began != now {
+        return Err(Error::Unavailable("the connection to the registry has been replaced".into()));
+    }
+    Ok(())
 }
 
 pub(crate) fn check_size(value: Option<&Bytes>) -> Result<()> {

@@ -25,11 +25,12 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 
 use crate::records::Boots;
-use crate::{Listing, Registry, Revision, Swap, Versioned};
+use crate::tuning::REWATCH_PAUSE;
+use crate::{Listing, Registry, Revision, Swap, Versioned, WatchState};
 
 /// A process that has been replaced may still own a log, until that is taken over.
 const KEPT_BOOTS: usize = 8;
-/// The list is read this often even if it stays the same, since a later revision tells more callers apart.
+/// A copy's nodes call again and again. So once a node has refused one, unknown callers make it read the list only this often.
 const READ_INTERVAL: Duration = Duration::from_secs(5);
 /// A registry that takes longer over a read counts as out of reach.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
@@ -61,7 +62,6 @@ impl Registry {
 /// Every boot that a node has seen in its registry.
 pub struct KnownBoots {
     shared: Arc<Shared>,
-    has_refused: AtomicBool,
     _following: Task,
 }
 
@@ -70,13 +70,15 @@ struct Shared {
     view: watch::Sender<View>,
     reads_begun: AtomicU64,
     read_wanted: Notify,
+    has_refused: AtomicBool,
 }
 
 #[derive(Default)]
 struct View {
     boots: BTreeSet<BootId>,
-    /// The number of the last read that succeeded, and the registry's revision then.
+    /// The number of the last read that succeeded.
     read: u64,
+    /// It has every boot that was listed by this revision.
     revision: Revision,
     lacks_registry: bool,
 }
@@ -96,18 +98,20 @@ impl KnownBoots {
             view: watch::Sender::default(),
             reads_begun: AtomicU64::new(0),
             read_wanted: Notify::new(),
+            has_refused: AtomicBool::new(false),
         });
         let (following, registry) = (shared.clone(), registry.clone());
-        let task = env.spawn(async move { match following.follow(&registry).await {} });
-        Arc::new(Self { shared, has_refused: AtomicBool::new(false), _following: task })
+        let task = env.spawn(async move {
+            match futures::join!(following.follow(&registry), following.read_when_wanted(&registry)).0 {}
+        });
+        Arc::new(Self { shared, _following: task })
     }
 
     /// Whether the caller is listed. Gives `None` if this node has not seen it, and cannot read the list.
     async fn look_up(&self, caller: Registration) -> Option<bool> {
         let Shared { view, reads_begun, read_wanted, .. } = &*self.shared;
         let reads_begun = reads_begun.load(SeqCst);
-        // A copy's nodes call again and again, and must not load the registry. The watch brings any new boot.
-        if view.borrow().lists(caller, reads_begun).is_none() && !self.has_refused.load(SeqCst) {
+        if view.borrow().lists(caller, reads_begun).is_none() {
             read_wanted.notify_one();
         }
         let settled = |view: &View| {
@@ -151,7 +155,7 @@ impl KnownBoots {
 
     fn note_refusal(&self) {
         self.shared.env.count("caller_of_a_copy_refused");
-        if !self.has_refused.swap(true, SeqCst) {
+        if !self.shared.has_refused.swap(true, SeqCst) {
             tracing::warn!(
                 "refusing a node that is not in the registry; a copy of this cluster may be running"
             );
@@ -168,25 +172,35 @@ impl Membership for KnownBoots {
 
 impl Shared {
     async fn follow(&self, registry: &Registry) -> Infallible {
-        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+        let mut listed = registry.follow::<Boots>();
         loop {
-            let follow = async {
-                let revision = self.read(registry).await?;
-                tokio::select! {
-                    biased;
-                    () = self.read_wanted.notified() => Ok(()),
-                    () = self.env.sleep(READ_INTERVAL) => Ok(()),
-                    changed = registry.watch::<Boots>(revision) => changed,
+            let lacks_registry = listed.next_or_outage(READ_PATIENCE).await == WatchState::Failed;
+            let listed = listed.view();
+            self.view.send_modify(|view| {
+                view.boots.extend(listed.values().flat_map(|boots| &boots.0));
+                view.revision = listed.revision;
+                if lacks_registry || listed.state == WatchState::Watching {
+                    view.lacks_registry = lacks_registry;
                 }
-            };
-            match follow.await {
-                Ok(()) => backoff.reset(),
-                Err(_) => backoff.wait(&self.env).await,
+            });
+        }
+    }
+
+    /// The watch may lag, so a caller that it has not brought is looked for by a read.
+    async fn read_when_wanted(&self, registry: &Registry) -> Infallible {
+        loop {
+            self.read_wanted.notified().await;
+            let mut backoff = Backoff::new(REWATCH_PAUSE.0, REWATCH_PAUSE.1);
+            while self.read(registry).await.is_err() {
+                backoff.wait(&self.env).await;
+            }
+            if self.has_refused.load(SeqCst) {
+                self.env.sleep(READ_INTERVAL).await;
             }
         }
     }
 
-    async fn read(&self, registry: &Registry) -> Result<Revision> {
+    async fn read(&self, registry: &Registry) -> Result<()> {
         let read = self.reads_begun.fetch_add(1, SeqCst) + 1;
         let note_lack = || self.view.send_modify(|view| view.lacks_registry = true);
         let mut listing = pin!(registry.list::<Boots>());
@@ -202,6 +216,6 @@ impl Shared {
             view.boots.extend(entries.into_iter().flat_map(|(_, stored)| stored.value.0));
             (view.read, view.revision, view.lacks_registry) = (read, revision, false);
         });
-        Ok(revision)
+        Ok(())
     }
 }

@@ -24,6 +24,9 @@ fn formats_have_not_changed_without_their_versions() {
     add::<ObjectManifest>(&mut records);
     add::<LogServerRecord>(&mut records);
     add::<JournalMark>(&mut records);
+    add::<crate::MarkTotal>(&mut records);
+    add::<crate::continuity::ContinuityNonce>(&mut records);
+    add::<crate::continuity::DeletionClaim>(&mut records);
     add::<LostDisk>(&mut records);
     add::<WriteProbe>(&mut records);
     add::<Heartbeat>(&mut records);

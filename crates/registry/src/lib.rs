@@ -9,6 +9,8 @@ pub mod embedded;
 mod etcd;
 #[cfg(test)]
 mod fingerprint;
+mod health;
+mod incarnations;
 mod location;
 mod marks;
 mod migration;
@@ -16,12 +18,17 @@ mod quotas;
 pub mod records;
 mod registry;
 mod tokens;
+mod tuning;
+mod watched;
 
-pub use anabranch_wire::calls::registry::{Incarnation, Listing, Revision, Swap, Versioned};
-pub use backend::{Backend, MAX_VALUE_BYTES};
+pub use anabranch_wire::calls::registry::{
+    Incarnation, Listing, RegistryFault, RegistryFaultKind, RegistryHealth, Revision, Swap, Versioned,
+};
+pub use backend::{Backend, MAX_VALUE_BYTES, Session, Update};
 pub use boots::KnownBoots;
 pub use location::Location;
-pub use marks::Marks;
+pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;
 pub use registry::{Record, Registry};
 pub use tokens::{Gossip, Tokens};
+pub use watched::{View, WatchState, Watched};

@@ -2,24 +2,49 @@
 //!
 //! Each log server numbers its [`JournalMark`]s, and none is ever deleted. So a server's number never falls in a sound
 //! registry, and neither does the sum of them all. A busy server is a witness by its own number. An idle one writes
-//! nothing, and is a witness by the sum that it last saw.
+//! nothing, and is a witness by the sum that it last saw, which a busy one publishes as the [`MarkTotal`].
 
 use std::collections::BTreeMap;
 
 use anabranch_model::{NodeName, Result};
 use anabranch_wire::calls::log_server::ConfirmedMarks;
+use serde::{Deserialize, Serialize};
 
-use crate::Registry;
 use crate::records::{JournalMark, stale_registry};
+use crate::{Listing, Record, Registry, Revision};
+
+/// The sum of all marks' numbers. One server reads them all and writes this, so that the others need only watch it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarkTotal {
+    pub total: u64,
+    /// When the marks were read.
+    pub as_of: Revision,
+    pub publisher: NodeName,
+}
+
+impl MarkTotal {
+    pub const KEY: &str = "total";
+}
+
+impl Record for MarkTotal {
+    const FOLDER: &str = "mark-total/";
+    type Key = str;
+}
 
 /// Every log server's mark, as the registry had them at one moment.
-pub struct Marks(BTreeMap<String, JournalMark>);
+#[derive(Clone)]
+pub struct Marks(BTreeMap<String, JournalMark>, Revision);
 
 impl Marks {
     /// Waits for the registry for as long as it takes.
     pub async fn read(registry: &Registry) -> Result<Self> {
-        let entries = registry.list_patiently::<JournalMark>().await?.entries;
-        Ok(Self(entries.into_iter().map(|(server, mark)| (server, mark.value)).collect()))
+        let Listing { entries, revision } = registry.list_patiently::<JournalMark>().await?;
+        Ok(Self(entries.into_iter().map(|(server, mark)| (server, mark.value)).collect(), revision))
+    }
+
+    /// When they were read.
+    pub fn revision(&self) -> Revision {
+        self.1
     }
 
     pub fn of(&self, server: &NodeName) -> Option<JournalMark> {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use anabranch_model::{Error, QuotaTable, Result};
-use anabranch_platform::{Backoff, Env, Task};
+use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::tokens::{SetQuotas, StoredQuotas};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Record, Registry, Revision, Swap};
+use crate::{Record, Registry, Revision, Swap, Watched};
 
 const KEY: &str = "table";
 const REMEMBERED_CHANGES: usize = 256;
@@ -35,7 +35,7 @@ pub struct QuotaStore {
 impl QuotaStore {
     pub fn follow(env: &Env, registry: Registry) -> Self {
         let (sender, table) = watch::channel(Arc::default());
-        Self { _following: env.spawn(follow(env.clone(), registry.clone(), sender)), registry, table }
+        Self { _following: env.spawn(follow(registry.follow_one(KEY), sender)), registry, table }
     }
 
     /// As last heard from the registry.
@@ -72,19 +72,9 @@ impl QuotaStore {
     }
 }
 
-async fn follow(env: Env, registry: Registry, table: watch::Sender<Arc<QuotaTable>>) {
-    let mut backoff = Backoff::default();
+async fn follow(mut record: Watched<QuotaRecord>, table: watch::Sender<Arc<QuotaTable>>) {
     loop {
-        let follow = async {
-            let mut listing = registry.list::<QuotaRecord>().await?;
-            table.send_replace(Arc::new(
-                listing.entries.pop().map(|(_, it)| it.value.table).unwrap_or_default(),
-            ));
-            registry.watch::<QuotaRecord>(listing.revision).await
-        };
-        match follow.await {
-            Ok(()) => backoff.reset(),
-            Err(_) => backoff.wait(&env).await,
-        }
+        let latest = record.next().await.only().map(|it| it.value.table.clone());
+        table.send_replace(Arc::new(latest.unwrap_or_default()));
     }
 }

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use anabranch_model::formats::{REGISTRY, STORED};
 use anabranch_model::{ClusterId, NodeName, Result, codec};
@@ -13,18 +11,18 @@ use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::health::PROBE_PADDING;
 use anabranch_wire::rpc::OwnRegistration;
 use bytes::Bytes;
-use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::health::HealthChecks;
+use crate::incarnations::KnownIncarnations;
 use crate::records::{Cluster, Drainable, WriteProbe};
 use crate::tokens::Following;
-use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned, migration};
+use crate::watched::Watches;
+use crate::{Backend, Listing, Revision, Session, Swap, Versioned, migration};
 
 /// Takes the place of a deleted record. No record is empty, since each begins with its version.
 const TOMBSTONE: Bytes = Bytes::new();
-/// How long after the first of a store's members has answered the others are waited for.
-const STRAGGLERS_WAIT: Duration = Duration::from_millis(100);
 
 /// A kind of value, kept under `FOLDER` by its key.
 pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -34,8 +32,11 @@ pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 #[derive(Clone)]
 pub struct Registry {
-    env: Env,
-    backend: Arc<dyn Backend>,
+    pub(crate) env: Env,
+    pub(crate) backend: Arc<dyn Backend>,
+    pub(crate) watches: Arc<Watches>,
+    pub(crate) incarnations: Arc<KnownIncarnations>,
+    pub(crate) health_checks: Arc<HealthChecks>,
     /// See [`Tokens`](crate::Tokens).
     pub(crate) tokens: Arc<Mutex<Weak<Following>>>,
     /// The first boot that this process has registered.
@@ -48,6 +49,9 @@ impl Registry {
         Self {
             env: env.clone(),
             backend,
+            watches: Arc::default(),
+            incarnations: Arc::default(),
+            health_checks: Arc::default(),
             tokens: Arc::default(),
             own: Arc::default(),
             has_unanswered_write: Arc::default(),
@@ -98,18 +102,14 @@ impl Registry {
         listing.entries.iter().map(|(key, _)| key[R::FOLDER.len()..].parse()).collect()
     }
 
-    /// See [`Backend::incarnations`]. There are none if the registry does not answer.
-    pub async fn incarnations(&self) -> Vec<Incarnation> {
-        let mut answers = self.backend.incarnations();
-        let Some(first) = answers.next().await else { return Vec::new() };
-        let mut all: Vec<_> = answers.take_until(self.env.sleep(STRAGGLERS_WAIT)).collect().await;
-        all.push(first);
-        all
+    /// See [`Session`]. It asks nothing, and changes within seconds of a restart if the process follows any record.
+    pub fn session(&self) -> Option<Session> {
+        self.backend.session()
     }
 
-    /// Whether the registry shows that it has not been restarted since it gave one of these.
-    pub async fn is_still_in_any(&self, incarnations: &[Incarnation]) -> bool {
-        self.backend.incarnations().any(|present| ready(incarnations.contains(&present))).await
+    /// Whether the process has certainly been in one session since it was given this one.
+    pub fn is_in_session(&self, session: Option<Session>) -> bool {
+        session.is_some() && session == self.session()
     }
 
     /// Compares and sets, trying for as long as it takes to learn the outcome.
@@ -234,11 +234,11 @@ fn is_record(stored: &Versioned<Bytes>) -> bool {
     stored.value != TOMBSTONE
 }
 
-fn path<R: Record>(key: &R::Key) -> String {
+pub(crate) fn path<R: Record>(key: &R::Key) -> String {
     format!("{}{key}", R::FOLDER)
 }
 
-fn decode_all<R: Record>(Listing { entries, revision }: Listing<Bytes>) -> Result<Listing<R>> {
+pub(crate) fn decode_all<R: Record>(Listing { entries, revision }: Listing<Bytes>) -> Result<Listing<R>> {
     let entries = entries.into_iter().filter(|(_, value)| is_record(value));
     let entries = entries.map(|(key, value)| Ok((key[R::FOLDER.len()..].into(), decode(value)?)));
     Ok(Listing { entries: entries.collect::<Result<_>>()?, revision })

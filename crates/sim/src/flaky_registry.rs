@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::Env;
-use anabranch_registry::{Backend, Incarnation, Listing, Location, Registry, Revision, Swap, Versioned};
+use anabranch_registry::{
+    Backend, Incarnation, Listing, Location, Registry, Revision, Session, Swap, Versioned,
+};
 use anabranch_world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -27,6 +29,15 @@ pub struct FlakyRegistry {
     /// The process that takes this way, and those whose writes are all lost.
     user: Option<String>,
     readers_only: Arc<Mutex<BTreeSet<String>>>,
+    traffic: Arc<Mutex<RegistryTraffic>>,
+}
+
+/// What all of a cluster's processes have asked of the registry.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RegistryTraffic {
+    pub requests: u64,
+    /// In the replies.
+    pub records: u64,
 }
 
 impl FlakyRegistry {
@@ -39,7 +50,12 @@ impl FlakyRegistry {
             astray_percent: Arc::default(),
             user: None,
             readers_only: Arc::default(),
+            traffic: Arc::default(),
         }
+    }
+
+    pub fn take_traffic(&self) -> RegistryTraffic {
+        std::mem::take(&mut self.traffic.lock())
     }
 
     pub fn for_process(&self, name: &str) -> Self {
@@ -75,18 +91,38 @@ struct Path {
     flaky: FlakyRegistry,
 }
 
+impl Path {
+    async fn counted<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+        records: fn(&T) -> usize,
+    ) -> Result<T> {
+        self.flaky.traffic.lock().requests += 1;
+        request.await.inspect(|reply| self.flaky.traffic.lock().records += records(reply) as u64)
+    }
+}
+
 #[async_trait]
 impl Backend for Path {
     async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
-        self.real.get(key).await
+        self.counted(self.real.get(key), |found| found.iter().len()).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
-        self.real.list(prefix).await
+        self.counted(self.real.list(prefix), |listing| listing.entries.len()).await
+    }
+
+    async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
+        self.counted(self.real.list_changes(prefix, since), |listing| listing.entries.len()).await
+    }
+
+    async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
+        self.counted(self.real.count_writes(prefix), Vec::len).await
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
         let FlakyRegistry { world, sound_path, astray_percent, user, readers_only, .. } = &self.flaky;
+        self.flaky.traffic.lock().requests += 1;
         if user.as_ref().is_some_and(|it| readers_only.lock().contains(it)) {
             self.env.sleep(LONGEST_DELAY).await;
             return Err(Error::Interrupted("the registry did not answer a write".into()));
@@ -121,10 +157,15 @@ impl Backend for Path {
     }
 
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
-        self.real.watch(prefix, since).await
+        self.counted(self.real.watch(prefix, since), |()| 0).await
+    }
+
+    fn session(&self) -> Option<Session> {
+        self.real.session()
     }
 
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        self.flaky.traffic.lock().requests += 1;
         self.real.incarnations()
     }
 }

@@ -20,6 +20,7 @@ pub use chance::Chance;
 pub use cluster::{Cluster, Shape};
 pub use credential::Credential;
 pub use faults::Storm;
+pub use flaky_registry::RegistryTraffic;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 

@@ -90,6 +90,7 @@ mod tests {
         let status = Status {
             verdict_on_predecessor: None,
             leader_lacks_registry: false,
+            registry: Default::default(),
             read_only: None,
             leader,
             hosts,

@@ -24,6 +24,7 @@ pub fn run(client: &ClientArgs) -> Result<()> {
         let warning = status.read_only.as_ref().map_or_else(String::new, |evidence| {
             format!("READ-ONLY: {evidence}. See \"Salvaging a cluster\" in the runbook.\n")
         });
+        let warning = warning + &registry(&status);
         let summary = format!("{warning}{leader} leads{why}. Open transactions: {open}\n{}", merges(&status));
         output.show(
             &status,
@@ -46,6 +47,13 @@ fn no_leader_advice() -> String {
          that is gone for good, run `{}`",
         LostDisk::COMMAND
     )
+}
+
+fn registry(Status { registry, .. }: &Status) -> String {
+    let whole = registry.fault.iter().map(|fault| format!("REGISTRY: it {fault}\n"));
+    whole
+        .chain(registry.members.iter().map(|(at, fault)| format!("REGISTRY: etcd at {at} {fault}\n")))
+        .collect()
 }
 
 fn merges(status: &Status) -> String {

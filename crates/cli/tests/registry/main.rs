@@ -2,6 +2,10 @@
 
 mod conformance;
 mod deployment;
+mod etcd_errors;
 mod etcd_faults;
 mod incarnations;
+mod load;
+mod lone_etcd;
 mod race;
+mod strays;

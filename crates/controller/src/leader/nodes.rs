@@ -167,6 +167,8 @@ impl Leader {
                 });
             }
             pending.extend(context.logs.census(None).await?);
+            let fault = context.registry.check_health().await.fault;
+            pending.extend(fault.map(|fault| format!("the registry, which {fault}")));
             Ok(pending)
         };
         self.context.env.spawn(survey.map(|pending| responder.finish(pending))).detach();

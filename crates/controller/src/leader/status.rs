@@ -27,6 +27,8 @@ impl Leader {
         let sick = self.state().placement.sick.clone();
         let read_only = self.salvage.as_ref().map(|salvage| salvage.evidence.clone());
         let status = async move {
+            let registry = context.registry.clone();
+            let health = context.env.spawn(async move { registry.check_health().await });
             let mut log_servers: Vec<_> = survey_log_servers(&context).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
             let mut hosts = list_hosts(&context, observations).await?;
@@ -36,6 +38,7 @@ impl Leader {
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
                 logs: list_logs(&context).await?,
+                registry: health.await,
                 commits: context.env.metrics().latencies(Timing::Commit),
                 merges: context.env.metrics().latencies(Timing::Merge),
                 merge_delay,

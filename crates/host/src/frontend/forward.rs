@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId};
-use anabranch_platform::{Backoff, Env};
+use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_wire::calls::control::GetMap;
@@ -51,18 +51,11 @@ impl Forwarder {
         own_address: &Address,
         settings: PeerSettings,
     ) -> Infallible {
-        let mut backoff = Backoff::default();
+        let mut log = registry.follow_one::<LogRecord>(&LogId::Controller);
         loop {
-            let follow = async {
-                let found = registry.get::<LogRecord>(&LogId::Controller).await?;
-                let found = found.ok_or(Error::NotLeader)?;
-                let Owner { epoch, address, boot, .. } = found.value.owner;
+            let owner = log.next().await.only().map(|found| found.value.owner.clone());
+            if let Some(Owner { epoch, address, boot, .. }) = owner.filter(|_| log.view().is_current()) {
                 self.set_leader(env, epoch, (address != *own_address).then_some((address, boot)), settings);
-                registry.watch_one::<LogRecord>(&LogId::Controller, found.revision).await
-            };
-            match follow.await {
-                Ok(()) => backoff.reset(),
-                Err(_) => backoff.wait(env).await,
             }
         }
     }

@@ -17,6 +17,10 @@ use crate::page::Lookout;
 use exposition::Exposition;
 
 const READY: Metric = Metric::new("ready", "1 if the node can do its job, as /readyz says");
+const REGISTRY_REQUESTS: Metric = Metric::new(
+    "registry_requests_total",
+    "Requests sent to the registry, with retries, keep-alives and new watches",
+);
 const OCCURRENCES: Metric =
     Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
 
@@ -92,7 +96,10 @@ async fn metrics(State(Monitor { env, lookout }): State<Monitor>) -> impl IntoRe
     let (health_report, mut counts) = (env.metrics().examine(), env.metrics().counts());
     let leads = health_report.readings.iter().any(|it| it.metric == Metric::LEADING && it.value == 1);
     let mut exposition = Exposition::default();
-    exposition.extend([READY.is(health_report.obstacles.is_empty())]);
+    exposition.extend([
+        READY.is(health_report.obstacles.is_empty()),
+        REGISTRY_REQUESTS.is(env.metrics().registry_requests()),
+    ]);
     exposition.extend(health_report.readings);
     ALARMING.into_iter().for_each(|event| *counts.entry(event).or_default() += 0);
     exposition.extend(counts.into_iter().map(|(event, count)| OCCURRENCES.is(count).of("what", event)));

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::registry::{CompareAndSet, Get, GetIncarnation, List, ListChanges, Watch};
+use anabranch_wire::calls::registry::{
+    CompareAndSet, CountWrites, Get, GetIncarnation, List, ListChanges, Watch,
+};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
 use crate::backend::check_size;
-use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, Revision, Session, Swap, Versioned};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -29,36 +31,50 @@ impl Client {
         let settings = PeerSettings { cluster: None, rpc_timeout: RPC_TIMEOUT };
         Self { env: env.clone(), peer: Peer::new(env, address, settings) }
     }
+
+    /// Counts a request that is about to be made.
+    fn request(&self) -> &Peer {
+        self.env.metrics().count_registry_request();
+        &self.peer
+    }
 }
 
 #[async_trait]
 impl Backend for Client {
     async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
-        self.peer.call(&Get { key: key.into() }).await
+        self.request().call(&Get { key: key.into() }).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
-        self.peer.call(&List { prefix: prefix.into() }).await
+        self.request().call(&List { prefix: prefix.into() }).await
     }
 
     async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
-        self.peer.call(&ListChanges { prefix: prefix.into(), since }).await
+        self.request().call(&ListChanges { prefix: prefix.into(), since }).await
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
         check_size(value.as_ref())?;
-        let outcome = self.peer.call(&CompareAndSet { key: key.into(), expected, value });
+        let outcome = self.request().call(&CompareAndSet { key: key.into(), expected, value });
         let too_slow =
             || Err(Error::Interrupted(format!("the registry took over {WRITE_WITHIN:?} to write")));
         self.env.timeout(WRITE_WITHIN, outcome).await.unwrap_or_else(too_slow)
     }
 
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
-        let mut replies = self.peer.subscribe(&Watch { prefix: prefix.into(), since }, u32::MAX);
+        let mut replies = self.request().subscribe(&Watch { prefix: prefix.into(), since }, u32::MAX);
         replies.next().await.transpose().map(drop)
     }
 
+    fn session(&self) -> Option<Session> {
+        Some(Session(self.peer.connection_number()))
+    }
+
+    async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
+        self.request().call(&CountWrites { prefix: prefix.into() }).await
+    }
+
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
-        stream::once(self.peer.call(&GetIncarnation)).flat_map(stream::iter).boxed()
+        stream::once(self.request().call(&GetIncarnation)).flat_map(stream::iter).boxed()
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::{Env, Listener};
-use anabranch_wire::calls::registry::{CompareAndSet, Incarnation, RegistryCall, Revision, Watch};
+use anabranch_wire::calls::registry::{CompareAndSet, Incarnation, RegistryCall, Revision, Swap, Watch};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -75,6 +75,9 @@ impl Handler {
             }
             RegistryCall::Watch(call) => self.watch(call),
             RegistryCall::GetIncarnation(call) => call.responder.reply(&self.incarnation),
+            RegistryCall::CountWrites(call) => {
+                call.responder.reply(&self.state.lock().table.count_writes(&call.request.prefix))
+            }
         }
     }
 
@@ -104,12 +107,16 @@ async fn write(
     let mut batch = Vec::new();
     loop {
         waiting.recv_many(&mut batch, MAX_WAITING_WRITES).await;
-        let (requests, responders): (_, Vec<_>) =
+        let (requests, responders): (Vec<_>, Vec<_>) =
             batch.drain(..).map(|call| (call.request, call.responder)).unzip();
+        let keys = Vec::from_iter(requests.iter().map(|request| request.key.clone()));
         let (outcomes, changes) = state.lock().table.decide(requests);
         if !changes.is_empty() {
             store.save(changes.clone()).await?;
-            state.lock().apply(changes);
+            let state = &mut *state.lock();
+            state.apply(changes);
+            let written = keys.into_iter().zip(&outcomes).filter(|(_, it)| matches!(it, Swap::Written(_)));
+            written.for_each(|(key, _)| state.table.record_write(key));
         }
         responders.into_iter().zip(outcomes).for_each(|(responder, outcome)| responder.reply(&outcome));
     }

@@ -1,5 +1,6 @@
 //! The registry's durable contents, and the rule of compare-and-set.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use anabranch_wire::calls::registry::CompareAndSet;
@@ -11,11 +12,13 @@ use crate::{Listing, Revision, Swap, Versioned};
 pub(super) struct Table {
     rows: Rows,
     revision: Revision,
+    /// For each key, since the registry started.
+    writes: BTreeMap<String, u64>,
 }
 
 impl Table {
     pub fn new(rows: Rows) -> Self {
-        let mut table = Self { rows: Rows::new(), revision: Revision::default() };
+        let mut table = Self { rows: Rows::new(), revision: Revision::default(), writes: BTreeMap::new() };
         table.apply(rows);
         table
     }
@@ -29,6 +32,16 @@ impl Table {
         let changed = under(&self.rows, prefix).filter(|(_, row)| row.revision > since);
         let entries = changed.filter_map(|(key, row)| Some((key.clone(), present(row)?)));
         Listing { entries: entries.collect(), revision: self.revision }
+    }
+
+    pub fn count_writes(&self, prefix: &str) -> Vec<(Bytes, u64)> {
+        let writes = |key| self.writes.get(key).copied().unwrap_or_default();
+        under(&self.rows, prefix).filter_map(|(key, row)| Some((row.value.clone()?, writes(key)))).collect()
+    }
+
+    /// Several writes of one key may be applied as one change.
+    pub fn record_write(&mut self, key: String) {
+        *self.writes.entry(key).or_default() += 1;
     }
 
     pub fn changed_since(&self, prefix: &str, since: Revision) -> bool {

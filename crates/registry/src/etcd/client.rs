@@ -3,16 +3,19 @@
 //! A key is kept at `/PREFIX/keys/KEY`. Deleting it writes `/PREFIX/deleted/KEY`, so that one read tells whether
 //! anything has changed since a revision. A watch therefore never starts in history, which may be compacted.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 
-use super::members::{Members, NEXT_TRY_AFTER_FAILURE};
-use super::messages::{Compare, KeyValue, Operation, Range, Txn, Watch};
+use super::members::Members;
+use super::messages::{Compare, Event, KeyValue, Operation, Range, Txn, Watch};
 use crate::backend::check_size;
-use crate::{Backend, Incarnation, Listing, Revision, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, RegistryHealth, Revision, Session, Swap, Update, Versioned};
 
 /// The revision of an empty etcd. No key has it, and none has a lower one.
 const EMPTY_REVISION: u64 = 1;
@@ -26,22 +29,36 @@ pub fn reserved_part(prefix: &str) -> Option<&str> {
 }
 
 pub struct Client {
-    env: Env,
     members: Members,
     prefix: String,
 }
 
 impl Client {
     pub fn new(env: &Env, members: &[Address], prefix: &str) -> Self {
-        Self { env: env.clone(), members: Members::new(env, members), prefix: prefix.into() }
+        let absent_key = Range::one(format!("/{prefix}/{KEPT}/").into());
+        Self { members: Members::new(env, members, absent_key), prefix: prefix.into() }
     }
 
     async fn read(&self, range: Range) -> Result<Listing<Bytes>> {
         let reply = self.members.run(&Txn::reading([range])).await?;
-        let (revision, root_bytes) = (Revision(reply.header.revision), self.kept("").len());
-        let entry =
-            |found: KeyValue| (String::from_utf8_lossy(&found.key[root_bytes..]).into(), versioned(found));
-        Ok(Listing { entries: reply.found().map(entry).collect(), revision })
+        let revision = Revision(reply.header.revision);
+        Ok(Listing { entries: reply.found().map(|found| self.entry(found)).collect(), revision })
+    }
+
+    fn entry(&self, found: KeyValue) -> (String, Versioned<Bytes>) {
+        let key = found.key.get(self.kept("").len()..).unwrap_or_default();
+        (String::from_utf8_lossy(key).into(), versioned(found))
+    }
+
+    /// Events come in the order of their revisions. The registry's records are never deleted, so if a key is, its
+    /// follower can afford to start again.
+    fn update(&self, events: Vec<Event>) -> Result<Update> {
+        if events.iter().any(|event| event.is_deletion) {
+            return Err(Error::Unavailable("a key has been deleted from the registry".into()));
+        }
+        let revision = Revision(events.last().expect("a batch has events").changed.mod_revision);
+        let latest = BTreeMap::from_iter(events.into_iter().map(|event| self.entry(event.changed)));
+        Ok(Update { is_whole: false, listing: Listing { entries: Vec::from_iter(latest), revision } })
     }
 
     fn kept(&self, key: &str) -> Vec<u8> {
@@ -92,19 +109,47 @@ impl Backend for Client {
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
         let changed = |prefix| Range::under(prefix).keys_written_from(since.0 + 1);
         let changes = Txn::reading([self.kept(prefix), self.deleted(prefix)].map(changed));
-        let probe = Txn::reading([Range::one(self.kept(""))]);
-        loop {
-            let reply = self.members.run(&changes).await?;
-            let watch = Watch::new(Range::under(self.kept(prefix)), reply.header.revision.max(since.0) + 1);
-            if reply.found().next().is_some() || self.members.watch(watch, &probe).await {
-                return Ok(());
-            }
-            self.env.sleep(NEXT_TRY_AFTER_FAILURE).await;
+        let session = self.members.session();
+        let reply = self.members.run(&changes).await?;
+        let watch = Watch::new(Range::under(self.kept(prefix)), reply.header.revision + 1);
+        // A registry that is behind `since` has been restored, which changes everything.
+        if reply.header.revision < since.0 || reply.found().next().is_some() {
+            return Ok(());
         }
+        self.members.watch(session, watch).try_next().await.map(drop)
+    }
+
+    /// It takes two requests, however many changes follow, since etcd's events carry the values.
+    fn follow<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<Update>> {
+        let start = async move {
+            let session = self.members.session();
+            let listing = self.list(prefix).await?;
+            let watch = Watch::new(Range::under(self.kept(prefix)), listing.revision.0 + 1);
+            let changes = self.members.watch(session, watch).map(|events| self.update(events?));
+            Ok::<_, Error>(stream::iter([Ok(Update { is_whole: true, listing })]).chain(changes))
+        };
+        stream::once(start).try_flatten().boxed()
+    }
+
+    fn session(&self) -> Option<Session> {
+        Some(self.members.session())
+    }
+
+    async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
+        let reply = self.members.run(&Txn::reading([Range::under(self.kept(prefix))])).await?;
+        Ok(reply.found().map(|found| (found.value, found.version)).collect())
+    }
+
+    fn health(&self) -> RegistryHealth {
+        self.members.health()
+    }
+
+    fn begun_incarnations(&self) -> Vec<Incarnation> {
+        self.members.begun_incarnations()
     }
 
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
-        self.members.incarnations(Txn::reading([Range::one(self.kept(""))]))
+        self.members.incarnations()
     }
 }
 

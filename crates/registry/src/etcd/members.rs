@@ -1,194 +1,206 @@
-//! Gets an answer from whichever member can give one.
+//! Gets each request answered by etcd, in such a way that a slow etcd is sent fewer requests and not more.
 //!
-//! A request goes to the member that answered last, and then to one after another until one answers. Earlier
-//! tries stay open, so a frozen member or a dropped proposal costs one short wait, yet a slow etcd still works.
+//! A request is sent once. It is sent again when something suggests that it is lost: the process has moved to another
+//! member, etcd has a new leader, or the member has failed it. Earlier tries stay open, and the first answer counts.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use anabranch_model::{Address, Error, Result};
-use anabranch_platform::Env;
-use futures::StreamExt;
+use anabranch_platform::{Env, Task};
+use futures::future::{FutureExt, pending, ready};
 use futures::stream::{self, BoxStream, FuturesUnordered};
-use http::uri::PathAndQuery;
-use hyper_util::rt::TokioIo;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tonic::client::Grpc;
-use tonic::metadata::MetadataValue;
-use tonic::transport::{Channel, Endpoint};
-use tonic::{Code, Request, Status};
-use tonic_prost::ProstCodec;
 
-use super::messages::{TXN_PATH, Txn, TxnReply, WATCH_PATH, Watch, WatchReply};
-use crate::Incarnation;
+use super::faults::{Handling, classify, handling, unreachable};
+use super::messages::{Event, Range, Txn, TxnReply, Watch};
+use super::routing::{Route, Router};
+use crate::tuning::{REFUSAL_PAUSE, REQUEST_TIMEOUT, RESEND_FACTOR};
+use crate::{Incarnation, RegistryFault, RegistryFaultKind, RegistryHealth, Session};
 
-const NEXT_TRY_AFTER_SILENCE: Duration = Duration::from_millis(250);
-pub const NEXT_TRY_AFTER_FAILURE: Duration = Duration::from_millis(50);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
-const PROBE_EVERY: Duration = Duration::from_millis(750);
-
-/// Pings only clear away dead connections. etcd hangs up on a client that pings more often than every 5 s.
-const PING_EVERY: Duration = Duration::from_secs(10);
-const MAX_REPLY_BYTES: usize = 64 << 20;
+/// Replies to a watch that have already arrived are taken together, up to this many.
+const REPLIES_AT_ONCE: usize = 4096;
 
 pub struct Members {
-    env: Env,
-    members: Vec<Member>,
-    /// The index of the one that answered last.
-    preferred: watch::Sender<usize>,
-    probe_due: Mutex<Instant>,
+    router: Arc<Router>,
+    /// Started by the first request.
+    routing: OnceLock<Task>,
+    /// Why the last read failed, and the last write, if they did, and when.
+    failures: Mutex<[Option<(RegistryFault, Instant)>; 2]>,
 }
 
 impl Members {
-    pub fn new(env: &Env, addresses: &[Address]) -> Self {
-        assert!(!addresses.is_empty(), "etcd has members");
-        Self {
-            env: env.clone(),
-            members: addresses.iter().map(|address| Member::new(env, address)).collect(),
-            preferred: watch::Sender::new(env.random() as usize % addresses.len()),
-            probe_due: Mutex::new(env.now()),
-        }
+    pub fn new(env: &Env, addresses: &[Address], absent_key: Range) -> Self {
+        let router = Arc::new(Router::new(env, addresses, absent_key));
+        Self { router, routing: OnceLock::new(), failures: Mutex::default() }
+    }
+
+    pub fn session(&self) -> Session {
+        self.router.session()
+    }
+
+    pub fn health(&self) -> RegistryHealth {
+        let fault = self.failures.lock().iter().flatten().next().map(|(fault, _)| fault.clone());
+        RegistryHealth { fault, members: self.router.member_faults() }
     }
 
     /// `txn` may be carried out more than once, and may have been even if this fails.
     pub async fn run(&self, txn: &Txn) -> Result<TxnReply> {
-        let mut next = *self.preferred.borrow();
-        let mut tries = FuturesUnordered::new();
-        let mut trouble = "no member answers".to_owned();
-        let deadline = self.env.now() + GIVE_UP_AFTER;
-        while self.env.now() < deadline {
-            let index = next;
-            next = (next + 1) % self.members.len();
-            tries.push(async move { (index, self.members[index].run(txn.clone()).await) });
-            match self.env.timeout(NEXT_TRY_AFTER_SILENCE, tries.select_next_some()).await {
-                Some((index, Ok(reply))) => {
-                    self.prefer(index);
-                    return Ok(reply);
-                }
-                Some((index, Err(status))) => {
-                    trouble = format!("{}: {}", self.members[index].address, status.message());
-                    if is_refusal(&status) {
-                        return Err(Error::Invalid(format!("etcd refuses the request ({trouble})")));
-                    }
-                    self.env.sleep(NEXT_TRY_AFTER_FAILURE).await;
-                }
-                None => {}
-            }
-        }
-        Err(Error::Unavailable(format!("cannot use etcd ({trouble})")))
+        Ok(self.run_on_any(txn).await?.0)
     }
 
-    /// Gives `true` at the watch's first event, or `false` once its member can no longer be relied on to tell.
-    pub async fn watch(&self, watch: Watch, probe: &Txn) -> bool {
-        let mut preferred = self.preferred.subscribe();
-        let member = &self.members[*preferred.borrow_and_update()];
-        tokio::select! {
-            biased;
-            seen = member.watch(watch) => seen.unwrap_or(false),
-            _ = preferred.changed() => false,
-            () = self.keep_probing(probe) => false,
-        }
-    }
-
-    /// Names each connection on which a member answers `probe`. A restart ends a connection, and nothing in etcd's replies
-    /// is sure to show one: a restored cluster can have the original's id and term.
-    pub fn incarnations(&self, probe: Txn) -> BoxStream<'_, Incarnation> {
-        let answers = self.members.iter().map(|member| member.answering_connection(probe.clone()));
-        let answers = FuturesUnordered::from_iter(answers).flat_map(stream::iter);
-        answers.take_until(self.env.sleep(GIVE_UP_AFTER)).boxed()
-    }
-
-    fn prefer(&self, index: usize) {
-        self.preferred.send_if_modified(|preferred| std::mem::replace(preferred, index) != index);
-        *self.probe_due.lock() = self.env.now() + PROBE_EVERY;
-    }
-
-    /// A member that is frozen or cut off looks just like a quiet one, until it is asked something that needs
-    /// a leader. All watches share the probes, and any other answer counts as one. Returns if no member answers.
-    async fn keep_probing(&self, probe: &Txn) {
-        loop {
-            let due = *self.probe_due.lock();
-            self.env.sleep_until(due).await;
-            if self.claim_probe() && self.run(probe).await.is_err() {
-                return;
-            }
-        }
-    }
-
-    fn claim_probe(&self) -> bool {
-        let (mut due, now) = (self.probe_due.lock(), self.env.now());
-        (*due <= now).then(|| *due = now + PROBE_EVERY).is_some()
-    }
-}
-
-fn is_refusal(status: &Status) -> bool {
-    matches!(status.code(), Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated)
-}
-
-struct Member {
-    address: Address,
-    channel: Channel,
-    /// Drawn again whenever the channel dials.
-    connection: Arc<Mutex<Incarnation>>,
-}
-
-impl Member {
-    /// Its sockets come from `env`, so a secure node speaks mutual TLS to etcd as it does to other nodes.
-    fn new(env: &Env, address: &Address) -> Self {
-        let endpoint = Endpoint::from_shared(format!("http://{address}")).expect("host:port makes a URL");
-        let endpoint = endpoint.connect_timeout(GIVE_UP_AFTER).http2_keep_alive_interval(PING_EVERY);
-        let connection = Arc::new(Mutex::new(Incarnation(env.secret())));
-        let way = (env.clone(), address.clone(), connection.clone());
-        let connector = tower::service_fn(move |_| {
-            let (env, address, connection) = way.clone();
-            *connection.lock() = Incarnation(env.secret());
-            async move {
-                env.connect(&address).await.map(|it| TokioIo::new(tokio::io::join(it.reader, it.writer)))
-            }
+    /// Also names the connection that the answer came by.
+    async fn run_on_any(&self, txn: &Txn) -> Result<(TxnReply, Incarnation)> {
+        let (env, kind) = (&self.router.env, usize::from(txn.is_write()));
+        self.routing.get_or_init(|| {
+            let router = self.router.clone();
+            env.spawn(async move { router.run().await })
         });
-        let channel = endpoint.keep_alive_timeout(GIVE_UP_AFTER).connect_with_connector_lazy(connector);
-        Self { address: address.clone(), channel, connection }
+        if let Some((fault, at)) = &self.failures.lock()[kind]
+            && (handling(fault.kind) == Handling::Hold || fault.kind == RegistryFaultKind::Denied)
+            && env.now() < *at + REFUSAL_PAUSE
+        {
+            return Err(error_for(fault));
+        }
+        let mut last_fault = None;
+        let outcome = env.timeout(REQUEST_TIMEOUT, self.send_until_answered(txn, &mut last_fault)).await;
+        let outcome = outcome.unwrap_or_else(|| Err(self.explain_silence(last_fault)));
+        self.record_outcome(kind, outcome.as_ref().err());
+        outcome.map_err(|fault| error_for(&fault))
     }
 
-    /// A request that has to dial is made again, since it cannot tell which connection its answer came by.
-    async fn answering_connection(&self, probe: Txn) -> Option<Incarnation> {
+    async fn send_until_answered(
+        &self,
+        txn: &Txn,
+        last_fault: &mut Option<RegistryFault>,
+    ) -> Result<(TxnReply, Incarnation), RegistryFault> {
+        let (router, env) = (&*self.router, &self.router.env);
+        let (began, late_after) = (env.now(), router.late_after(txn));
+        let (mut tries, mut sent_by) = (FuturesUnordered::new(), None);
+        let (mut late, mut resend) = (pending().boxed(), pending().boxed());
         loop {
-            let before = *self.connection.lock();
-            self.run(probe.clone()).await.ok()?;
-            if *self.connection.lock() == before {
-                return Some(before);
+            tokio::select! {
+                biased;
+                Some(outcome) = tries.next() => match outcome {
+                    Err::<_, RegistryFault>(fault) if handling(fault.kind) == Handling::Retry => {
+                        // Members share their load, so there is no better one to look for.
+                        resend = if fault.kind == RegistryFaultKind::Overloaded {
+                            env.sleep(late_after * RESEND_FACTOR)
+                        } else {
+                            router.suspect();
+                            router.pause(began).boxed()
+                        };
+                        *last_fault = Some(fault);
+                    }
+                    settled => return settled,
+                },
+                route = router.route(move |it| sent_by != Some((it.session, it.term))) => {
+                    let incarnation = route.connection.incarnation;
+                    sent_by = Some((route.session, route.term));
+                    tries.push(router.send(route, txn).map(move |reply| Ok((reply?, incarnation))));
+                    late = env.sleep(late_after);
+                    resend = env.sleep(late_after * RESEND_FACTOR * tries.len() as u32);
+                }
+                () = &mut late, if !tries.is_empty() => {
+                    router.suspect();
+                    late = env.sleep(late_after);
+                }
+                () = &mut resend => (sent_by, resend) = (None, pending().boxed()),
             }
         }
     }
 
-    async fn run(&self, txn: Txn) -> Result<TxnReply, Status> {
-        let path = PathAndQuery::from_static(TXN_PATH);
-        Ok(self.ready().await?.unary(needing_leader(txn), path, ProstCodec::default()).await?.into_inner())
+    /// The kind is that of a member which has said something, if any has.
+    fn explain_silence(&self, last_fault: Option<RegistryFault>) -> RegistryFault {
+        let faults = self.router.member_faults();
+        let said = |kind: &RegistryFaultKind| *kind != RegistryFaultKind::Unreachable;
+        match last_fault {
+            Some(fault) if said(&fault.kind) || faults.is_empty() => fault,
+            _ if faults.is_empty() => unreachable("every member is silent"),
+            _ => RegistryFault {
+                kind: faults
+                    .iter()
+                    .map(|(_, it)| it.kind)
+                    .find(said)
+                    .unwrap_or(RegistryFaultKind::Unreachable),
+                detail: Vec::from_iter(faults.iter().map(|(at, it)| format!("{at}: {}", it.detail)))
+                    .join(", "),
+            },
+        }
     }
 
-    async fn watch(&self, watch: Watch) -> Result<bool, Status> {
-        let requests = needing_leader(stream::iter([watch]).chain(stream::pending()));
-        let (path, codec) = (PathAndQuery::from_static(WATCH_PATH), ProstCodec::<_, WatchReply>::default());
-        let mut replies = self.ready().await?.streaming(requests, path, codec).await?.into_inner();
-        while let Some(reply) = replies.message().await?.filter(|reply| !reply.canceled) {
-            if !reply.events.is_empty() {
-                return Ok(true);
+    /// Each new kind of fault is logged once.
+    fn record_outcome(&self, kind: usize, fault: Option<&RegistryFault>) {
+        let failures = &mut *self.failures.lock();
+        let known = failures[kind].take().map(|(known, _)| known.kind);
+        match fault {
+            Some(fault) => {
+                if known != Some(fault.kind) {
+                    tracing::warn!("etcd {fault}");
+                }
+                failures[kind] = Some((fault.clone(), self.router.env.now()));
+            }
+            // Any answer ends an outage, but a full etcd still answers reads.
+            None => {
+                drop(failures[1 - kind].take_if(|(it, _)| kind == 1 || handling(it.kind) == Handling::Retry))
             }
         }
-        Ok(false)
     }
 
-    async fn ready(&self) -> Result<Grpc<Channel>, Status> {
-        let mut grpc = Grpc::new(self.channel.clone()).max_decoding_message_size(MAX_REPLY_BYTES);
-        grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
-        Ok(grpc)
+    /// Gives the watch's events, in batches. It fails once it might miss one, which includes any end of the `session`.
+    pub fn watch(&self, session: Session, watch: Watch) -> BoxStream<'_, Result<Vec<Event>>> {
+        let router = &*self.router;
+        let start = async move {
+            let Route { connection, .. } = router.route(|it| it.session == session).await;
+            Ok(connection.watch(watch).await?.map_err(|status| classify(&status)))
+        };
+        let events = stream::once(start).try_flatten().and_then(|reply| {
+            let cancelled = || RegistryFault {
+                kind: RegistryFaultKind::Other,
+                detail: format!("it has cancelled a watch: {:?}", reply.cancel_reason),
+            };
+            ready(if reply.canceled { Err(cancelled()) } else { Ok(reply.events) })
+        });
+        let events = events.chain(stream::iter([Err(unreachable("it has ended a watch"))]));
+        let lost = async move {
+            let moved = pin!(router.route(|it| it.session != session));
+            tokio::select! {
+                biased;
+                _ = moved => Err(unreachable("the member that had a watch has been given up")),
+                () = router.outage() => Err(self.explain_silence(None)),
+            }
+        };
+        let batches =
+            stream::select(events, stream::once(lost)).ready_chunks(REPLIES_AT_ONCE).map(|replies| {
+                let replies: Result<Vec<_>, _> = replies.into_iter().collect();
+                Ok(Vec::from_iter(replies.map_err(|fault| error_for(&fault))?.into_iter().flatten()))
+            });
+        batches.try_filter(|events| ready(!events.is_empty())).boxed()
+    }
+
+    pub fn begun_incarnations(&self) -> Vec<Incarnation> {
+        self.router.connections().iter().map(|connection| connection.incarnation).collect()
+    }
+
+    /// Names each connection whose member is in touch with a quorum. The one in use comes first, and the others are asked
+    /// only if the caller wants more.
+    pub fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        let router = &*self.router;
+        let with_others = move |(_, first)| {
+            let others = router.connections().into_iter().filter(|it| it.incarnation != first);
+            let answers = others.map(|it| async move { it.run(&router.probe).await.map(|_| it.incarnation) });
+            stream::iter([first]).chain(FuturesUnordered::from_iter(answers).flat_map(stream::iter))
+        };
+        let all = stream::once(self.run_on_any(&router.probe)).flat_map(stream::iter).flat_map(with_others);
+        all.take_until(router.env.sleep(REQUEST_TIMEOUT)).boxed()
     }
 }
 
-/// Makes a member that has no leader say so, rather than wait for one.
-fn needing_leader<T>(message: T) -> Request<T> {
-    let mut request = Request::new(message);
-    request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
-    request
+fn error_for(fault: &RegistryFault) -> Error {
+    match handling(fault.kind) {
+        Handling::Retry | Handling::Hold => Error::Unavailable(format!("etcd {fault}")),
+        Handling::Refuse => Error::Invalid(format!("etcd {fault}")),
+    }
 }

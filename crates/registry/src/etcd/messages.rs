@@ -7,6 +7,7 @@ use prost::Message;
 
 pub const TXN_PATH: &str = "/etcdserverpb.KV/Txn";
 pub const WATCH_PATH: &str = "/etcdserverpb.Watch/Watch";
+pub const MEMBER_LIST_PATH: &str = "/etcdserverpb.Cluster/MemberList";
 
 /// Does `success` if every comparison holds, and otherwise `failure`. It is linearizable even if it only reads.
 #[derive(Clone, Message)]
@@ -22,6 +23,10 @@ pub struct Txn {
 impl Txn {
     pub fn reading(ranges: impl IntoIterator<Item = Range>) -> Self {
         Self { success: ranges.into_iter().map(Operation::read).collect(), ..Self::default() }
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.success.iter().chain(&self.failure).any(|operation| operation.range.is_none())
     }
 }
 
@@ -126,8 +131,14 @@ impl TxnReply {
 
 #[derive(Message)]
 pub struct Header {
+    #[prost(uint64, tag = 1)]
+    pub cluster_id: u64,
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
     #[prost(uint64, tag = 3)]
     pub revision: u64,
+    #[prost(uint64, tag = 4)]
+    pub raft_term: u64,
 }
 
 #[derive(Message)]
@@ -148,6 +159,9 @@ pub struct KeyValue {
     pub key: Vec<u8>,
     #[prost(uint64, tag = 3)]
     pub mod_revision: u64,
+    /// How often it has been written since it was created.
+    #[prost(uint64, tag = 4)]
+    pub version: u64,
     #[prost(bytes = "bytes", tag = 5)]
     pub value: Bytes,
 }
@@ -159,6 +173,7 @@ pub struct Watch {
 }
 
 impl Watch {
+    /// A `start_revision` of 0 means the next.
     pub fn new(Range { key, end, .. }: Range, start_revision: u64) -> Self {
         Self { create: CreateWatch { key, end, start_revision } }
     }
@@ -178,6 +193,33 @@ struct CreateWatch {
 pub struct WatchReply {
     #[prost(bool, tag = 4)]
     pub canceled: bool,
+    #[prost(string, tag = 6)]
+    pub cancel_reason: String,
     #[prost(message, repeated, tag = 11)]
-    pub events: Vec<()>,
+    pub events: Vec<Event>,
+}
+
+#[derive(Message)]
+pub struct Event {
+    /// An enum of two, in which a put is 0.
+    #[prost(bool, tag = 1)]
+    pub is_deletion: bool,
+    #[prost(message, required, tag = 2)]
+    pub changed: KeyValue,
+}
+
+#[derive(Message)]
+pub struct MemberListReply {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    #[prost(message, repeated, tag = 2)]
+    pub members: Vec<ListedMember>,
+}
+
+#[derive(Message)]
+pub struct ListedMember {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(string, repeated, tag = 4)]
+    pub client_urls: Vec<String>,
 }

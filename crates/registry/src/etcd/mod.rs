@@ -3,7 +3,11 @@
 //! Run etcd with `--auto-compaction-retention`, or its history will fill its quota. Nothing here needs history.
 
 mod client;
+mod connection;
+mod faults;
+mod identity;
 mod members;
 mod messages;
+mod routing;
 
 pub(crate) use client::{Client, reserved_part};

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{Error, NodeName, Result, TokenId};
-use anabranch_platform::{Backoff, Env};
+use anabranch_platform::Env;
 use anabranch_wire::calls::tokens::{ExchangeRevocations, Revocations, TellHosts};
 use anabranch_wire::encryption::KeyNumber;
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -36,8 +36,8 @@ pub struct Gossip {
     oldest_master_key: AtomicU32,
     /// As the registry last had them, whether they are up or not.
     hosts: Mutex<BTreeMap<NodeName, Arc<Link>>>,
-    /// Keeps a listing of the hosts from replacing a later one.
-    listing: tokio::sync::Mutex<()>,
+    /// When they were last listed. It keeps older news of them from replacing that.
+    listed: tokio::sync::Mutex<Revision>,
 }
 
 #[derive(Default)]
@@ -59,8 +59,8 @@ struct Link {
 
 impl Gossip {
     pub(super) fn new(env: &Env, registry: Registry) -> Self {
-        let (revoked, oldest_master_key, hosts, listing) = Default::default();
-        Self { env: env.clone(), registry, revoked, oldest_master_key, hosts, listing }
+        let (revoked, oldest_master_key, hosts, listed) = Default::default();
+        Self { env: env.clone(), registry, revoked, oldest_master_key, hosts, listed }
     }
 
     pub fn is_revoked(&self, id: TokenId) -> bool {
@@ -148,27 +148,43 @@ impl Gossip {
     }
 
     async fn follow_hosts(&self) -> Infallible {
-        let mut backoff = Backoff::default();
+        let mut hosts = self.registry.follow::<HostRecord>();
         loop {
-            match async { self.registry.watch::<HostRecord>(self.find_hosts().await?).await }.await {
-                Ok(()) => backoff.reset(),
-                Err(_) => backoff.wait(&self.env).await,
+            drop(hosts.next().await);
+            let mut listed = self.listed.lock().await;
+            {
+                let view = hosts.view();
+                if view.revision >= *listed {
+                    self.set_hosts(view.values().cloned());
+                    continue;
+                }
             }
+            // Either the watch is behind the last listing, or the registry has been restored.
+            *listed = self.list_hosts().await.unwrap_or(*listed);
         }
     }
 
     /// Learns of every host that had registered when this was called.
-    pub async fn find_hosts(&self) -> Result<Revision> {
-        let _in_order = self.listing.lock().await;
+    pub async fn find_hosts(&self) -> Result<()> {
+        let mut listed = self.listed.lock().await;
+        *listed = self.list_hosts().await?;
+        Ok(())
+    }
+
+    async fn list_hosts(&self) -> Result<Revision> {
         let listing = self.registry.list::<HostRecord>().await?;
+        self.set_hosts(listing.entries.into_iter().map(|(_, record)| record.value));
+        Ok(listing.revision)
+    }
+
+    fn set_hosts(&self, records: impl Iterator<Item = HostRecord>) {
         let hosts = &mut *self.hosts.lock();
         let mut former = std::mem::take(hosts);
-        for host in listing.entries.into_iter().map(|(_, record)| record.value) {
+        for host in records {
             let same = former.remove(&host.name).filter(|link| link.host.boot == host.boot);
             let (name, (sent, received, peer)) = (host.name.clone(), Default::default());
             hosts.insert(name, same.unwrap_or_else(|| Arc::new(Link { host, sent, received, peer })));
         }
-        Ok(listing.revision)
     }
 
     /// On success, the host has all that this node had heard when the exchange began.

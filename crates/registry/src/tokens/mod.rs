@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, NodeName, Principal, Result, Secret, TokenHash, TokenId};
-use anabranch_platform::{Backoff, Env, Task};
+use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::tokens::TokenDescription;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use self::gossip::Gossip;
-use crate::{Record, Registry, Revision, Swap};
+use crate::registry::decode_all;
+use crate::watched::keep_following;
+use crate::{Record, Registry, Swap, Update};
 
 /// Anyone can show an unknown token, so a node asks the registry about one at most this often.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
@@ -185,32 +187,20 @@ impl Known {
 
     /// After a failure it starts afresh, since the registry that answers next may have been restored from a backup.
     async fn follow(&self) -> Infallible {
-        let (mut backoff, mut seen) = (Backoff::default(), None);
-        loop {
-            seen = self.fetch_changes(seen).await.ok();
-            match seen {
-                Some(_) => backoff.reset(),
-                None => backoff.wait(&self.env).await,
-            }
-        }
+        let apply = |update| async {
+            self.apply(update)?;
+            self.env.sleep(CHANGES_INTERVAL).await;
+            Ok(())
+        };
+        keep_following(&self.env, &*self.registry.backend, TokenRecord::FOLDER, apply, || ()).await
     }
 
-    async fn fetch_changes(&self, seen: Option<Revision>) -> Result<Revision> {
-        let listing = match seen {
-            Some(seen) => {
-                self.env.sleep(CHANGES_INTERVAL).await;
-                self.registry.watch::<TokenRecord>(seen).await?;
-                self.registry.list_changes::<TokenRecord>(seen).await?
-            }
-            None => self.registry.list::<TokenRecord>().await?,
-        };
-        let tokens = self.sift(listing.entries.into_iter().map(|(key, record)| (key, record.value)));
-        self.issued.send_modify(|issued| match seen {
-            Some(_) => issued.extend(tokens),
-            None => *issued = tokens,
-        });
-        self.relisted.send_if_modified(|()| seen.is_none());
-        Ok(listing.revision)
+    fn apply(&self, Update { is_whole, listing }: Update) -> Result<()> {
+        let records = decode_all::<TokenRecord>(listing)?.entries;
+        let tokens = self.sift(records.into_iter().map(|(key, record)| (key, record.value)));
+        self.issued.send_modify(|issued| if is_whole { *issued = tokens } else { issued.extend(tokens) });
+        self.relisted.send_if_modified(|()| is_whole);
+        Ok(())
     }
 
     /// Returns once the token is known here, or the registry has said that there is none.

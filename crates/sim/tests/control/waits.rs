@@ -175,7 +175,6 @@ fn a_container_moves_on_if_its_successor_loses_the_registry_before_its_claim() {
 
 /// Two log servers of three are left, which the other hosts reach. Without the fault the registry is never away.
 #[test]
-#[should_panic(expected = "with the fault")] // Known bug 148
 fn a_ledger_of_two_members_is_taken_over_without_one_of_them_after_an_outage_of_the_registry() {
     without_and_with_the_fault(1, async |world, has_fault| {
         let rig = start(world, sized(3, 3)).await;

@@ -4,7 +4,6 @@
 //! and who it is, and the owner judges what that is worth.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use anabranch_model::{
     Address, BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn, OwnerEpoch, Result,
@@ -327,11 +326,9 @@ pub struct GetReplicaStatus {
 }
 
 /// An owner's word that every entry which the log has acknowledged is in `ledger` or an earlier one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StillOpen {
     pub ledger: LedgerNumber,
-    /// Each member's boot, and its last [`Recency::uptime`]. The word is no older than that, however late it arrives.
-    pub as_of: Vec<(BootId, Duration)>,
     /// The members' last [`Recency::incarnations`]. Each began before the word was given.
     pub incarnations: Vec<Incarnation>,
 }
@@ -339,22 +336,14 @@ pub struct StillOpen {
 /// What a takeover needs to tell whether the log can have gone on in a time that the registry has lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recency {
-    pub uptime: Duration,
-    /// For how long the server has kept reading the registry, with no gap over [`Recency::LONGEST_GAP`].
-    pub registry_read_for: Duration,
-    /// The ledger of the latest [`StillOpen`], that word's age, and its incarnations.
-    pub still_open: Option<(LedgerNumber, Duration, Vec<Incarnation>)>,
+    /// The latest that the server has had.
+    pub still_open: Option<StillOpen>,
     /// The registry's, as the server last read them.
     pub incarnations: Vec<Incarnation>,
     /// The registry's, as the server began to start.
     pub incarnations_at_boot: Vec<Incarnation>,
     /// How many servers had made a mark there by then.
     pub servers_at_boot: usize,
-}
-
-impl Recency {
-    /// A server reads the registry once a second, and this allows for a slow answer.
-    pub const LONGEST_GAP: Duration = Duration::from_secs(2);
 }
 
 impl GetReplicaStatus {

@@ -1,5 +1,8 @@
-//! What any node asks of the embedded registry.
+//! What any node asks of the embedded registry, and what it can tell of either kind's health.
 
+use std::fmt;
+
+use anabranch_model::Address;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +14,7 @@ crate::service! {
         4: Watch -> (),
         5: ListChanges -> Listing<Bytes>,
         6: GetIncarnation -> Incarnation,
+        7: CountWrites -> Vec<(Bytes, u64)>,
     }
 }
 
@@ -80,4 +84,71 @@ pub struct CompareAndSet {
 pub struct Watch {
     pub prefix: String,
     pub since: Revision,
+}
+
+/// Asks for each value under `prefix`, and how often its key has been written since the registry started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountWrites {
+    pub prefix: String,
+}
+
+/// The registry as one process finds it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryHealth {
+    /// Why it cannot be read, or cannot be written.
+    pub fault: Option<RegistryFault>,
+    /// The members of etcd that cannot be used. The registry may well work without them.
+    pub members: Vec<(Address, RegistryFault)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryFault {
+    pub kind: RegistryFaultKind,
+    /// In the words of the registry, or of the operating system.
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegistryFaultKind {
+    /// There is no connection, or no answer.
+    Unreachable,
+    /// An election is under way, or too few members are left for one.
+    NoLeader,
+    /// It sheds requests, or they time out inside it.
+    Overloaded,
+    /// The member is starting, stopping, or still catching up as a learner.
+    NotServing,
+    /// It is over its quota: etcd's NOSPACE alarm.
+    Full,
+    /// Its members' data differ: etcd's CORRUPT alarm.
+    Corrupt,
+    /// It does not know this process, or does not allow it the keys.
+    Denied,
+    /// The address is answered by another etcd cluster than the one that most of the addresses belong to.
+    Foreign,
+    /// It will never take this request, as when that is over its size limit.
+    Rejected,
+    /// A failure that this build does not know.
+    Other,
+}
+
+impl fmt::Display for RegistryFault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        use RegistryFaultKind::*;
+        let what = match self.kind {
+            Unreachable => "does not answer",
+            NoLeader => "has no leader",
+            Overloaded => "is overloaded",
+            NotServing => "is not serving",
+            Full => {
+                "is full (NOSPACE), and takes no writes until it is compacted, defragmented and its alarm disarmed"
+            }
+            Corrupt => "has found a member's data corrupt, and serves nothing until that member is replaced",
+            Denied => "denies this node access",
+            Foreign => "belongs to another etcd cluster, and is not used",
+            Rejected => "rejects a request",
+            Other => "fails",
+        };
+        write!(f, "{what} ({})", self.detail)
+    }
 }

@@ -3,7 +3,7 @@
 //! A peer connects when it is first called, and again at the first call after a failure. It never repeats a
 //! call, since only the caller knows whether that is safe. The caller also bounds how much it has outstanding.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -49,6 +49,7 @@ struct PeerState {
     pin: Option<ClusterPin>,
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
+    connections_opened: AtomicU64,
 }
 
 impl Peer {
@@ -71,6 +72,7 @@ impl Peer {
             caller: OnceLock::new(),
             stretch,
             connection,
+            connections_opened: AtomicU64::new(0),
         }))
     }
 
@@ -99,6 +101,13 @@ impl Peer {
     /// Whether its latest connection has got through to the server.
     pub fn has_connected(&self) -> bool {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
+    }
+
+    /// Numbers the connection that the next call would take. It rises whenever one ends.
+    pub fn connection_number(&self) -> u64 {
+        let slot = self.0.connection.lock();
+        let is_open = slot.as_ref().is_some_and(|(connection, _)| !connection.is_closed());
+        self.0.connections_opened.load(Relaxed) - u64::from(is_open)
     }
 
     /// How much of its calls this process still holds, since the socket has not taken it.
@@ -192,7 +201,7 @@ impl Peer {
         body: &[Bytes],
         waiter: Waiter,
     ) -> (Arc<Connection>, CallId) {
-        let PeerState { env, address, settings, boot, caller, pin, stretch, connection } = &*self.0;
+        let PeerState { env, address, settings, boot, caller, pin, stretch, connection, .. } = &*self.0;
         let mut slot = connection.lock();
         let cluster = settings.cluster.or_else(|| pin.as_ref()?.get().copied());
         if let Some((early, _)) =
@@ -203,6 +212,7 @@ impl Peer {
         }
         slot.take_if(|(connection, _)| connection.is_closed());
         let (connection, _) = slot.get_or_insert_with(|| {
+            self.0.connections_opened.fetch_add(1, Relaxed);
             let settings = PeerSettings { cluster, ..*settings };
             let (boot, caller) = (*boot.lock(), caller.get().copied());
             Connection::open(env, address.clone(), settings, boot, caller, pin.clone(), stretch.clone())

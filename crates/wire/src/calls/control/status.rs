@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::calls::health::Verdict;
 use crate::calls::log_server::LogSpace;
 use crate::calls::orders::ContainerReport;
+use crate::calls::registry::RegistryHealth;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
@@ -19,6 +20,8 @@ pub struct Status {
     pub verdict_on_predecessor: Option<Verdict>,
     /// The registry answers its reads, or there would be no status, but not its writes.
     pub leader_lacks_registry: bool,
+    /// As the leader finds it, having just tried a write.
+    pub registry: RegistryHealth,
     /// Why the cluster can only be read, if that is so.
     pub read_only: Option<String>,
     pub hosts: Vec<HostStatus>,

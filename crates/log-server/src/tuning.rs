@@ -1,0 +1,16 @@
+//! The timers of a log server's dealings with the registry, each with its reason.
+
+use std::time::Duration;
+
+/// A busy server makes a mark this often, so a registry that has lost twice as long is noticed.
+pub const MARK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A server that has had no word from the registry for this long, and has lost its connection, may have missed a restore.
+/// Calls that were held up meanwhile arrive within as long again.
+pub const ABSENCE: Duration = Duration::from_secs(2);
+
+/// A busy publisher of the marks' total has covered any other server's mark within this.
+pub const PUBLISHER_HEAD_START: Duration = Duration::from_millis(1200);
+
+/// After that, the other servers' turns are on average at least this far apart, so the first is heard of before the second.
+pub const PUBLISHER_SPACING: Duration = Duration::from_millis(20);

@@ -1,0 +1,370 @@
+//! Keeps a connection to each member of etcd, and chooses the one that all of a process's requests take.
+//!
+//! No request looks for a member by itself. One that is late or has failed raises a suspicion, and one task then asks
+//! all the members at once, while new requests wait. So trouble costs etcd a few small reads for each process, however
+//! many requests that has waiting. The member in use is kept unless another is clearly quicker.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anabranch_model::Address;
+use anabranch_platform::{Backoff, Env};
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use super::connection::Connection;
+use super::faults::{Handling, handling, unreachable};
+use super::identity::Identity;
+use super::messages::{Range, Txn, TxnReply};
+use crate::tuning::{
+    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN, retry_pause,
+};
+use crate::{RegistryFault, RegistryFaultKind, Session};
+
+pub struct Router {
+    pub env: Env,
+    absent_key: Range,
+    /// The cheapest request that only a member in touch with a quorum can answer.
+    pub probe: Txn,
+    state: watch::Sender<State>,
+    suspicion: Notify,
+    pace: Mutex<Pace>,
+}
+
+/// Where requests go. One that was sent by an earlier route may have been lost with its member or with that one's leader.
+#[derive(Clone)]
+pub struct Route {
+    pub connection: Connection,
+    pub session: Session,
+    pub term: u64,
+    member: usize,
+}
+
+struct State {
+    members: Vec<Member>,
+    /// The id of the first etcd cluster that has served this process.
+    pinned: Option<u64>,
+    route: Option<Route>,
+    searching_since: Option<Instant>,
+}
+
+struct Member {
+    address: Address,
+    connection: Option<Connection>,
+    /// What last answered there.
+    identity: Option<Identity>,
+    /// What it last met, if it has not answered since.
+    fault: Option<RegistryFault>,
+}
+
+struct Pace {
+    last_answer: Instant,
+    /// What a read and a write have been taking.
+    usual: [Duration; 2],
+}
+
+impl State {
+    fn require_registry(&self, index: usize) -> Result<(), RegistryFault> {
+        let named = self.members.iter().map(|member| (&member.address, member.identity.as_ref()));
+        self.members[index].identity.as_ref().map_or(Ok(()), |it| it.require_registry(named, self.pinned))
+    }
+
+    /// The connection to a member, if there is one and the member is the registry's.
+    fn usable(&self, index: usize) -> Option<&Connection> {
+        self.members[index].connection.as_ref().filter(|_| self.require_registry(index).is_ok())
+    }
+
+    fn is_usable(&self, index: usize, connection: &Connection) -> bool {
+        self.usable(index).is_some_and(|present| present.incarnation == connection.incarnation)
+    }
+
+    fn faults(&self) -> Vec<(Address, RegistryFault)> {
+        let faults = self.members.iter().enumerate().filter_map(|(index, member)| {
+            let foreign = member.connection.as_ref().and_then(|_| self.require_registry(index).err());
+            Some((member.address.clone(), foreign.or_else(|| member.fault.clone())?))
+        });
+        faults.collect()
+    }
+}
+
+impl Router {
+    pub fn new(env: &Env, addresses: &[Address], absent_key: Range) -> Self {
+        assert!(!addresses.is_empty(), "etcd has members");
+        let member = |address| Member { address, connection: None, identity: None, fault: None };
+        let members = addresses.iter().cloned().map(member).collect();
+        Self {
+            env: env.clone(),
+            probe: Txn::reading([absent_key.clone()]),
+            absent_key,
+            state: watch::Sender::new(State { members, pinned: None, route: None, searching_since: None }),
+            suspicion: Notify::new(),
+            pace: Mutex::new(Pace { last_answer: env.now(), usual: Default::default() }),
+        }
+    }
+
+    pub async fn run(&self) {
+        let members = self.state.borrow().members.len();
+        futures::join!(join_all((0..members).map(|index| self.keep_connected(index))), self.keep_routed());
+    }
+
+    /// The first route belongs to the session that a process has before it has any.
+    pub fn session(&self) -> Session {
+        self.state.borrow().route.as_ref().map_or(Session(0), |route| route.session)
+    }
+
+    /// Waits until no search is on, and the route is one that is `wanted`.
+    pub async fn route(&self, wanted: impl Fn(&Route) -> bool) -> Route {
+        self.wait_for(|state| {
+            state.route.as_ref().filter(|it| state.searching_since.is_none() && wanted(it)).cloned()
+        })
+        .await
+    }
+
+    /// Asks for a search, because a request is late or has failed.
+    pub fn suspect(&self) {
+        self.suspicion.notify_one();
+    }
+
+    /// Returns once a search has gone on for as long as a request would wait.
+    pub async fn outage(&self) {
+        loop {
+            let since = self.wait_for(|state| state.searching_since).await;
+            let is_over = self.wait_for(|state| (state.searching_since != Some(since)).then_some(()));
+            let left = (since + REQUEST_TIMEOUT).saturating_duration_since(self.env.now());
+            if self.env.timeout(left, is_over).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    pub fn connections(&self) -> Vec<Connection> {
+        let state = self.state.borrow();
+        (0..state.members.len()).filter_map(|index| state.usable(index).cloned()).collect()
+    }
+
+    pub fn member_faults(&self) -> Vec<(Address, RegistryFault)> {
+        self.state.borrow().faults()
+    }
+
+    pub fn late_after(&self, txn: &Txn) -> Duration {
+        (2 * self.pace.lock().usual[usize::from(txn.is_write())]).clamp(LATE_AFTER.0, LATE_AFTER.1)
+    }
+
+    /// Sends `txn` once, and learns from the answer how quick etcd is, and whether it has a new leader.
+    pub async fn send(&self, route: Route, txn: &Txn) -> Result<TxnReply, RegistryFault> {
+        let sent = self.env.now();
+        let reply = route.connection.run(txn).await?;
+        let (now, term) = (self.env.now(), reply.header.raft_term);
+        {
+            let Pace { last_answer, usual } = &mut *self.pace.lock();
+            let usual = &mut usual[usize::from(txn.is_write())];
+            (*last_answer, *usual) = (now, (*usual + (now - sent)) / 2);
+        }
+        self.state.send_if_modified(|state| {
+            let outdated = state.route.as_mut().filter(|it| it.session == route.session && it.term < term);
+            outdated.map(|it| it.term = term).is_some()
+        });
+        Ok(reply)
+    }
+
+    async fn wait_for<T>(&self, find: impl Fn(&State) -> Option<T>) -> T {
+        let mut states = self.state.subscribe();
+        loop {
+            if let Some(found) = find(&states.borrow_and_update()) {
+                return found;
+            }
+            states.changed().await.expect("this holds the sender");
+        }
+    }
+
+    pub async fn pause(&self, failing_since: Instant) {
+        let pause = retry_pause(self.env.now() - failing_since);
+        self.env.sleep(pause.mul_f64(0.75 + self.env.random_fraction() / 2.0)).await;
+    }
+
+    /// Each new kind of fault is logged once.
+    fn set_fault(&self, index: usize, fault: Option<RegistryFault>) {
+        self.state.send_if_modified(|state| {
+            let Member { address, fault: known, .. } = &mut state.members[index];
+            match (&fault, known.as_ref().map(|known| known.kind)) {
+                (Some(fault), known) if known != Some(fault.kind) => {
+                    tracing::warn!("etcd at {address} {fault}")
+                }
+                (None, Some(_)) => tracing::info!("etcd at {address} answers again"),
+                _ => {}
+            }
+            *known = fault;
+            false
+        });
+    }
+
+    /// Members that are not in use are connected too, so that an incarnation outlasts the loss of any one.
+    async fn keep_connected(&self, index: usize) -> Infallible {
+        let (address, mut failing_since) =
+            (self.state.borrow().members[index].address.clone(), self.env.now());
+        loop {
+            let open = async {
+                let connection = Connection::open(&self.env, &address).await?;
+                self.identify(index, &connection).await.map(|()| connection)
+            };
+            let opened = self.env.now();
+            let fault = match self.within_timeout(open).await {
+                Ok(connection) => {
+                    let fault = tokio::select! {
+                        biased;
+                        fault = connection.ended(self.absent_key.clone()) => fault,
+                        never = self.recheck_while_foreign(index, &connection) => match never {},
+                    };
+                    if self.env.now() > opened + REQUEST_TIMEOUT {
+                        failing_since = self.env.now();
+                    }
+                    fault
+                }
+                Err(fault) => fault,
+            };
+            self.state.send_modify(|state| state.members[index].connection = None);
+            self.set_fault(index, Some(fault));
+            self.pause(failing_since).await;
+        }
+    }
+
+    async fn identify(&self, index: usize, connection: &Connection) -> Result<(), RegistryFault> {
+        let identity = connection.identify().await?;
+        self.state.send_modify(|state| {
+            let member = &mut state.members[index];
+            (member.connection, member.identity) = (Some(connection.clone()), Some(identity));
+        });
+        Ok(())
+    }
+
+    /// A member may seem foreign only until others have answered, or until they have been added to its cluster.
+    async fn recheck_while_foreign(&self, index: usize, connection: &Connection) -> Infallible {
+        loop {
+            let admitted = self.wait_for(|state| state.require_registry(index).ok());
+            if self.env.timeout(FOREIGN_RECHECK, admitted).await.is_some() {
+                self.set_fault(index, None);
+                self.wait_for(|state| state.require_registry(index).err()).await;
+            }
+            let fault = self.state.borrow().require_registry(index).err();
+            self.set_fault(index, fault);
+            self.within_timeout(self.identify(index, connection)).await.ok();
+        }
+    }
+
+    async fn within_timeout<T>(
+        &self,
+        request: impl Future<Output = Result<T, RegistryFault>>,
+    ) -> Result<T, RegistryFault> {
+        let silent = || Err(unreachable(format!("silent for {REQUEST_TIMEOUT:?}")));
+        self.env.timeout(REQUEST_TIMEOUT, request).await.unwrap_or_else(silent)
+    }
+
+    async fn keep_routed(&self) -> Infallible {
+        let members = self.state.borrow().members.len();
+        // Processes spread over the members.
+        let mut route = self.search(self.env.random() as usize % members).await;
+        let (mut pauses, mut pause) = (Backoff::new(SEARCH_PAUSE.0, SEARCH_PAUSE.1), Duration::ZERO);
+        loop {
+            let found = self.env.now();
+            let suspected = async {
+                self.env.sleep(pause).await;
+                // A request that is still in trouble will say so again.
+                self.suspicion.notified().now_or_never();
+                self.suspicion.notified().await;
+            };
+            tokio::select! {
+                biased;
+                () = self.wait_for(|it| (!it.is_usable(route.member, &route.connection)).then_some(())) => {}
+                () = suspected => {}
+                () = self.keep_alive(&route) => {}
+            }
+            if self.env.now() > found + 2 * SEARCH_PAUSE.1 {
+                pauses.reset();
+            }
+            let next = self.search(route.member).await;
+            let is_same = (next.session, next.term) == (route.session, route.term);
+            (route, pause) = (next, if is_same { pauses.next_pause(&self.env) } else { Duration::ZERO });
+        }
+    }
+
+    /// Returns when the member in use fails to answer in time. Any request's answer will do.
+    async fn keep_alive(&self, route: &Route) {
+        loop {
+            let answered = self.pace.lock().last_answer;
+            self.env.sleep_until(answered + KEEP_ALIVE.mul_f64(1.0 + self.env.random_fraction() / 3.0)).await;
+            if self.pace.lock().last_answer == answered {
+                let probe = self.send(route.clone(), &self.probe);
+                match self.env.timeout(self.late_after(&self.probe), probe).await.map(term_if_served) {
+                    Some(Ok(_)) => self.pace.lock().last_answer = self.env.now(),
+                    Some(Err(_)) | None => return,
+                }
+            }
+        }
+    }
+
+    /// Routes requests to the first member that answers, or to the `preferred` one if that is not far behind.
+    async fn search(&self, preferred: usize) -> Route {
+        let (began, members) = (self.env.now(), self.state.borrow().members.len());
+        self.state.send_modify(|state| state.searching_since = Some(began));
+        let mut answers = FuturesUnordered::from_iter((0..members).map(|index| self.await_answer(index)));
+        let mut answer = answers.select_next_some().await;
+        if answer.member != preferred && self.state.borrow().members[preferred].fault.is_none() {
+            let mut own = pin!(answers.filter(|other| std::future::ready(other.member == preferred)));
+            answer =
+                self.env.timeout(answer.took + STAY_MARGIN, own.next()).await.flatten().unwrap_or(answer);
+        }
+        let Answer { member, connection, cluster, term, .. } = answer;
+        let session = self.state.borrow().route.as_ref().map_or(Session(0), |last| {
+            Session(last.session.0 + u64::from(last.connection.incarnation != connection.incarnation))
+        });
+        let route = Route { connection, session, term, member };
+        self.pace.lock().last_answer = self.env.now();
+        self.state.send_modify(|state| {
+            assert_eq!(*state.pinned.get_or_insert(cluster), cluster, "a process uses one etcd cluster");
+            (state.route, state.searching_since) = (Some(route.clone()), None);
+            // The others are not asked any further, so what they said in the same trouble would never be taken back.
+            let connected = state.members.iter_mut().filter(|member| member.connection.is_some());
+            connected
+                .for_each(|member| drop(member.fault.take_if(|it| it.kind != RegistryFaultKind::Foreign)));
+        });
+        route
+    }
+
+    async fn await_answer(&self, member: usize) -> Answer {
+        let began = self.env.now();
+        loop {
+            let find = |it: &State| {
+                Some((it.usable(member)?.clone(), it.members[member].identity.as_ref()?.cluster))
+            };
+            let (connection, cluster) = self.wait_for(find).await;
+            let sent = self.env.now();
+            let outcome = term_if_served(self.within_timeout(connection.run(&self.probe)).await);
+            self.set_fault(member, outcome.clone().err());
+            if let Ok(term) = outcome {
+                return Answer { member, connection, cluster, term, took: self.env.now() - sent };
+            }
+            self.pause(began).await;
+        }
+    }
+}
+
+struct Answer {
+    member: usize,
+    connection: Connection,
+    cluster: u64,
+    term: u64,
+    took: Duration,
+}
+
+/// A refusal that any member would give shows that this one serves, and requests must get there to hear it.
+fn term_if_served(outcome: Result<TxnReply, RegistryFault>) -> Result<u64, RegistryFault> {
+    match outcome {
+        Ok(reply) => Ok(reply.header.raft_term),
+        Err(fault) if handling(fault.kind) == Handling::Retry => Err(fault),
+        Err(_) => Ok(0),
+    }
+}
