@@ -13,12 +13,15 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [ledger-model](ledger-model.md): what a model of that protocol found.
 - [journal-layout](journal-layout.md): how a log server lays out its disk.
 - [room](room.md): one rule for what may enter a log that is filling up.
+- [reads-without-entries](reads-without-entries.md): why only a change takes room in the controller's log.
 - [registry](registry.md): etcd and the embedded registry, and what they cost.
+- [quiet-registry](quiet-registry.md): sessions and watches in place of polling, and a witness with no clock.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.
 
 ## Streams and transactions
 
+- [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.

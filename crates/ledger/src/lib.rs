@@ -6,6 +6,7 @@
 
 mod batch;
 mod client;
+mod confirmation;
 mod copier;
 mod ensemble;
 mod find_tail;
@@ -15,6 +16,7 @@ mod heads;
 mod log;
 mod lost_disk;
 mod maintenance;
+mod mark_check;
 mod membership;
 mod ownership;
 mod preload;
@@ -39,6 +41,7 @@ mod witnesses;
 
 pub use anabranch_wire::calls::log_server::{Entry, LogSpace, Parts, SpaceClass};
 pub use client::{LogClient, Node};
+pub use confirmation::Confirmation;
 pub use log::Log;
 pub use lost_disk::declare_lost;
 pub use ownership::Stopped;

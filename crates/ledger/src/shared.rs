@@ -14,12 +14,14 @@ use tokio::sync::{Notify, watch};
 use crate::ownership::Ownership;
 use crate::window::Window;
 use crate::witnesses::Testimony;
-use crate::{LogClient, Stopped};
+use crate::{Confirmation, LogClient, Stopped};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
     /// Every entry before this is durable, and will be there for every later owner.
     pub acknowledged: Lsn,
+    /// See [`Log::confirm_ownership`](crate::Log::confirm_ownership).
+    pub confirmed: Confirmation,
     pub room: LogSpace,
     /// Whether enough servers are answering. If not, the log may well have another owner by now.
     pub has_quorum: bool,
@@ -44,6 +46,7 @@ pub(crate) struct Shared {
     pub progress: watch::Sender<Progress>,
     /// The start and the checkpoint that the user has asked for.
     pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
+    pub wanted_confirmation: watch::Sender<Confirmation>,
     /// Incarnations of the registry that had begun when this was last known to be the log's owner.
     pub tenure: Mutex<Testimony>,
     /// Servers that missed their last survey. Reads try them last.
@@ -123,10 +126,17 @@ impl Shared {
         ownership: &mut Ownership,
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
-        self.update_if(ownership, || std::future::ready(Ok(())), change).await
+        let LogClient { witnesses, registry, .. } = &self.client;
+        if !witnesses.marks.is_checked(registry) {
+            witnesses.marks.require_current(registry).await?;
+        }
+        ownership.update(change).await?;
+        witnesses.marks.require_still_current(registry).await?;
+        self.record.send_replace(Arc::new(ownership.record().clone()));
+        Ok(())
     }
 
-    /// As [`Shared::update`], with one more `check` both times.
+    /// As [`Shared::update`], for a roll. Both times it reads every mark, and makes one more `check`.
     pub async fn update_if<F: Future<Output = Result<(), Stopped>>>(
         &self,
         ownership: &mut Ownership,
@@ -134,9 +144,9 @@ impl Shared {
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
         let LogClient { witnesses, registry, .. } = &self.client;
-        futures::try_join!(witnesses.require_current(registry).err_into(), check())?;
+        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check())?;
         ownership.update(change).await?;
-        futures::try_join!(witnesses.require_current(registry).err_into(), check())?;
+        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check())?;
         self.record.send_replace(Arc::new(ownership.record().clone()));
         Ok(())
     }

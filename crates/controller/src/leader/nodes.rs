@@ -11,7 +11,6 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
@@ -91,9 +90,6 @@ impl Leader {
                 Err(error) => !error.is_refusal(),
             };
         self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| may_go_on))));
-        if self.context.env.is_secure() {
-            self.journal.allow_reserve(SpaceClass::Administration);
-        }
     }
 
     pub(super) fn get_drain(&mut self, Inbound { request, responder, .. }: Inbound<GetDrain>) {
@@ -171,6 +167,8 @@ impl Leader {
                 });
             }
             pending.extend(context.logs.census(None).await?);
+            let fault = context.registry.check_health().await.fault;
+            pending.extend(fault.map(|fault| format!("the registry, which {fault}")));
             Ok(pending)
         };
         self.context.env.spawn(survey.map(|pending| responder.finish(pending))).detach();
