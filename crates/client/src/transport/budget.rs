@@ -15,7 +15,7 @@
 //! trouble of one kind cannot keep the client from mending another.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::ContainerId;
 use anabranch_platform::{Env, TokenBucket};
@@ -186,7 +186,7 @@ impl Budget {
             }
         };
         let jitter = 1.0 + self.env.random_fraction() / 4.0;
-        self.env.timeout(BUDGET_FLOOR_INTERVAL.mul_f64(debt * jitter), repaid).await;
+        self.env.timeout(FLOOR_INTERVAL.mul_f64(debt * jitter), repaid).await;
         reservation.1 = 0.0;
     }
 

@@ -45,7 +45,7 @@ use tokio::sync::{Notify, watch};
 
 pub use self::store_clock::StoreClock;
 use crate::Settings;
-use crate::tuning::{LATE_AFTER, NEVER, STALE_AFTER};
+use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER};
 pub use await_reply::Wait;
 pub use backoff::{Resume, Retries, Sent};
 pub use budget::Purpose;

@@ -152,10 +152,13 @@ impl Hosts {
         let (since, suspect) = (self.env.now(), peer.address());
         let loss_timeout = self.state.lock().health.loss_timeout(since);
         self.env.sleep(loss_timeout).await;
-        // If connecting takes long, the network may be congested, and more connections would not help.
-        if peer.has_connected() {
-            self.state.lock().watches.discount(suspect, self.env.now());
+        loop {
+            // If connecting takes long, the network may be congested, and more connections would not help.
+            if peer.has_connected() {
+                self.state.lock().watches.discount(suspect, self.env.now());
+            }
+            let watching = self.keep_watching(Interest { suspect, since, connect: Connect::ForThisWatch });
+            self.env.timeout(SLOW_PING, watching).await;
         }
-        self.keep_watching(Interest { suspect, since, connect: Connect::ForThisWatch }).await
     }
 }

@@ -54,7 +54,7 @@ impl Hosts {
             return true;
         }
         let addresses = Vec::from_iter(state.routing.known_addresses());
-        let turn = &mut search.as_mut().expect("one is due").turn;
+        let turn = &mut state.search.as_mut().expect("one is due").turn;
         let first = turn.unwrap_or_else(|| self.env.random() as usize % addresses.len());
         // The suspect comes too in its turn, unless this is the first: it may have later routes that it has not told.
         let next = first + usize::from(turn.is_none() && addresses[first] == suspect);
