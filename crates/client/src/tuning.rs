@@ -63,6 +63,8 @@ pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Of the clients that have no datagrams to test an owner with, those of about this many gateways may dial it when
 /// their relay fails. So it gets a few times its usual connections at most, however large the cluster is.
 pub const GATEWAYS_BYPASSED: f64 = 4.0;
+/// A gateway that cannot reach an owner which the client cannot reach either is left only after so many longest pauses.
+pub const SILENT_OWNER_PAUSES: u32 = 2;
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
 pub const MAX_UNANSWERED_DATAGRAMS: usize = 256;
 /// Traffic to one container is worth a socket to its owner from this rate on.

@@ -13,7 +13,7 @@ use super::health::Circuit;
 use super::routing::pick;
 use super::watches::{Connect, Interest};
 use super::{Hosts, Route, State};
-use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER};
+use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER, SILENT_OWNER_PAUSES};
 
 /// What a long wait for a reply means.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,7 +110,7 @@ impl Hosts {
             {
                 // If the client cannot reach the owner either, the gateway is probably not to blame.
                 match state.health.is_silent(address) {
-                    true => patience = patience.max(state.health.longest_pause()),
+                    true => patience = patience.max(state.health.longest_pause() * SILENT_OWNER_PAUSES),
                     false => self.consider_bypass(&mut state, address, sent),
                 }
             }

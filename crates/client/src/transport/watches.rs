@@ -202,7 +202,7 @@ impl Hosts {
         let datagram = Datagram::WatchRoutes { id: watch.id, cluster, known_routes, wait_ms };
         post.send(env, &datagram.encode(&[WATCH_PADDING]).expect("a watch is small"), &watch).await;
         let confirm = async {
-            if lasts > SHORTEST_WATCH {
+            if lasts > SHORTEST_WATCH && self.budget.try_spend(Purpose::Enquiry, Priority::Vital) {
                 // The enquiry must not overtake the watch.
                 env.sleep(LATE_FLOOR).await;
                 post.enquire(env, &watch).await;

@@ -17,8 +17,7 @@ at_10_and_80_hosts!(
 
 /// Packets a second, each way, which is about twice what the machine needs. A controller hears from every host.
 fn cap(cluster: &Cluster, machine: usize) -> u32 {
-    let base: u32 = std::env::var("CAP").map_or(3000, |it| it.parse().unwrap());
-    base + if machine < 3 { 60 * cluster.hosts.len() as u32 } else { 0 }
+    3000 + if machine < 3 { 60 * cluster.hosts.len() as u32 } else { 0 }
 }
 
 fn machine_of(name: &str) -> usize {

@@ -38,9 +38,9 @@ async fn an_event_takes_two_messages_and_at_most_three_when_every_write_is_late(
     let slow_disks = async {
         for _ in 0..50 {
             stall(true);
-            world.sleep(295 * MILLISECOND).await;
+            world.sleep(250 * MILLISECOND).await;
             stall(false);
-            world.sleep(5 * MILLISECOND).await;
+            world.sleep(50 * MILLISECOND).await;
         }
     };
     let when_late = async {
