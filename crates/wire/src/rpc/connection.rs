@@ -139,7 +139,11 @@ impl Connection {
             biased;
             Err(broken) = self.converse(&env, &address, settings) => match broken {
                 Broken::Io(error) => error.to_string(),
-                Broken::Protocol(error) if Hello::counts_as_unreachable(&error) => {
+                Broken::Denied(denial) if denial.is_final() => return self.close(&denial.error()),
+                Broken::Denied(denial) => {
+                    return self.close(&Error::Unreachable { address, reason: denial.error().to_string() });
+                }
+                Broken::Protocol(error @ (Error::Malformed(_) | Error::WrongCluster { .. })) => {
                     return self.close(&Error::Unreachable { address, reason: error.to_string() });
                 }
                 Broken::Protocol(error) => {
@@ -179,9 +183,7 @@ impl Connection {
             }
             self.is_cluster_checked.store(true, Relaxed);
             self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
-                Broken::Protocol(error) if !Hello::is_turned_away(&error) => {
-                    Broken::Io(std::io::Error::other(error))
-                }
+                Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
                 other => other,
             })
         };
@@ -210,6 +212,7 @@ impl Connection {
                     reason: "another kind of node is listening there".into(),
                 }),
                 (Kind::Goodbye, _) => return Err(codec::decode::<Error>(&frame.head)?.into()),
+                (Kind::Denied, _) => return Err(Broken::Denied(codec::decode(&frame.head)?)),
                 (Kind::Request | Kind::Credit | Kind::Cancel, _) => {
                     return Err(Error::Malformed(format!("a {kind:?} frame from a server")).into());
                 }

@@ -46,7 +46,7 @@ fn formats_have_not_changed_without_their_versions() {
     .encode();
     let version = Vec::from_iter(hello.drain(8..12));
     assert_eq!(version, u32::from(formats::PROTOCOL.version).to_le_bytes(), "every build looks for it there");
-    protocol.sample(hello).sample(Denial::ALL.map(Denial::encode));
+    protocol.sample(hello).sample(Denial::BEFORE_HELLO.map(Denial::encode)).shape::<Denial>();
     for kind in Kind::ALL {
         let (method, mut frame) = (Method { service: 1, call: 2 }, [3; HEADER_BYTES + 4]);
         Header { kind, method, id: 5, credit_bytes: 6, is_deferrable: true }.write(&mut frame, 7);

@@ -41,10 +41,12 @@ pub(super) enum Kind {
     Goodbye,
     /// The server is not the kind of node that serves the call.
     Unserved,
+    /// Ends a connection none of whose calls has been read. The head is a `Denial`.
+    Denied,
 }
 
 impl Kind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Request,
         Self::Credit,
         Self::Cancel,
@@ -54,6 +56,7 @@ impl Kind {
         Self::Heartbeat,
         Self::Goodbye,
         Self::Unserved,
+        Self::Denied,
     ];
 }
 

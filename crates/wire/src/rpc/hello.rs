@@ -10,13 +10,16 @@
 //!
 //! The layout up to the version must never change, so that any two builds can tell each other that they differ.
 //!
-//! A server that will not talk to the caller sends a [`Denial`] instead, having read none of its calls.
+//! A server that will not talk to the caller sends a [`Denial`], having read none of its calls.
 
 use std::fmt::Display;
 use std::time::Duration;
 
 use anabranch_model::{BootId, ClusterId, Error, Result, formats};
 use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+
+use super::inbox::Broken;
 
 pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
 const MAGIC: &[u8; 8] = b"anabrnch";
@@ -24,16 +27,30 @@ const NAMES_BOOT: u32 = 1 << 31;
 const NAMES_CALLER: u32 = 1 << 30;
 const INTERVAL_MASK: u32 = NAMES_CALLER - 1;
 
-#[derive(Clone, Copy)]
+/// Why a server will not talk to a caller. It has read none of the caller's calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 pub(super) enum Denial {
+    #[strum(
+        to_string = "the cluster is secure; give a client ANABRANCH_CA and ANABRANCH_TOKEN_FILE, or a node --certs"
+    )]
     NoCredentials,
+    #[strum(to_string = "the token is unknown, or has been revoked")]
     BadToken,
+    #[strum(to_string = "this node serves only other nodes; connect to a host")]
     NodesOnly,
+    #[strum(to_string = "the host is full, or this client is at its quota of connections to it")]
     TooManyConnections,
+    #[strum(to_string = "it is not the process that the registry names")]
+    OtherBoot,
+    #[strum(
+        to_string = "it does not know this node: it has lost the registry, or one of the two is in a copy"
+    )]
+    OtherRegistry,
 }
 
 impl Denial {
-    pub const ALL: [Self; 4] =
+    /// Those that are sent in place of the server's hello. The others follow it, in a frame.
+    pub const BEFORE_HELLO: [Self; 4] =
         [Self::NoCredentials, Self::BadToken, Self::NodesOnly, Self::TooManyConnections];
 
     pub fn encode(self) -> [u8; Hello::BYTES] {
@@ -42,19 +59,19 @@ impl Denial {
         bytes
     }
 
+    /// Whether every node of the cluster would say the same. If not, the caller should go elsewhere, as it would if no one
+    /// answered.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::NoCredentials | Self::BadToken)
+    }
+
     pub fn error(self) -> Error {
-        let reason = match self {
-            Self::NoCredentials => {
-                "the cluster is secure; give a client ANABRANCH_CA and ANABRANCH_TOKEN_FILE, or a node --certs"
+        match self {
+            Self::NoCredentials | Self::BadToken | Self::NodesOnly => Error::Denied(self.to_string()),
+            Self::TooManyConnections | Self::OtherBoot | Self::OtherRegistry => {
+                Error::Unavailable(self.to_string())
             }
-            Self::BadToken => "the token is unknown, or has been revoked",
-            Self::NodesOnly => "this node serves only other nodes; connect to a host",
-            Self::TooManyConnections => {
-                let reason = "the host is full, or this client is at its quota of connections to it";
-                return Error::Unavailable(reason.into());
-            }
-        };
-        Error::Denied(reason.into())
+        }
     }
 }
 
@@ -81,36 +98,14 @@ impl Hello {
         bytes
     }
 
-    /// What a server says, having read none of its calls, to a caller that wants another boot.
-    pub fn other_boot() -> Error {
-        Error::Unavailable("it is not the process that the registry names".into())
-    }
-
-    /// What a server says, having read none of its calls, to a node that it has not found in its registry.
-    pub fn other_registry() -> Error {
-        Error::Unavailable(
-            "it does not know this node: it has lost the registry, or one of the two is in a copy".into(),
-        )
-    }
-
-    /// Whether a server that ends a connection with `error` has read none of its calls.
-    pub fn is_turned_away(error: &Error) -> bool {
-        *error == Self::other_boot() || *error == Self::other_registry()
-    }
-
-    /// Whether [`Hello::accept`] failed because the other side is not the node that was wanted, or has no room. The caller
-    /// should then go elsewhere, as it would if no one answered.
-    pub fn counts_as_unreachable(error: &Error) -> bool {
-        matches!(error, Error::Malformed(_) | Error::WrongCluster { .. })
-            || *error == Denial::NodesOnly.error()
-            || *error == Denial::TooManyConnections.error()
-            || Self::is_turned_away(error)
-    }
-
     /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
-    pub fn accept(bytes: &[u8], sender: &dyn Display, our_cluster: Option<ClusterId>) -> Result<Self> {
-        if let Some(denial) = Denial::ALL.into_iter().find(|denial| denial.encode() == bytes) {
-            return Err(denial.error());
+    pub fn accept(
+        bytes: &[u8],
+        sender: &dyn Display,
+        our_cluster: Option<ClusterId>,
+    ) -> Result<Self, Broken> {
+        if let Some(denial) = Denial::BEFORE_HELLO.into_iter().find(|denial| denial.encode() == bytes) {
+            return Err(Broken::Denied(denial));
         }
         let mut bytes = bytes
             .strip_prefix(MAGIC)
@@ -118,7 +113,7 @@ impl Hello {
         let version = bytes.get_u32_le();
         if version != PROTOCOL_VERSION {
             let what = format!("the protocol of {sender}");
-            return Err(Error::WrongVersion { what, found: version, supported: PROTOCOL_VERSION });
+            return Err(Error::WrongVersion { what, found: version, supported: PROTOCOL_VERSION }.into());
         }
         let (interval, id) = (bytes.get_u32_le(), bytes.get_u64_le());
         let heartbeat = Duration::from_millis((interval & INTERVAL_MASK).into());
@@ -127,7 +122,7 @@ impl Hello {
         let cluster = (boot.is_none() && id != 0).then_some(ClusterId(id));
         match (cluster, our_cluster) {
             (Some(found), Some(expected)) if found != expected => {
-                Err(Error::WrongCluster { what: sender.to_string(), found, expected })
+                Err(Error::WrongCluster { what: sender.to_string(), found, expected }.into())
             }
             _ => Ok(Self { heartbeat, cluster, boot, names_caller }),
         }

@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::connection_limits::ConnectionPermit;
 use super::frame::{Decoded, Frame};
+use super::hello::Denial;
 
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
@@ -27,6 +28,7 @@ const MOST_KEPT_FACTOR: usize = 4;
 pub(super) enum Broken {
     Io(io::Error),
     Protocol(Error),
+    Denied(Denial),
 }
 
 impl From<io::Error> for Broken {

@@ -208,7 +208,10 @@ impl Server {
     async fn is_wrong_cluster_for(&self, caller: &mut Socket) -> bool {
         let mut hello = [0; Hello::BYTES];
         caller.reader.read_exact(&mut hello).await.is_ok()
-            && matches!(Hello::accept(&hello, &"the caller", self.cluster), Err(Error::WrongCluster { .. }))
+            && matches!(
+                Hello::accept(&hello, &"the caller", self.cluster),
+                Err(Broken::Protocol(Error::WrongCluster { .. }))
+            )
     }
 
     fn hello(&self) -> Vec<u8> {
@@ -236,15 +239,8 @@ impl Server {
         let seat = &session.seat;
         let mut inbox = Inbox::new(socket.reader, seat.clone()).counting(socket.kept_bytes);
         let read = async {
-            if let Err(Broken::Protocol(error)) = self.converse(session, guest, &mut inbox).await {
-                // Every restart brings a few of these, until the callers have heard of it.
-                if error == Hello::other_boot() {
-                    self.env.count("connection_for_another_boot");
-                } else if error != Hello::other_registry() {
-                    tracing::warn!(%error, "closing a connection");
-                    self.env.count("connection_rejected");
-                }
-                session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
+            let Err(broken) = self.converse(session, guest, &mut inbox).await;
+            if self.say_why(session, broken) {
                 // Closing with bytes unread would reset the connection, and might destroy the goodbye.
                 self.env.timeout(GOODBYE_WITHIN, async { while inbox.take(1 << 10).await.is_ok() {} }).await;
             }
@@ -271,6 +267,26 @@ impl Server {
         session.close();
     }
 
+    /// Tells the caller why its connection ends, and gives whether there was anything to tell.
+    fn say_why(&self, session: &Session, broken: Broken) -> bool {
+        match broken {
+            Broken::Io(_) => return false,
+            // Every restart brings a few of these, until the callers have heard of it. So they are not logged.
+            Broken::Denied(denial) => {
+                if denial == Denial::OtherBoot {
+                    self.env.count("connection_for_another_boot");
+                }
+                session.outbox.push(Header::new(Kind::Denied, 0), &denial, &[]).ok();
+            }
+            Broken::Protocol(error) => {
+                tracing::warn!(%error, "closing a connection");
+                self.env.count("connection_rejected");
+                session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
+            }
+        }
+        true
+    }
+
     async fn converse(
         &self,
         session: &Arc<Session>,
@@ -284,7 +300,7 @@ impl Server {
             self.cluster,
         )?;
         if hello.boot.zip(self.boot).is_some_and(|(wanted, own)| wanted != own) {
-            return Err(Hello::other_boot().into());
+            return Err(Broken::Denied(Denial::OtherBoot));
         }
         self.require_member(&hello, guest, inbox).await?;
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
@@ -309,7 +325,7 @@ impl Server {
         let caller = Registration::decode(&bytes.ok_or(Error::Malformed("half a hello arrived".into()))??);
         // A client must not be able to make a node read the registry, or believe in a copy.
         match self.membership.as_deref().filter(|_| guest.is_none()) {
-            Some(membership) if !membership.admit(caller).await => Err(Hello::other_registry().into()),
+            Some(membership) if !membership.admit(caller).await => Err(Broken::Denied(Denial::OtherRegistry)),
             _ => Ok(()),
         }
     }
