@@ -112,7 +112,7 @@ bench-takeover:
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
-	@scripts/require rustfmt clippy nextest etcd curl jq prometheus chromium chromedriver
+	@scripts/require rustfmt clippy nextest etcd curl jq xz prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.

@@ -5,6 +5,7 @@
 //! version. A released version's schema never changes. That of the version in progress is rewritten by `make formats`.
 
 mod coverage;
+mod released;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,8 @@ use anabranch_schema::{Item, Schema, Shape};
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::released::Released;
 
 /// `make formats` sets it.
 const REFRESH_VARIABLE: &str = "REFRESH_FORMATS";
@@ -96,8 +99,8 @@ fn expand(schema: &Schema, shape: &Shape, enums: &[&Shape]) -> String {
     format!("{}({})", shape.kind(), parts.join(","))
 }
 
-fn records_beside(crate_folder: &str) -> PathBuf {
-    Path::new(crate_folder).join("../../formats")
+fn records_folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../formats")
 }
 
 /// Panics, saying what to do, if any format has changed, or if the crate in `folder` can decode a type that is in none.
@@ -112,7 +115,7 @@ pub fn check(folder: &str, formats: &[(Format, &Layout)]) {
         uncovered.is_empty(),
         "These types are in no format. Add them, or their service, here: {uncovered:?}"
     );
-    let (records, may_refresh) = (records_beside(folder), std::env::var_os(REFRESH_VARIABLE).is_some());
+    let (records, may_refresh) = (records_folder(), std::env::var_os(REFRESH_VARIABLE).is_some());
     let objections = formats.iter().filter_map(|(format, it)| it.objection(&records, *format, may_refresh));
     let objections = Vec::from_iter(objections);
     assert!(objections.is_empty(), "\n{}\n", objections.join("\n"));

@@ -77,7 +77,7 @@ fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
         ("registry-file", 1, 0x7c7230c1916d536e),
         ("cut", 2, 0x30d607114567ce69),
     ];
-    let folder = records_beside(env!("CARGO_MANIFEST_DIR")).join("released");
+    let folder = records_folder().join("released");
     for (id, version, expected) in released {
         let text = fs::read_to_string(folder.join(format!("{id}-{version}.schema"))).unwrap();
         assert_eq!(fingerprint(&text.parse().unwrap(), version), expected, "version {version} of {id}");

@@ -55,6 +55,9 @@ impl<M: StateMachine> Replay<M> {
             count.note_entry(entry.head.len(), entry.info.body_bytes as usize);
         }
         let Some((decoder, contents, batch)) = assembler.add::<M>(&entry.head)? else { return Ok(()) };
+        if let Decoder::Released(_) = decoder {
+            counts.iter_mut().for_each(|(_, count)| count.has_released_entries = true);
+        }
         let replayed = env.confine(|| match contents {
             // A later snapshot than the first says nothing new.
             Contents::Snapshot if std::mem::replace(has_restored, true) => Ok(()),

@@ -94,6 +94,8 @@ pub(crate) struct Snapshots {
     record_bytes: u64,
     replay_bytes: u64,
     logged_bytes: u64,
+    /// A replay from the last one meets an earlier release's entries, which the next release need not be able to read.
+    pub has_released_entries: bool,
 }
 
 impl Snapshots {
@@ -335,7 +337,8 @@ impl<M: StateMachine> Replicated<M> {
         // A snapshot that replaces a much smaller one gives nothing back, so it is taken before events have the room.
         let has_grown = self.growth_bytes() > (last_bytes / 4).max(progress.room.total_bytes / GROWTH_SHARE)
             && self.state_bytes() < progress.room.free_bytes;
-        (is_long || has_grown || (holds_log_back && logged_bytes > worth_bytes))
+        let is_outdated = self.snapshots.has_released_entries;
+        (is_long || is_outdated || has_grown || (holds_log_back && logged_bytes > worth_bytes))
             .then_some(SpaceClass::Control)
     }
 

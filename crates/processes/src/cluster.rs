@@ -1,7 +1,7 @@
 //! A whole cluster on this machine, with every node a process of its own.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anabranch_model::Address;
 use anabranch_tls::Authority;
@@ -63,7 +63,12 @@ impl Plan {
     }
 
     /// Returns once every node listens. Until a controller leads, clients are made to wait.
-    pub fn start(mut self) -> Result<Cluster> {
+    pub fn start(self) -> Result<Cluster> {
+        self.start_with(|_, _| Ok(()))
+    }
+
+    /// As [`Plan::start`]. `prepare` is called, with any certificates, while only the registry and the file stores run.
+    pub fn start_with(mut self, prepare: impl Fn(&Launcher, Option<&Path>) -> Result<()>) -> Result<Cluster> {
         let certs = self.secure.then(|| self.make_certs()).transpose()?;
         let mut ports = Vec::new();
         let mut places = Vec::new();
@@ -87,6 +92,9 @@ impl Plan {
         };
         let mut nodes = Vec::new();
         for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {
+            if let [(Role::LogServer, ..), ..] = wave {
+                prepare(&launcher, certs.as_deref())?;
+            }
             let started = wave.iter().map(|(role, index, address)| {
                 let given = |http: &BTreeMap<_, Address>| http.get(role).filter(|_| *index == 0).cloned();
                 let http = self

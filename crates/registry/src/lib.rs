@@ -19,6 +19,7 @@ pub mod records;
 mod registry;
 mod tokens;
 mod tuning;
+mod upgrade;
 mod watched;
 
 pub use anabranch_wire::calls::registry::{
@@ -31,4 +32,5 @@ pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;
 pub use registry::{Record, Registry};
 pub use tokens::{Gossip, Tokens};
+pub use upgrade::{FoundCluster, ReleasedCluster};
 pub use watched::{View, WatchState, Watched};

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use anabranch_model::formats::REGISTRY;
 use anabranch_model::{Result, codec};
 use anabranch_schema::{Changes, Migration};
+use serde::{Deserialize, Serialize};
 
 use crate::Record;
 use crate::quotas::QuotaRecord;
@@ -36,8 +37,24 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<LogRecord>("LogRecord")
         .reads::<TokenRecord>("TokenRecord")
         .reads::<QuotaRecord>("QuotaRecord")
+        .reads::<ReleasedReceipt>("StorageReceipt")
         .build()
 });
+
+/// Only an upgrade reads it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReleasedReceipt {
+    pub number: u64,
+}
+
+impl ReleasedReceipt {
+    pub const KEY: &str = "receipt";
+}
+
+impl Record for ReleasedReceipt {
+    const FOLDER: &str = "storage-receipt/";
+    type Key = str;
+}
 
 pub(crate) fn decode<R: Record>(bytes: &[u8]) -> Result<R> {
     match bytes {

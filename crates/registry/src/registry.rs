@@ -68,7 +68,7 @@ impl Registry {
             Swap::Conflict(Some(existing)) => existing.value,
             Swap::Written(_) | Swap::Conflict(None) => drawn,
         };
-        STORED.iter().zip(cluster.versions).try_for_each(|(format, found)| format.require(found))?;
+        crate::upgrade::require_current(cluster.versions)?;
         Ok(cluster.id)
     }
 

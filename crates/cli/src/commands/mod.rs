@@ -17,6 +17,7 @@ mod stream;
 mod token;
 mod txn;
 mod up;
+mod upgrade;
 mod write;
 
 use anyhow::Result;
@@ -46,6 +47,8 @@ pub enum Command {
     Status(ClientArgs),
     /// Drains and removes hosts and log servers, and waits until the cluster is whole
     Node(node::Settings),
+    /// Hands a stopped cluster from release 0.1.0 to this one. CHANGELOG.md has the steps
+    Upgrade(upgrade::Settings),
     /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
     Salvage(salvage::Settings),
     /// Creates, lists and revokes the tokens of a secure cluster's clients
@@ -82,6 +85,7 @@ impl Command {
             Self::Group(settings) => group::run(&settings),
             Self::Status(client) => status::run(&client),
             Self::Node(settings) => node::run(&settings),
+            Self::Upgrade(settings) => upgrade::run(&settings),
             Self::Salvage(settings) => salvage::run(&settings),
             Self::Token(settings) => token::run(&settings),
             Self::Client(settings) => client::run(&settings),

@@ -148,6 +148,7 @@ fn claim_storage(
 ) -> Result<()> {
     args.run_as_node(async |env, output| {
         let registry = registry.connect(env);
+        registry.cluster().await?;
         let claim = StorageClaim::make_with(&registry, is_strict).await?;
         if skips_challenge {
             StorageSpares::waive_challenge(&registry).await?;

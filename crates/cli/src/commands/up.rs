@@ -66,7 +66,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let folder = &settings.data_dir;
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
-    let mut cluster = settings.plan()?.start()?;
+    let mut cluster = settings.plan()?.start_with(super::upgrade::upgrade_if_released)?;
 
     let (hosts, certs) = (cluster.addresses(Role::Host), cluster.certs.clone());
     let scheme = if settings.secure { "https" } else { "http" };

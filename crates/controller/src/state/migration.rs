@@ -23,6 +23,10 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
 });
 
 #[test]
-fn formats_of_the_last_release_can_be_read() {
-    LazyLock::force(&RELEASED);
+fn formats_of_the_last_release_are_read_and_its_records_do_what_they_did() {
+    anabranch_fingerprint::Released::load("controller-log-11").assert_replays(
+        include_bytes!("../../../../formats/fixtures/0.1.0/controller-log-11.replays"),
+        &RELEASED,
+        |state: &mut State, record, _| state.apply(record),
+    );
 }

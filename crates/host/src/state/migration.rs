@@ -53,6 +53,27 @@ fn one_store_record(changes: Changes) -> Changes {
 }
 
 #[test]
-fn formats_of_the_last_release_can_be_read() {
-    LazyLock::force(&RELEASED);
+fn formats_of_the_last_release_are_read_and_its_records_do_what_they_did() {
+    use anabranch_ledger::{BodyPlace, StateMachine};
+
+    anabranch_fingerprint::Released::load("container-log-6").assert_replays(
+        include_bytes!("../../../../formats/fixtures/0.1.0/container-log-6.replays"),
+        &RELEASED,
+        |state: &mut State, record, (lsn, offset, bytes)| {
+            state.apply(record, BodyPlace { lsn, offset, bytes })
+        },
+    );
+}
+
+/// Pages and events lie in bodies and objects, which are never rewritten.
+#[test]
+fn formats_of_pages_and_events_are_as_the_last_release_wrote_them() {
+    use anabranch_fingerprint::{Layout, Released};
+
+    use super::log_pages::InLog;
+    use super::{NumberPage, Page};
+
+    Released::load("objects-4")
+        .assert_unchanged(Layout::default().shape::<Page>().shape::<NumberPage>().event());
+    Released::load("container-log-6").assert_unchanged(Layout::default().shape::<Extent<InLog>>());
 }

@@ -35,12 +35,12 @@ pub(super) fn plan(changes: &Changes) -> Result<Migration, Vec<String>> {
     for item in &changes.released.items {
         let Item::Value(old) = item else { continue };
         let name = Names::of(&changes.released).inline(old);
-        match changes.roots.iter().find(|(released, _)| *released == name) {
-            Some((_, Some((today, new)))) => {
-                roots.insert(*today, planner.plan(&name, old, new, Reading::Whole));
-            }
-            Some((_, None)) => {}
-            None => planner.object(format!("Nothing reads `{name}`: declare `reads` or `ignores`.")),
+        let readers = Vec::from_iter(changes.roots.iter().filter(|(released, _)| *released == name));
+        if readers.is_empty() {
+            planner.object(format!("Nothing reads `{name}`: declare `reads` or `ignores`."));
+        }
+        for (today, new) in readers.into_iter().filter_map(|(_, reader)| reader.as_ref()) {
+            roots.insert(*today, planner.plan(&name, old, new, Reading::Whole));
         }
     }
     for Rule { owner, member, .. } in changes.rules.iter().filter(|rule| !rule.is_used.get()) {

@@ -375,7 +375,13 @@ impl Server {
             }
             Kind::Credit => session.add_credit(id, credit_bytes.into()),
             Kind::Cancel => session.cancel(id),
-            Kind::Reply | Kind::End | Kind::Failure | Kind::Heartbeat | Kind::Goodbye | Kind::Unserved => {
+            Kind::Reply
+            | Kind::End
+            | Kind::Failure
+            | Kind::Heartbeat
+            | Kind::Goodbye
+            | Kind::Unserved
+            | Kind::Denied => {
                 return Err(Error::Malformed(format!("a {kind:?} frame from a caller")).into());
             }
         }

@@ -1,0 +1,152 @@
+//! `anabranch upgrade`.
+//!
+//! All its checks come before its one write, so it can be interrupted and run again at any point.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anabranch_model::{Address, ClusterId, Error, LogId, NodeName};
+use anabranch_platform::Env;
+use anabranch_processes::Launcher;
+use anabranch_registry::records::{Badge, HostRecord, LogRecord, LogServerRecord, Salvage};
+use anabranch_registry::{FoundCluster, Registry, ReleasedCluster};
+use anabranch_storage::{Location, LongTerm};
+use anabranch_tls::NodeCerts;
+use anabranch_wire::calls::health::Probe;
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use futures::future::join_all;
+use serde_json::json;
+use tokio::runtime::Builder;
+
+use crate::connection::ClientArgs;
+use crate::node::RegistryArgs;
+use crate::output::{joined, note};
+
+/// A node that is silent for this long counts as stopped. If it is not, it is fenced as any former owner is.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+#[command(
+    after_help = "First stop every host, controller and log server. Keep etcd running, or run the embedded \
+                        registry and any file stores with this program. Afterwards, the old release refuses the cluster."
+)]
+pub struct Settings {
+    /// Long-term storage, as the hosts are given it. It is only read, to check that it goes with the registry
+    #[arg(long, value_name = "LOCATION")]
+    long_term: Location,
+
+    #[command(flatten)]
+    registry: RegistryArgs,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run_as_node(async |env, output| {
+        let registry = settings.registry.connect(env);
+        let cluster = match FoundCluster::in_registry(&registry).await? {
+            FoundCluster::Released(cluster) => *cluster,
+            FoundCluster::None => bail!("the registry holds no cluster; check --registry"),
+            FoundCluster::Current(id) => {
+                let text = format!("Cluster {id} needs no upgrade, so nothing was changed.");
+                return output.show(&json!({ "state": "current", "cluster": id.to_string() }), text);
+            }
+        };
+        require_stopped(env, &registry).await?;
+        let id = upgrade(cluster, &registry, &*settings.long_term.connect(env)?).await?;
+        let text = format!("{} Start its nodes with this program.", announcement(id));
+        output.confirm(&json!({ "state": "upgraded", "cluster": id.to_string() }), text)
+    })
+}
+
+/// For `anabranch up`, whose lock on its folder shows that the old release has stopped.
+pub(super) fn upgrade_if_released(launcher: &Launcher, certs: Option<&Path>) -> Result<()> {
+    let certs = certs.map(NodeCerts::load).transpose()?;
+    Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let env = Env::real().with_tls(certs);
+        let registry = launcher.registry.parse::<anabranch_registry::Location>()?.connect(&env);
+        if let FoundCluster::Released(cluster) = FoundCluster::in_registry(&registry).await? {
+            let storage = launcher.long_term.parse::<Location>()?.connect(&env)?;
+            let upgraded = upgrade(*cluster, &registry, &*storage).await;
+            note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
+        }
+        Ok(())
+    })
+}
+
+fn announcement(id: ClusterId) -> String {
+    format!("Upgraded cluster {id} from release 0.1.0 to {}.", env!("CARGO_PKG_VERSION"))
+}
+
+/// For a cluster that is known to have stopped.
+async fn upgrade(cluster: ReleasedCluster, registry: &Registry, storage: &dyn LongTerm) -> Result<ClusterId> {
+    // A cluster that is being salvaged is known to have gone back, and leaves its storage as it is.
+    if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
+        require_matching_storage(&cluster, registry, storage).await?;
+    }
+    let id = cluster.id();
+    cluster.upgrade().await?;
+    Ok(id)
+}
+
+/// A node of the old release could run on after the upgrade, but would never start again.
+async fn require_stopped(env: &Env, registry: &Registry) -> Result<()> {
+    let servers = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
+    let hosts = registry.list_patiently::<HostRecord>().await?.entries.into_iter();
+    let leader = registry.get_patiently::<LogRecord>(&LogId::Controller).await?.map(|it| it.value.owner);
+    let nodes = servers.map(|(_, it)| (it.value.name, it.value.address));
+    let nodes = nodes.chain(hosts.map(|(_, it)| (it.value.name, it.value.address)));
+    let nodes = nodes.chain(leader.map(|it| (it.node, it.address)));
+    let if_running = async |(name, address): (NodeName, Address)| {
+        let peer = Peer::new(env, address, PeerSettings { cluster: None, rpc_timeout: GREETING_TIMEOUT });
+        let is_running = matches!(peer.call(&Probe).await, Err(Error::WrongVersion { .. }));
+        is_running.then(|| format!("{name} at {}", peer.address()))
+    };
+    let running = Vec::from_iter(join_all(nodes.map(if_running)).await.into_iter().flatten());
+    ensure!(
+        running.is_empty(),
+        "nothing was changed, since the old release is still running: stop {}, and run this again",
+        joined(&running, ", ")
+    );
+    Ok(())
+}
+
+/// The release's objects do not show whether the registry is older than they are. Only its receipts do.
+async fn require_matching_storage(
+    cluster: &ReleasedCluster,
+    registry: &Registry,
+    storage: &dyn LongTerm,
+) -> Result<()> {
+    let folder = format!("cluster-{}/badges/", cluster.id());
+    let unreadable = "nothing was changed, since long-term storage cannot be read";
+    let found = storage.list(&folder).await.context(unreadable)?;
+    let receipt = storage.name_in_each_place(&format!("{folder}receipt")).swap_remove(0);
+    if found.contains_key(&receipt) {
+        // It has the number twice, so that a bad read shows.
+        let contents = storage.get(&receipt, 0..16).await.context(unreadable)?;
+        let number = contents.split_first_chunk().filter(|(first, second)| first == second);
+        let (number, _) = number.with_context(|| {
+            format!("nothing was changed, since {receipt} is damaged; if it stays so, delete it")
+        })?;
+        ensure!(
+            u64::from_le_bytes(*number) <= cluster.last_receipt().await?,
+            "nothing was changed, since long-term storage is newer than the registry: it has a receipt that this \
+             registry never gave. Either the registry has been restored from a backup, or this cluster is a copy of \
+             one that has used the same storage"
+        );
+    }
+    if let Some(badge) = registry.get_patiently::<Badge>(Badge::KEY).await? {
+        let Badge { generation, nonce } = badge.value;
+        for name in storage.name_in_each_place(&format!("{folder}{generation:012}-{nonce:016x}")) {
+            ensure!(
+                found.contains_key(&name),
+                "nothing was changed, since this is not the cluster's long-term storage, or is an old copy of it: it \
+                 lacks {name}. Give --long-term as the hosts have it"
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! What is refused leaves the cluster as the release had it.
+
+use std::fs;
+
+use anabranch_processes::{Port, wait_for};
+use anabranch_registry::Registry;
+use anabranch_registry::records::HostRecord;
+use tokio::io::AsyncWriteExt;
+
+use crate::fixture::{Deployment, NODES};
+
+#[track_caller]
+fn assert_refused(deployment: &Deployment, saying: &str) {
+    let before = deployment.rows();
+    let said = deployment.upgrade().unwrap_err();
+    assert!(said.contains(saying), "{said}");
+    assert_eq!(deployment.rows(), before);
+}
+
+#[test]
+fn before_the_upgrade_nodes_and_commands_say_what_to_do_and_change_nothing() {
+    let mut deployment = Deployment::new();
+    let stored = |deployment: &Deployment| {
+        let journal = fs::read_dir(deployment.folder().join("log-server-0")).unwrap();
+        let files = journal.map(|file| file.unwrap().path()).chain(deployment.objects(""));
+        (deployment.rows(), Vec::from_iter(files.map(|file| fs::read(file).unwrap())))
+    };
+    let before = stored(&deployment);
+    let mut said = Vec::from(NODES.map(|(role, _)| {
+        let node = &mut deployment.launch(role, 1)[0];
+        assert!(!wait_for("the node to stop", || node.process.ended()).unwrap().success());
+        node.last_words()
+    }));
+    said.push(deployment.run(&["node", "claim-storage"]).unwrap_err());
+    said.push(deployment.run(&["node", "declare-lost", "log-server-2"]).unwrap_err());
+    assert!(said.iter().all(|it| it.contains("run `anabranch upgrade`")), "{said:#?}");
+    assert!(stored(&deployment) == before);
+}
+
+#[test]
+fn a_cluster_that_the_release_is_still_running_is_not_upgraded() {
+    let (deployment, port) = (Deployment::new(), Port::reserve().unwrap());
+    let (env, address) = (deployment.env(), port.address());
+    let registry = Registry::new(&env, deployment.backend());
+    let mut listener = deployment.runtime.block_on(async {
+        let name = "host-1".parse().unwrap();
+        let host = registry.get::<HostRecord>(&name).await.unwrap().unwrap().value;
+        registry.register(&name, HostRecord { address: address.clone(), ..host }).await.unwrap();
+        env.listen(&address).await.unwrap()
+    });
+    let old_host = deployment.runtime.spawn(async move {
+        let (mut socket, _) = env.admit(listener.accept().await.unwrap()).await.unwrap();
+        let hello = [&b"anabrnch"[..], &18_u32.to_le_bytes(), &[0; 12]].concat();
+        socket.writer.write_all(&hello).await.unwrap();
+        socket.writer.flush().await.unwrap();
+        tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.ok();
+    });
+    assert_refused(&deployment, &format!("still running: stop host-1 at {address},"));
+    deployment.runtime.block_on(old_host).unwrap();
+    deployment.upgrade().unwrap();
+}
+
+#[test]
+fn storage_with_a_later_receipt_than_the_registry_gave_stops_the_upgrade() {
+    let deployment = Deployment::new();
+    let receipt = deployment.objects("receipt").remove(0);
+    let given = u64::from_le_bytes(*fs::read(&receipt).unwrap().first_chunk().unwrap());
+    let rows = deployment.rows();
+    let (_, in_registry) = rows.iter().find(|(key, _)| key == "storage-receipt/receipt").unwrap();
+    assert_eq!(in_registry.value[..], [6, given as u8]);
+
+    fs::write(&receipt, (given + 1).to_le_bytes().repeat(2)).unwrap();
+    assert_refused(&deployment, "long-term storage is newer than the registry");
+    fs::write(&receipt, [given, 0].map(u64::to_le_bytes).concat()).unwrap();
+    assert_refused(&deployment, "is damaged");
+    fs::write(&receipt, given.to_le_bytes().repeat(2)).unwrap();
+    deployment.upgrade().unwrap();
+}
+
+#[test]
+fn other_storage_stops_the_upgrade() {
+    let mut deployment = Deployment::new();
+    deployment.launcher.long_term = deployment.folder().join("logs").display().to_string();
+    assert_refused(&deployment, "this is not the cluster's long-term storage");
+}
+
+#[test]
+fn a_registry_with_an_id_but_no_controllers_log_is_not_upgraded() {
+    let deployment = Deployment::new();
+    let delete = |name: &str| {
+        let (key, row) = deployment.rows().into_iter().find(|(key, _)| key == name).unwrap();
+        deployment.runtime.block_on(deployment.backend().swap(&key, Some(row.revision), None)).unwrap();
+    };
+    delete("logs/controller");
+    assert_refused(&deployment, "but no controller's log");
+    delete("cluster/id");
+    assert_refused(&deployment, "the registry holds no cluster");
+}

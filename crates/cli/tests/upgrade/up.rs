@@ -1,0 +1,41 @@
+//! `anabranch up` needs no steps.
+
+use std::fs;
+use std::process::Command;
+
+use anabranch_processes::{Port, Process, wait_for};
+
+use crate::checks::Expected;
+use crate::fixture::{BINARY, BUDGET, unpack};
+
+#[test]
+fn up_upgrades_its_own_folder_once_and_says_so() {
+    let (folder, port) = (unpack(), Port::reserve().unwrap());
+    let (runtime, hosts) = (tokio::runtime::Runtime::new().unwrap(), [port.address()]);
+    fs::write(folder.path().join("small.toml"), format!("[log-server]\nbudget = '{BUDGET}'")).unwrap();
+    let up = || {
+        let (mut command, log) = (Command::new(BINARY), folder.path().join("up.log"));
+        let output = fs::File::create(&log).unwrap();
+        command.args("up --secure --hosts 2 --config small.toml --data-dir . --listen".split(' '));
+        command
+            .arg(hosts[0].as_str())
+            .current_dir(&folder)
+            .stdout(output.try_clone().unwrap())
+            .stderr(output);
+        let mut process = Process::start(command).unwrap();
+        let said = wait_for("the greeting", || {
+            let said = fs::read_to_string(&log)?;
+            anyhow::ensure!(process.ended()?.is_none(), "{said}");
+            Ok(Some(said).filter(|it| it.contains("Anabranch is ready")))
+        });
+        (process, said.unwrap())
+    };
+    let (mut expected, (mut first, said)) = (Expected::load(folder.path()), up());
+    assert!(said.contains("from release 0.1.0 to"), "{said}");
+    runtime.block_on(expected.check_and_go_on(&hosts));
+    assert!(first.terminate().unwrap().success());
+
+    let (_second, said) = up();
+    assert!(!said.contains("release 0.1.0"), "{said}");
+    runtime.block_on(expected.check(&hosts));
+}
