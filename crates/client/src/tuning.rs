@@ -61,8 +61,8 @@ pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
 /// How often a request that waits looks whether a reply is arriving only in part. Looking sends nothing.
 pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Of the clients that have no datagrams to test an owner with, those of about this many gateways may dial it when
-/// their relay fails. So it gets a few times its usual connections at most, however large the cluster is.
-pub const GATEWAYS_BYPASSED: f64 = 4.0;
+/// their relay fails. So its connections do not grow with the cluster. The other clients change their gateway.
+pub const GATEWAYS_BYPASSED: f64 = 8.0;
 /// A gateway that cannot reach an owner which the client cannot reach either is left only after so many longest pauses.
 pub const SILENT_OWNER_PAUSES: u32 = 2;
 /// Nothing else holds back a client that sends datagrams faster than they are answered.

@@ -13,7 +13,7 @@ use super::health::Circuit;
 use super::routing::pick;
 use super::watches::{Connect, Interest};
 use super::{Hosts, Route, State};
-use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER, SILENT_OWNER_PAUSES};
+use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER, SILENT_OWNER_PAUSES, SLOW_PING};
 
 /// What a long wait for a reply means.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,17 +104,24 @@ impl Hosts {
         if is_lost {
             state.on_connection_lost(&route.peer, sent, &self.env);
         } else if !route.direct && state.routing.is_gateway(host) {
-            let mut patience = self.settings.patience;
+            let (mut patience, mut wants_another) = (self.settings.patience, false);
             if let Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } = error
                 && route.container.is_some()
             {
                 // If the client cannot reach the owner either, the gateway is probably not to blame.
                 match state.health.is_silent(address) {
                     true => patience = patience.max(state.health.longest_pause() * SILENT_OWNER_PAUSES),
-                    false => self.consider_bypass(&mut state, address, sent),
+                    false => wants_another = !self.consider_bypass(&mut state, address, sent),
                 }
             }
-            self.on_gateway_error(&mut state, host, sent, patience);
+            let (routing, now) = (&mut state.routing, self.env.now());
+            // One that the routes leave out, such as a drained seed, is left at its first error.
+            if routing.on_gateway_error(sent, now, patience)
+                || !routing.lists(host)
+                || (wants_another && routing.has_first_gateway_erred_for(SLOW_PING, now))
+            {
+                self.leave_gateway(&mut state, host);
+            }
         }
         drop(state);
         self.watch_routes(route.interest(sent));
@@ -122,7 +129,8 @@ impl Hosts {
 
     /// The gateway has failed to reach an owner. If that is the owner's fault, every client is told the same, and their
     /// connections would finish it off. So it is dialled only once it has answered a datagram promptly.
-    fn consider_bypass(self: &Arc<Self>, state: &mut State, owner: &Address, sent: Instant) {
+    /// Returns false if this client may not dial it in any case.
+    fn consider_bypass(self: &Arc<Self>, state: &mut State, owner: &Address, sent: Instant) -> bool {
         let bypass = move |hosts: &Self, state: &mut State, owner: &Address| {
             hosts.env.count("gateway_bypassed");
             state.health.on_relay_failed(owner, sent, hosts.env.now());
@@ -141,21 +149,14 @@ impl Hosts {
             });
         } else if self.bypass_rank * (state.routing.hosts().count() as f64 - 1.0) < GATEWAYS_BYPASSED {
             bypass(self, state, owner);
+        } else {
+            return false;
         }
+        true
     }
 
-    /// One that the routes leave out, such as a drained seed, is left at its first error.
-    fn on_gateway_error(
-        self: &Arc<Self>,
-        state: &mut State,
-        gateway: &Address,
-        sent: Instant,
-        patience: Duration,
-    ) {
+    fn leave_gateway(self: &Arc<Self>, state: &mut State, gateway: &Address) {
         let (State { routing, health, .. }, now) = (&mut *state, self.env.now());
-        if !routing.on_gateway_error(sent, now, patience) && routing.lists(gateway) {
-            return;
-        }
         let others = || routing.hosts().filter(|host| *host != gateway);
         let sound = pick(others().filter(|host| !health.has_failed(host)), self.env.random());
         if let Some(other) = sound {

@@ -63,9 +63,9 @@ impl RetryPolicy for Retries<'_> {
     async fn pause(&mut self, error: &Error) {
         let (hosts, purpose) = (self.hosts, self.purpose);
         let since = *self.failing_since.get_or_insert(hosts.env.now());
-        let is_leaderless = purpose == Purpose::Retry(None)
-            && matches!(error, Error::NotLeader | Error::Unreachable { .. } | Error::ConnectionLost { .. });
-        let longest = if is_leaderless { LEADERLESS_RETRY_PAUSE } else { Duration::MAX };
+        let may_be_leaderless = purpose == Purpose::Retry(None)
+            && !matches!(error, Error::OverQuota { .. } | Error::ClusterFull { .. });
+        let longest = if may_be_leaderless { LEADERLESS_RETRY_PAUSE } else { Duration::MAX };
         if Box::pin(hosts.await_retry(purpose, since, self.last, longest)).await == Resume::Moved {
             self.failing_since = None;
         }
@@ -108,7 +108,7 @@ impl Hosts {
             other => unreachable!("{other:?} is never tried again"),
         };
         let now = self.env.now();
-        let (suspect, connect, age, longest_pause, offline_until) = {
+        let (suspect, connect, age, longest_pause, offline_until, bypass_at) = {
             let state = &mut *self.state.lock();
             let owner = container.and_then(|id| state.routing.owner(id)).cloned();
             let is_direct = |owner: &_| state.peers.contains_key(owner) && !state.routing.is_gateway(owner);
@@ -117,10 +117,12 @@ impl Hosts {
             let reported = container.and_then(|id| state.refusing_for.remove(&id)).unwrap_or_default();
             let suspect = owner.unwrap_or_else(|| state.gateway(&self.env));
             let age = now.saturating_duration_since(since.max(state.offline_until)).max(reported);
-            (suspect, connect, age, state.health.longest_pause(), state.offline_until)
+            let bypass_at = state.health.direct_from(&suspect).filter(|at| *at > last.at);
+            (suspect, connect, age, state.health.longest_pause(), state.offline_until, bypass_at)
         };
         // A try that was held for long has had its pause already.
         let due = last.at + jittered(pause_at(age).min(longest_pause).min(longest), &self.env);
+        let due = bypass_at.map_or(due, |at| at.min(due));
         let paid = async {
             self.env.sleep_until(due.max(now.max(offline_until) + SHORTEST_RETRY_PAUSE)).await;
             self.budget

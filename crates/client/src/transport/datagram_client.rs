@@ -125,7 +125,6 @@ impl DatagramClient {
 
     /// Asks whether the host still holds a write or a watch.
     pub async fn enquire(&self, env: &Env, about: &SentDatagram) {
-        env.count("datagram_enquiry");
         self.awaited.lock().silences.on_enquiry(&about.host, env.now());
         self.send(env, &Datagram::Enquiry(about.id).encode(&[]).expect("an enquiry is small"), about).await;
     }

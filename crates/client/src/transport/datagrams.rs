@@ -71,6 +71,7 @@ impl Hosts {
     /// Returns whether the host has answered.
     pub(super) async fn probe(&self, host: &Address) -> bool {
         let Some(mut expected) = self.post.expect(&self.env, host, None) else { return false };
+        self.env.count("datagram_probe");
         self.post.look_up_again(host);
         let probe = Datagram::Probe(expected.datagram.id).encode(&[]).expect("a probe is small");
         let timeout = self.state.lock().health.timeout(self.env.now());

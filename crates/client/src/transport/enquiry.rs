@@ -84,6 +84,7 @@ impl Hosts {
                 self.env.sleep(LATE_FLOOR).await;
             }
             (is_held, *asked_at.lock()) = (false, self.env.now());
+            self.env.count("datagram_enquiry");
             self.env.timeout(LATE_AFTER, self.post.enquire(&self.env, write)).await;
         }
     }

@@ -197,6 +197,10 @@ impl Health {
         *direct = Some(from..now + TROUBLE_MEMORY);
     }
 
+    pub fn direct_from(&self, owner: &Address) -> Option<Instant> {
+        Some(self.hosts.get(owner)?.direct.as_ref()?.start)
+    }
+
     /// `Some(false)` once, when the gateway should be tried again.
     pub fn needs_direct_connection(&mut self, owner: &Address, now: Instant) -> Option<bool> {
         let direct = &mut self.hosts.get_mut(owner)?.direct;

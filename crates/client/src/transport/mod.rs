@@ -395,8 +395,12 @@ impl Hosts {
             &state.routing.apart_from(slow, &state.health),
             self.env.now(),
         );
-        (!holders.is_empty() && self.budget.try_spend(Purpose::Hedge, Priority::Optional))
-            .then(|| holders[self.env.random() as usize % holders.len()])
+        // Where the others answer promptly, a detour takes the place of a try at the slow one, and congests nothing.
+        let is_affordable = || {
+            state.lateness.limit(self.env.now()) <= 3 * LATE_AFTER
+                || self.budget.try_spend(Purpose::Hedge, Priority::Optional)
+        };
+        (!holders.is_empty() && is_affordable()).then(|| holders[self.env.random() as usize % holders.len()])
     }
 
     /// Does `work` in the background, unless the client is told to stay off the network meanwhile.

@@ -187,6 +187,12 @@ impl Routing {
         earlier.is_some() && now >= run.at_this_gateway_since + allowed
     }
 
+    /// Whether errors have lasted so long, and no other gateway has been tried yet.
+    pub fn has_first_gateway_erred_for(&self, span: Duration, now: Instant) -> bool {
+        self.gateway_errors
+            .is_some_and(|run| run.at_this_gateway_since == run.first && now >= run.first + span)
+    }
+
     pub fn leave_erring_gateway(&mut self, other: Address, now: Instant) {
         self.gateway = Some(other);
         self.gateway_errors.iter_mut().for_each(|run| run.at_this_gateway_since = now);

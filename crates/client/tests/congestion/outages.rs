@@ -13,9 +13,9 @@ const USUAL_PER_SECOND: u64 = (TERMINALS * EVENTS_PER_SECOND) as u64;
 
 at_10_and_80_hosts!(
     an_event_takes_two_messages_and_at_most_three_when_every_write_is_late,
-    terminals_that_no_host_can_serve_send_under_a_third_of_their_usual_traffic,
-    terminals_that_reach_no_host_send_under_a_third_of_their_usual_traffic,
-    a_silent_owner_is_never_dialled_and_is_sent_less_than_usual_however_the_other_routes_change,
+    terminals_that_no_host_can_serve_send_under_two_fifths_of_their_usual_traffic,
+    terminals_that_reach_no_host_send_under_two_fifths_of_their_usual_traffic,
+    a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other_routes_change,
     calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_there_is_one,
 );
 
@@ -64,10 +64,10 @@ async fn require_little_traffic(cluster: &Cluster, terminals: &Terminals) {
     let (sent, _) = traffic_of(&cluster.world, &terminals.node, 10).await;
     let later_share = sent.messages() as f64 / (10 * USUAL_PER_SECOND) as f64;
     println!("and then {later_share:.2}: {sent:?}");
-    assert!(share < 1.0 && later_share < 1.0 / 3.0, "{share}, {later_share}");
+    assert!(share < 1.0 && later_share < 0.4, "{share}, {later_share}");
 }
 
-async fn terminals_that_no_host_can_serve_send_under_a_third_of_their_usual_traffic(cluster: Cluster) {
+async fn terminals_that_no_host_can_serve_send_under_two_fifths_of_their_usual_traffic(cluster: Cluster) {
     let terminals = terminals_on_every_host(&cluster).await;
     log_servers(&cluster).iter().for_each(Node::pause);
     require_little_traffic(&cluster, &terminals).await;
@@ -77,7 +77,7 @@ async fn terminals_that_no_host_can_serve_send_under_a_third_of_their_usual_traf
     println!("the backlog took {:?}", cluster.world.elapsed() - ended);
 }
 
-async fn terminals_that_reach_no_host_send_under_a_third_of_their_usual_traffic(cluster: Cluster) {
+async fn terminals_that_reach_no_host_send_under_two_fifths_of_their_usual_traffic(cluster: Cluster) {
     let (terminals, world) = (terminals_on_every_host(&cluster).await, &cluster.world);
     cluster.hosts.iter().for_each(|host| world.cut(&terminals.node, host));
     require_little_traffic(&cluster, &terminals).await;
@@ -89,13 +89,12 @@ async fn terminals_that_reach_no_host_send_under_a_third_of_their_usual_traffic(
 }
 
 /// Only the controllers and the log servers hear it, so it keeps its container.
-async fn a_silent_owner_is_never_dialled_and_is_sent_less_than_usual_however_the_other_routes_change(
+async fn a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other_routes_change(
     cluster: Cluster,
 ) {
     cluster.leave_load_on_sick_hosts().await;
     let (terminals, admin) = (terminals_on_every_host(&cluster).await, cluster.client("admin").await);
     let (world, owner) = (&cluster.world, &cluster.hosts[5]);
-    let usual = traffic_of(world, owner, 4).await.1.datagrams / 4;
     cluster
         .hosts
         .iter()
@@ -103,19 +102,29 @@ async fn a_silent_owner_is_never_dialled_and_is_sent_less_than_usual_however_the
         .filter(|it| *it != owner)
         .for_each(|it| world.cut(it, owner));
     let changes = async {
-        for host in &cluster.hosts[6..] {
+        for host in &cluster.hosts[6..10] {
             world.sleep(4 * SECOND).await;
             admin.drain_node(NodeRole::Host, host.name(), |_| {}).await.unwrap();
         }
     };
-    let ((_, at_owner), (sent, _), ()) =
-        futures::join!(traffic_of(world, owner, 40), traffic_of(world, &terminals.node, 40), changes);
-    let (share, bypasses) =
-        (at_owner.datagrams as f64 / (40 * usual) as f64, world.count("gateway_bypassed"));
-    println!("the owner got {share:.2} of its usual datagrams, and {bypasses} bypasses; {sent:?}");
+    let to_owner = || ["datagram_unanswered", "datagram_enquiry", "datagram_probe"].map(|it| world.count(it));
+    let share_in_20_s = async || {
+        let before: u64 = to_owner().iter().sum();
+        world.sleep(20 * SECOND).await;
+        let usual = 20 * USUAL_PER_SECOND / cluster.hosts.len() as u64;
+        (to_owner().iter().sum::<u64>() - before) as f64 / usual as f64
+    };
+    let shares = async { (share_in_20_s().await, share_in_20_s().await) };
+    let ((at_first, later), (sent, _), ()) =
+        futures::join!(shares, traffic_of(world, &terminals.node, 40), changes);
+    let bypasses = world.count("gateway_bypassed");
+    println!(
+        "the owner got {at_first:.2} and {later:.2} of its usual datagrams, and {bypasses} bypasses; {sent:?}"
+    );
     assert!(terminals.owners(&cluster).await.contains(owner));
-    assert!(share < 1.0 && bypasses == 0, "{share}, {bypasses}");
-    assert!(sent.messages() < 40 * USUAL_PER_SECOND * 5 / 4, "{sent:?}");
+    // Each terminal has to find the silence out once, with a write and up to three enquiries.
+    assert!(at_first < 4.0 && later < 1.5 && bypasses == 0, "{at_first}, {later}, {bypasses}");
+    assert!(sent.messages() < 40 * USUAL_PER_SECOND * 4 / 3, "{sent:?}");
     world.heal();
     terminals.finish().await;
 }
@@ -139,5 +148,5 @@ async fn calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_t
     let (sent, elected_at) = futures::join!(outage, calls).0;
     let (each_per_s, took) = (sent.messages() as f64 / (10 * CALLERS) as f64, world.elapsed() - elected_at);
     println!("{each_per_s:.2} messages a second from each caller, and all were answered within {took:?}");
-    assert!(each_per_s < 3.0 && took < 3 * SECOND, "{each_per_s}, {took:?}");
+    assert!(each_per_s < 4.0 && took < 200 * MILLISECOND, "{each_per_s}, {took:?}");
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId, TxnId};
@@ -33,6 +34,7 @@ pub(crate) struct Forwarder {
     leader_answered: Notify,
     /// Held by the one call that is probing the leader for all.
     probes: tokio::sync::Mutex<ProbeSchedule>,
+    failed_probes: AtomicU64,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
     maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<Map>>>>>,
@@ -57,6 +59,7 @@ impl Forwarder {
                 next_at: None,
             }
             .into(),
+            failed_probes: AtomicU64::new(0),
             maps: Mutex::default(),
         }
     }
@@ -157,17 +160,17 @@ impl Forwarder {
         env.timeout(LEADER_AWAITED_FOR, self.until_leader_answers(env)).await.ok_or(Error::NotLeader)
     }
 
-    /// Whether a call that has failed may be sent again. It must have reached no leader, and one must answer in time.
+    /// Whether a call that has failed should be sent again. It must have had no effect, for want of a leader that serves,
+    /// and one must answer in time.
     async fn finds_leader_after(&self, env: &Env, error: &Error, deadline: Instant) -> bool {
-        let reached_none = match error {
-            Error::NotLeader | Error::Unreachable { .. } => true,
-            Error::Unavailable(_) => self.leader().is_err(),
-            _ => false,
-        };
-        let left = deadline.saturating_duration_since(env.now());
-        reached_none
+        let (left, failures) =
+            (deadline.saturating_duration_since(env.now()), self.failed_probes.load(Relaxed));
+        let reached_none = matches!(error, Error::NotLeader | Error::Unreachable { .. });
+        (reached_none || matches!(error, Error::Unavailable(_)))
             && !left.is_zero()
             && env.timeout(left, Box::pin(self.until_leader_answers(env))).await.is_some()
+            // A leader that answers the first probe has turned away only this call.
+            && (reached_none || self.failed_probes.load(Relaxed) > failures)
     }
 
     async fn until_leader_answers(&self, env: &Env) {
@@ -183,6 +186,7 @@ impl Forwarder {
                     schedule.backoff.reset();
                     return self.leader_answered.notify_waiters();
                 }
+                self.failed_probes.fetch_add(1, Relaxed);
             }
         };
         tokio::select! {
@@ -214,12 +218,13 @@ impl Forwarder {
     ) {
         let (mut after, deadline) = (Epoch(0), env.now() + LEADER_AWAITED_FOR);
         let error = loop {
+            let is_first = latest.borrow().is_none();
             match async { self.leader()?.call(&GetMap { stream, after }).await }.await {
                 Ok(map) => {
                     after = map.epoch;
                     latest.send_replace(Some(Ok((map.epoch, Encoded::new(&map)))));
                 }
-                Err(error) if self.finds_leader_after(&env, &error, deadline).await => {}
+                Err(error) if is_first && self.finds_leader_after(&env, &error, deadline).await => {}
                 Err(error) => break error,
             }
         };
