@@ -8,6 +8,7 @@
 //! | `election` | standing by, and taking over |
 //! | `continuity` | since when the cluster has kept running, which decides what hosts may delete |
 
+mod beacons;
 mod continuity;
 mod election;
 #[cfg(test)]

@@ -9,3 +9,47 @@ pub const SHORTEST_CONTINUITY_PAUSE: Duration = Duration::from_millis(100);
 pub const LONGEST_CONTINUITY_PAUSE: Duration = Duration::from_secs(5);
 /// A host's challenge takes ten seconds. One that takes this long has trouble with its storage, so another host is asked.
 pub const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// However short of CPU or overloaded the cluster is, a node that has really failed is found this much later at most.
+pub const LONGEST_SHORTAGE_GRACE: Duration = Duration::from_secs(2);
+/// Near a machine's limit, a little more load makes a far longer queue. So equal hosts' delays may differ by this much.
+pub const COMMON_PRESSURE_FACTOR: u32 = 16;
+/// How long a node's word that it is under pressure holds. The shortest is the silence that any node is allowed.
+pub const SHORTEST_BELIEF: Duration = Duration::from_millis(300);
+pub const LONGEST_BELIEF: Duration = LONGEST_SHORTAGE_GRACE;
+/// An overloaded node that has served nothing for this long is replaced after all. Its clients have long backed off by
+/// then, so it probably has a fault as well.
+pub const LONGEST_OUTAGE_BY_OVERLOAD: Duration = Duration::from_secs(30);
+/// Stray datagrams must not keep the thread.
+pub const BEACONS_PER_TURN: usize = 256;
+
+/// A suspicion of slowness is confirmed once chance would explain the evidence this seldom. The evidence is weighed
+/// ten times a second, so this must be small.
+pub const MOST_CHANCE_OF_ERROR: f64 = 1e-5;
+/// One answer that is this late has the hosts probe faster. It is the least that a lost packet costs, with room to spare.
+pub const SUSPICIOUS_DELAY: Duration = Duration::from_millis(80);
+/// They do so for this long, and at most once in that long.
+pub const FASTER_PROBES_FOR: Duration = Duration::from_secs(2);
+pub const FASTER_PROBES_ONCE_IN: Duration = Duration::from_secs(10);
+/// A larger cluster has so many links to compare with that the usual probes confirm a suspicion soon enough.
+pub const MOST_HOSTS_PROBING_FASTER: usize = 6;
+
+/// A host that is silent toward the leader is down only if another answers in this share of the silence.
+pub const WITNESS_SHARE: u32 = 8;
+/// If other hosts still hear it, the fault may be the leader's. A link that loses enough packets to silence a
+/// connection seldom carries this many calls in a row promptly.
+pub const CALLS_TO_CLEAR_THE_LEADER: usize = 16;
+/// A silent leader gets this many times as long for a last answer as the log servers needed for theirs.
+pub const LAST_CHANCE_FACTOR: u32 = 2;
+/// A last chance is given on a new connection, whose handshake takes longer than any call on an old one.
+pub const LEAST_LAST_CHANCE: Duration = Duration::from_millis(25);
+
+/// A leader was replaced needlessly if it answers within this.
+pub const NEEDLESS_WITHIN: Duration = Duration::from_secs(3);
+/// After such a change, a leader under pressure is spared for this long. Each further one doubles it, so many times at most.
+pub const LEADER_SPARED_FOR: Duration = Duration::from_secs(10);
+pub const MOST_LEADER_RELAPSES: u32 = 3;
+/// Each further one also lets the leader be silent for this much longer. In all, commits still resume within two seconds.
+pub const GRACE_PER_LEADER_RELAPSE: Duration = Duration::from_millis(300);
+/// A change is a relapse until this long after the leader has ceased to be spared. It spans several waves of commits.
+pub const LEADER_RELAPSE_WITHIN: Duration = Duration::from_secs(30);

@@ -10,9 +10,12 @@ use std::time::Duration;
 
 use anabranch_model::{Address, BootId, NodeName};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::health::{Component, Observe, PROBE_PADDING, Probe, RoutesSummary};
+use anabranch_wire::calls::health::{
+    Component, HealthCall, Observation, Observe, PROBE_PADDING, RoutesSummary, TimedProbe, USUAL_FACTOR,
+};
 use anabranch_wire::calls::orders::Assignment;
-use anabranch_wire::links::{Links, SAMPLE_INTERVAL};
+use anabranch_wire::links::{Links, SAMPLE_INTERVAL, answer_probe};
+use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, Peer, PeerSettings};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -22,9 +25,12 @@ use crate::frontend::forward::Forwarder;
 use crate::frontend::routes::RouteTable;
 use crate::server::Host;
 use crate::storage_identity::badge::Badged;
-use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL, SURGE_FACTOR, USUAL_LOAD_SPAN};
+use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
 
 pub(crate) struct Probes {
+    pub gauge: PressureGauge,
+    /// See [`TimedProbe::observer`].
+    observer: u64,
     env: Env,
     links: Links,
     routes: RouteTable,
@@ -43,6 +49,8 @@ impl Probes {
         settings: PeerSettings,
     ) -> Self {
         Self {
+            gauge: PressureGauge::default(),
+            observer: env.random(),
             env: env.clone(),
             links,
             routes,
@@ -53,7 +61,7 @@ impl Probes {
         }
     }
 
-    pub fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
+    fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
         Some(RoutesSummary { version: self.routes.version(), boot, leader: self.forwarder.leader_heard()? })
     }
 
@@ -79,29 +87,35 @@ impl Probes {
     fn probe(&self, subject: Component, address: Address) -> impl Future<Output = Infallible> + use<> {
         let (env, links, peer) =
             (self.env.clone(), self.links.clone(), Peer::new(&self.env, address, self.settings));
-        let (routes, forwarder) = (self.routes.clone(), self.forwarder.clone());
+        let (routes, forwarder, gauge) = (self.routes.clone(), self.forwarder.clone(), self.gauge.clone());
+        peer.call_as_any_node();
+        let observer = self.observer;
         async move {
-            let (mut last, mut known_boot) = (None, None);
-            let mut loads = Loads::new(matches!(subject, Component::Host(_)));
+            let (mut last, mut known_boot, mut round_trip) = (None, None, Duration::MAX);
+            let is_peer = matches!(subject, Component::Host(_));
+            let mut probe = TimedProbe { observer, lateness: Duration::ZERO };
             loop {
-                if let Some(sample) = links.sample(&subject) {
+                if let Some(sample) =
+                    if is_peer { links.sample_probe(&subject) } else { links.sample(&subject) }
+                {
                     let sent = env.now();
-                    match peer.call_with(&Probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
+                    match peer.call_with(&probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
                         Ok((reply, _)) => {
                             let (now, cpu_times) = (env.now(), [reply.cpu_time, env.cpu_time()]);
+                            let wait = now - sent;
                             // The first answer has waited for a connection.
-                            sample.finish_less(last.replace((now, cpu_times)).map_or(
-                                Duration::MAX,
-                                |(then, before)| {
+                            let excused =
+                                last.replace((now, cpu_times)).map_or(Duration::MAX, |(then, before)| {
                                     let used = [0, 1].map(|end| cpu_times[end].saturating_sub(before[end]));
-                                    loads.excuse(
-                                        now - sent,
-                                        now - then,
-                                        used,
-                                        [reply.awake_for, env.awake_for()],
-                                    )
-                                },
-                            ));
+                                    put_down_to_work(wait, now - then, used, reply.awake_for)
+                                });
+                            sample.finish_less(excused);
+                            round_trip = round_trip.min(wait);
+                            probe.lateness =
+                                wait.saturating_sub(excused).saturating_sub(USUAL_FACTOR * round_trip);
+                            if is_peer {
+                                gauge.record_peer(reply.proven);
+                            }
                             if let Some(theirs) = reply.routes.filter(|it| {
                                 known_boot == Some(it.boot) || Some(it.leader) == forwarder.leader_boot()
                             }) {
@@ -112,7 +126,7 @@ impl Probes {
                         Err(_) => sample.fail(),
                     }
                 }
-                links.pause().await;
+                if is_peer { links.pause_between_peers().await } else { links.pause().await }
             }
         }
     }
@@ -135,54 +149,6 @@ impl Probes {
     }
 }
 
-/// How much CPU time the subject of a link and its observer usually use.
-///
-/// A node that is short of CPU waits for one whenever it has much to do. If it is getting no more than usual, its machine
-/// has become slow, and its load would be better off elsewhere. If it is getting far more, the load is what has changed.
-struct Loads {
-    usual: [UsualLoad; 2],
-    /// Hosts have about the same load. One that is doing no more than its peer is not excused, however idle it used to be.
-    are_peers: bool,
-}
-
-#[derive(Default)]
-struct UsualLoad {
-    cpu_share: f64,
-    known_for: Duration,
-}
-
-impl Loads {
-    fn new(are_peers: bool) -> Self {
-        Self { usual: Default::default(), are_peers }
-    }
-
-    /// As [`put_down_to_work`], but a wait for a CPU is excused too if a surge of work is the cause.
-    fn excuse(
-        &mut self,
-        wait: Duration,
-        span: Duration,
-        used: [Duration; 2],
-        awake_for: [Duration; 2],
-    ) -> Duration {
-        let shares = used.map(|used| used.div_duration_f64(span));
-        let is_surging = |end: usize| {
-            let UsualLoad { cpu_share, known_for } = self.usual[end];
-            let expected = if self.are_peers { cpu_share.max(shares[1 - end]) } else { cpu_share };
-            !known_for.is_zero()
-                && shares[end] > SURGE_FACTOR * expected
-                && awake_for[end] > wait.mul_f64(BUSY_SHARE)
-        };
-        let is_excused = is_surging(0) || is_surging(1);
-        // A node that never rests would use more if it could, so that says nothing of its usual load.
-        for end in [0, 1].into_iter().filter(|&end| awake_for[end] < span) {
-            let UsualLoad { cpu_share, known_for } = &mut self.usual[end];
-            *known_for = (*known_for + span).min(USUAL_LOAD_SPAN.max(span));
-            *cpu_share += (shares[end] - *cpu_share) * span.div_duration_f64(*known_for);
-        }
-        if is_excused { wait } else { put_down_to_work(wait, span, used, awake_for[0]) }
-    }
-}
-
 /// How much of a probe's `wait` is excused. The subject and the observer have `used` so much CPU time in the `span`
 /// since the last answer.
 ///
@@ -198,16 +164,43 @@ fn put_down_to_work(wait: Duration, span: Duration, used: [Duration; 2], awake_f
 }
 
 impl Host {
-    pub async fn report_links(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Observe>) {
-        let Probes { env, links, .. } = &self.probes;
+    pub fn take_health_call(self: &Arc<Self>, call: HealthCall) {
+        let probes @ Probes { env, links, gauge, .. } = &self.probes;
+        match call {
+            HealthCall::Probe(probe) => answer_probe(probe),
+            HealthCall::TimedProbe(probe) => gauge.answer_probe(env, probes.routes_summary(self.boot), probe),
+            HealthCall::ProbeFaster(Inbound { request, responder, .. }) => {
+                links.probe_faster(request.0);
+                responder.reply(&())
+            }
+            HealthCall::Observe(call) => env.spawn(self.clone().report_links(call)).detach(),
+        }
+    }
+
+    pub fn send_beacons(&self) -> Task<Infallible> {
+        let (forwarder, voucher_key) = (self.forwarder.clone(), self.context.voucher_key.subscribe());
+        let leader = move || {
+            let key = voucher_key.borrow().beacon_key(forwarder.leader_boot()?);
+            Some((forwarder.leader().ok()?.address().clone(), key))
+        };
+        let sender = (Component::Host(self.name.clone()), self.boot);
+        self.env.spawn_ahead(
+            self.probes.gauge.clone().run(self.env.clone(), sender, move || Vec::from_iter(leader())),
+        )
+    }
+
+    async fn report_links(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Observe>) {
+        let Probes { env, links, gauge, .. } = &self.probes;
         // Several streams for one controller share a link, and so cost no more probes than one.
         let _probe =
             request.controller.map(|it| env.spawn(self.probes.probe(Component::Controller(it.clone()), it)));
         while responder.ready().await {
-            if let Err(error) = responder.push(&links.report(), &[]) {
+            let pressure = gauge.pressure();
+            if let Err(error) = responder.push(&Observation { links: links.report(), pressure }, &[]) {
                 return responder.fail(&error);
             }
-            let pause = SAMPLE_INTERVAL / 2;
+            // Under pressure its links are overdue by its own fault, and further reports would only add to the traffic.
+            let pause = (SAMPLE_INTERVAL / 2).max(pressure.map_or(Duration::ZERO, |_| request.interval));
             env.sleep(pause).await;
             env.timeout(request.interval.saturating_sub(pause), links.overdue()).await;
         }
@@ -216,7 +209,7 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
-    use anabranch_wire::calls::health::{HealthCall, ProbeReply};
+    use anabranch_wire::calls::health::ProbeReply;
     use anabranch_wire::rpc::{OwnRegistration, Registration, Server};
     use anabranch_world::World;
 
@@ -232,14 +225,19 @@ mod tests {
             let listener = busy.listen(&address).await.unwrap();
             let (began, worked) = (env.now(), Arc::new(Mutex::new(Duration::ZERO)));
             let server = Server::new(&busy, None).serve(move |call| {
-                let HealthCall::Probe(probe) = call else { return };
+                let HealthCall::TimedProbe(probe) = call else { return };
                 let (env, worked) = (busy.clone(), worked.clone());
                 let answer = async move {
                     env.sleep(BURST).await;
                     *worked.lock() += BURST;
                     let cpu_time = if rests { *worked.lock() } else { env.now() - began };
                     let awake_for = if rests { BURST } else { env.now() - began };
-                    probe.responder.reply(&ProbeReply { cpu_time, awake_for, routes: None });
+                    probe.responder.reply(&ProbeReply {
+                        cpu_time,
+                        awake_for,
+                        proven: Default::default(),
+                        routes: None,
+                    });
                 };
                 busy.spawn(answer).detach();
             });
@@ -273,55 +271,5 @@ mod tests {
         let excused = |awake_for| put_down_to_work(ms(20), ms(80), [ms(20), ms(0)], awake_for);
         assert_eq!(excused(ms(0)), ms(0), "it was idle until the probe came");
         assert_eq!(excused(ms(1000)), ms(5), "it has had a quarter of a CPU");
-    }
-
-    /// The subject has used `usual_ms` of CPU time in each 60 ms. It then never rests, gets a quarter of a CPU, and answers
-    /// in 12 ms, for ten minutes. Gives the longest delay that is held against it.
-    fn delay_of_a_saturated_host(usual_ms: u64, observers_ms: u64) -> Duration {
-        let (ms, mut loads) = (Duration::from_millis, Loads::new(true));
-        for _ in 0..100 {
-            loads.excuse(ms(1), ms(60), [ms(usual_ms), ms(observers_ms)], [ms(0); 2]);
-        }
-        let probe = |_| ms(12) - loads.excuse(ms(12), ms(60), [ms(15), ms(observers_ms)], [ms(2000), ms(0)]);
-        (0..10_000).map(probe).max().unwrap()
-    }
-
-    /// As measured on a crowded machine. A flood makes the node want a whole CPU, and it gets a quarter of one.
-    #[test]
-    fn no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu() {
-        assert!(delay_of_a_saturated_host(4, 0) <= Duration::from_millis(5), "the flood was held against it");
-    }
-
-    /// As after a change of the ring, or a restart of the observer or of a standby.
-    #[test]
-    #[should_panic(expected = "the flood was held against it")] // Known bug 100
-    fn no_delay_is_held_against_a_flooded_node_by_an_observer_that_did_not_know_it_before() {
-        let (ms, mut loads) = (Duration::from_millis, Loads::new(true));
-        let probe = |_| ms(12) - loads.excuse(ms(12), ms(60), [ms(15), ms(0)], [ms(2000), ms(0)]);
-        assert!((0..10_000).map(probe).last().unwrap() <= ms(5), "the flood was held against it");
-    }
-
-    /// It had used a sixth of a CPU, and a quarter is all that it can get.
-    #[test]
-    #[should_panic(expected = "the flood was held against it")] // Known bug 100
-    fn no_delay_is_held_against_a_flooded_node_that_was_not_idle_before() {
-        assert!(
-            delay_of_a_saturated_host(10, 0) <= Duration::from_millis(5),
-            "the flood was held against it"
-        );
-    }
-
-    #[test]
-    fn a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers() {
-        assert_eq!(delay_of_a_saturated_host(20, 0), Duration::from_millis(9));
-        assert_eq!(delay_of_a_saturated_host(1, 20), Duration::from_millis(9));
-    }
-
-    #[test]
-    fn a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link() {
-        let (ms, mut loads) = (Duration::from_millis, Loads::new(true));
-        (0..100).for_each(|_| _ = loads.excuse(ms(1), ms(60), [ms(2); 2], [ms(0); 2]));
-        assert_eq!(loads.excuse(ms(12), ms(60), [ms(2), ms(15)], [ms(0), ms(2000)]), ms(12));
-        assert_eq!(loads.excuse(ms(12), ms(60), [ms(15), ms(2)], [ms(0); 2]), ms(0));
     }
 }

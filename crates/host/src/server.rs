@@ -11,10 +11,8 @@ use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::orders::{ApplyOrders, OrdersCall};
 use anabranch_wire::encryption::Recipient;
-use anabranch_wire::links::answer_probe;
 use anabranch_wire::rpc::{Inbound, PeerSettings, Server, ServerLimits};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -134,19 +132,16 @@ pub async fn run(
     let server = server
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call, &connections))
-        .serve(move |call| match call {
-            HealthCall::Probe(probe) => {
-                answer_probe(&for_health.env, for_health.probes.routes_summary(boot), probe)
-            }
-            HealthCall::Observe(call) => for_health.env.spawn(for_health.clone().report_links(call)).detach(),
-        })
+        .serve(move |call| for_health.take_health_call(call))
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
+            host.probes.gauge.count_request();
             for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
         });
     let server = Access::guard(server, access);
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
+    let _beacons = host.send_beacons();
     let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
     let is_current = || async {
         host.context.verdicts.require_checked()?;

@@ -24,6 +24,9 @@ impl Host {
     }
 
     pub fn take_events_call(self: &Arc<Self>, call: EventsCall) {
+        if !matches!(call, EventsCall::Write(_)) {
+            self.probes.gauge.count_request();
+        }
         match call {
             EventsCall::Write(write) => self.take_write(write),
             EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),

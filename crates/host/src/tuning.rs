@@ -198,10 +198,9 @@ pub const OBSERVERS: usize = 3;
 /// A wait is put down to work if either end was on its CPU for more than this share of the time since the last answer,
 /// or the subject for this share of the wait.
 pub const BUSY_SHARE: f64 = 2.0 / 3.0;
-/// So is a wait during which either end was never idle, if that end has used this many times its usual CPU time.
-pub const SURGE_FACTOR: f64 = 2.0;
-/// What is usual is a mean over about this long.
-pub const USUAL_LOAD_SPAN: Duration = Duration::from_secs(60);
+/// Appends wait for a takeover for as long as it advances, and for this long while something holds it up. By then the
+/// controller tries another host.
+pub const BLOCKED_TAKEOVER_AWAITED_FOR: Duration = Duration::from_secs(5);
 /// Each look at long-term storage may be charged for.
 pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.

@@ -20,13 +20,13 @@ use futures::future::{BoxFuture, Shared, pending};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 
-use crate::connections::{Busy, Connection, MAX_CONNECTIONS};
+use crate::connections::{Busy, Connection};
 use crate::failure::{Answer, Failure};
 use crate::guard::Bearer;
 
 /// What all clients together may hold. Half the connections are left for newcomers, health checks and metrics.
 const TOTALS: [(Resource, u64); 3] = [
-    (Resource::HttpRequests, MAX_CONNECTIONS as u64 / 2),
+    (Resource::HttpRequests, anabranch_platform::MAX_HTTP_CONNECTIONS as u64 / 2),
     (Resource::HttpReaders, 64),
     (Resource::HttpBodyBytes, 64 << 20),
 ];

@@ -11,16 +11,14 @@ use anabranch_platform::Env;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub const MAX_CONNECTIONS: usize = 2048;
-const MAX_BUSY: usize = MAX_CONNECTIONS / 4 * 3;
 /// A new connection has this long to show its token, however fast others arrive.
 const GRACE: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
 pub struct Connections(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
+    limit: usize,
     /// By id.
     open: BTreeMap<u64, Entry>,
     /// Ids, by when they became idle.
@@ -47,9 +45,13 @@ pub struct Connection {
 pub struct Busy(Arc<Connection>);
 
 impl Connections {
+    pub fn new(env: &Env) -> Self {
+        Self(Mutex::new(Table { limit: env.descriptor_shares().http, ..Table::default() }))
+    }
+
     /// Waits only while all the idle connections are new.
     pub async fn admit(self: &Arc<Self>, env: &Env) -> Arc<Connection> {
-        while self.0.lock().open.len() >= MAX_CONNECTIONS && !self.evict_one(env) {
+        while self.0.lock().is_full() && !self.evict_one(env) {
             env.sleep(GRACE / 10).await;
         }
         let (mut table, evicted) = (self.0.lock(), Arc::new(Notify::new()));
@@ -74,6 +76,10 @@ impl Connections {
 }
 
 impl Table {
+    fn is_full(&self) -> bool {
+        self.open.len() >= self.limit
+    }
+
     fn remove(&mut self, id: u64) -> Option<Entry> {
         let entry = self.open.remove(&id)?;
         entry.idle_since.and_then(|since| self.idle.remove(&since));
@@ -92,8 +98,8 @@ impl Connection {
 
     /// `None` if too many are busy. The request is served all the same.
     pub fn busy(self: &Arc<Self>) -> Option<Busy> {
-        let Table { open, idle, .. } = &mut *self.all.0.lock();
-        let has_room = open.len() - idle.len() < MAX_BUSY;
+        let Table { open, idle, limit, .. } = &mut *self.all.0.lock();
+        let has_room = open.len() - idle.len() < *limit / 4 * 3;
         idle.remove(&open.get_mut(&self.id)?.idle_since.take_if(|_| has_room)?);
         Some(Busy(self.clone()))
     }
@@ -107,7 +113,7 @@ impl Drop for Connection {
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        let Table { open, idle, ticks } = &mut *self.0.all.0.lock();
+        let Table { open, idle, ticks, .. } = &mut *self.0.all.0.lock();
         *ticks += 1;
         open.get_mut(&self.0.id).expect("a busy connection is not evicted").idle_since = Some(*ticks);
         idle.insert(*ticks, self.0.id);

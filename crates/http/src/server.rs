@@ -39,7 +39,7 @@ pub async fn serve(
             Failure::refusal(StatusCode::METHOD_NOT_ALLOWED, "that path does not take this method")
         });
     let routes = guard.iter().fold(routes, |routes, guard| routes.layer(Extension(guard.clone())));
-    let (connections, mut backoff) = (Arc::new(Connections::default()), Backoff::default());
+    let (connections, mut backoff) = (Arc::new(Connections::new(&env)), Backoff::default());
     let slices = Arc::new(TimeSlices::default());
     loop {
         match listener.accept().await {

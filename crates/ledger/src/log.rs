@@ -142,6 +142,18 @@ impl Log {
         *self.shared.wanted_confirmation.borrow()
     }
 
+    /// For another task. Each call of the result makes such a round trip to a quorum, and says whether it ended.
+    pub fn quorum_caller(
+        &self,
+    ) -> impl Fn() -> futures::future::BoxFuture<'static, bool> + Send + Sync + use<> {
+        let (wanted, progress) = (self.shared.wanted_confirmation.clone(), self.watch());
+        move || {
+            wanted.send_modify(|wanted| wanted.0 += 1);
+            let (wanted, mut progress) = (*wanted.borrow(), progress.clone());
+            Box::pin(async move { progress.wait_for(|it| it.confirmed >= wanted).await.is_ok() })
+        }
+    }
+
     /// Waits until the entry `lsn` is acknowledged.
     pub async fn acknowledgement(&self, lsn: Lsn) -> Result<(), Stopped> {
         let mut progress = self.watch();

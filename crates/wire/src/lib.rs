@@ -1,10 +1,12 @@
 //! What nodes say to each other ([`calls`]), the connections that carry it ([`rpc`]), and a shortcut for small
-//! writes ([`datagram`]), with its [`encryption`] in a secure cluster. [`links`] times the calls.
+//! writes ([`datagram`]), with its [`encryption`] in a secure cluster. [`links`] times the calls,
+//! and [`pressure`] tells an overloaded node from a dead one.
 
 pub mod calls;
 pub mod datagram;
 pub mod encryption;
 pub mod links;
+pub mod pressure;
 pub mod routes;
 pub mod rpc;
 pub mod used_numbers;

@@ -11,11 +11,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::calls::health::{Component, LinkReport, PROBE_PADDING, Probe, ProbeReply, RoutesSummary};
+use crate::calls::health::{Component, DelayCounts, LinkReport, PROBE_PADDING, Probe, TOLERATED_DELAY};
 use crate::rpc::Inbound;
 
 /// The least pause between two timed calls on a link. It is the grain of failure detection, and sets its cost.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// Probes are this many times as frequent while a suspicion is being confirmed. Each still waits for the last one's
+/// answer, so a congested link gets few more.
+const FASTER_BY: u32 = 10;
 /// The runtime rounds each deadline up by as much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A link that has not been used for this long says nothing about the present.
@@ -28,11 +31,13 @@ struct Shared {
     env: Env,
     links: Mutex<BTreeMap<Component, Link>>,
     overdue: Notify,
+    faster_until: Mutex<Instant>,
 }
 
 struct Link {
     samples: u64,
     waited: Duration,
+    answers: DelayCounts,
     /// When the call that is being timed was sent.
     in_flight: Option<Instant>,
     /// When the first of the calls that have failed since the last answer was sent.
@@ -47,6 +52,16 @@ impl Link {
     fn unanswered(&self) -> Option<Instant> {
         self.failed.into_iter().chain(self.in_flight).min()
     }
+
+    /// Returns whether it counts toward the mean. One that was not `due` at the usual pace does only if it is late.
+    fn record_answer(&mut self, delay: Duration, was_due: bool) -> bool {
+        self.answers.record(delay);
+        let counts = was_due || delay > TOLERATED_DELAY;
+        if counts {
+            (self.samples, self.waited) = (self.samples + 1, self.waited + delay);
+        }
+        counts
+    }
 }
 
 /// A call that is being timed. Dropping it says nothing of the subject.
@@ -58,28 +73,52 @@ pub struct Sample {
 
 impl Links {
     pub fn new(env: &Env) -> Self {
-        Self(Arc::new(Shared { env: env.clone(), links: Mutex::default(), overdue: Notify::new() }))
+        let faster_until = Mutex::new(env.now());
+        Self(Arc::new(Shared {
+            env: env.clone(),
+            links: Mutex::default(),
+            overdue: Notify::new(),
+            faster_until,
+        }))
     }
 
     /// Begins to time a call that is sent now, if the link is due for that.
     pub fn sample(&self, subject: &Component) -> Option<Sample> {
+        self.with_link(subject, |link, now| now >= link.next_sample).then(|| self.sample_probe(subject))?
+    }
+
+    /// As [`Links::sample`], for a caller that keeps its own pace.
+    pub fn sample_probe(&self, subject: &Component) -> Option<Sample> {
         self.with_link(subject, |link, now| {
-            let is_due = link.in_flight.is_none() && now >= link.next_sample;
-            is_due.then(|| {
+            link.in_flight.is_none().then(|| {
                 link.in_flight = Some(now);
                 Sample { links: self.clone(), subject: subject.clone(), sent: now }
             })
         })
     }
 
+    pub fn probe_faster(&self, span: Duration) {
+        *self.0.faster_until.lock() = self.0.env.now() + span.min(FORGET_AFTER);
+    }
+
     /// Waits until a probe is due again. The pause varies, or probes could keep in step with a stutter and always miss it.
     pub async fn pause(&self) {
-        let env = &self.0.env;
-        let due = env.now() + SAMPLE_INTERVAL.mul_f64(1.0 + env.random_fraction() / 2.0);
+        self.pause_for_one_part_in(1).await
+    }
+
+    /// The same, but shorter after [`Links::probe_faster`].
+    pub async fn pause_between_peers(&self) {
+        let is_faster = self.0.env.now() < *self.0.faster_until.lock();
+        self.pause_for_one_part_in(if is_faster { FASTER_BY } else { 1 }).await
+    }
+
+    async fn pause_for_one_part_in(&self, parts: u32) {
+        let (env, chance) = (&self.0.env, self.0.env.random_fraction());
+        let due = env.now() + SAMPLE_INTERVAL.mul_f64(1.0 + chance / 2.0) / parts;
         env.sleep_until(due).await;
         self.with_link(&Component::Timers, |link, now| {
-            link.samples += 1;
-            link.waited += now.saturating_duration_since(due + TIMER_RESOLUTION);
+            let lateness = now.saturating_duration_since(due + TIMER_RESOLUTION);
+            link.record_answer(lateness, chance * f64::from(parts) <= 1.0);
         });
     }
 
@@ -107,6 +146,7 @@ impl Links {
             subject: subject.clone(),
             samples: link.samples,
             waited: link.waited,
+            answers: link.answers,
             unanswered_age: link.unanswered().map(|sent| now - sent),
             answered_age: link.answered.map(|sent| now - sent),
         };
@@ -118,6 +158,7 @@ impl Links {
         let link = links.entry(subject.clone()).or_insert(Link {
             samples: 0,
             waited: Duration::ZERO,
+            answers: DelayCounts::default(),
             in_flight: None,
             failed: None,
             answered: None,
@@ -138,9 +179,10 @@ impl Sample {
     /// The call has been answered, and so much of the wait is `excused`.
     pub fn finish_less(self, excused: Duration) {
         self.links.with_link(&self.subject, |link, now| {
-            link.samples += 1;
-            link.waited += (now - self.sent).saturating_sub(excused);
-            (link.answered, link.failed, link.next_sample) = (Some(self.sent), None, now + SAMPLE_INTERVAL);
+            if link.record_answer((now - self.sent).saturating_sub(excused), self.sent >= link.next_sample) {
+                link.next_sample = now + SAMPLE_INTERVAL;
+            }
+            (link.answered, link.failed) = (Some(self.sent), None);
         });
         let is_overtaken = |(other, link): (&Component, &Link)| {
             other.link_kind() == self.subject.link_kind()
@@ -164,11 +206,7 @@ impl Drop for Sample {
     }
 }
 
-/// A node that is replaced for being busy only makes the others busier, so the reply goes ahead of its backlog.
-pub fn answer_probe(env: &Env, routes: Option<RoutesSummary>, Inbound { responder, .. }: Inbound<Probe>) {
+pub fn answer_probe(Inbound { responder, .. }: Inbound<Probe>) {
     responder.hasten();
-    responder.reply_with(
-        &ProbeReply { cpu_time: env.cpu_time(), awake_for: env.awake_for(), routes },
-        &[Bytes::from_static(&PROBE_PADDING)],
-    );
+    responder.reply_with(&(), &[Bytes::from_static(&PROBE_PADDING)]);
 }

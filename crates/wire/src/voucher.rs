@@ -9,10 +9,12 @@ use std::fmt;
 use std::hash::Hasher;
 use std::iter::Sum;
 
-use anabranch_model::{ClientId, ContainerId, KeyRange, Offset, ShadowId, TxnId};
+use anabranch_model::{BootId, ClientId, ContainerId, KeyRange, Offset, ShadowId, TxnId};
 use anabranch_platform::Env;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
+
+use crate::pressure::BeaconKey;
 
 /// Those of several shadows add up to one, which is as hard to forge, provided that no shadow is counted twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +60,17 @@ impl VoucherKey {
         let mut hasher = SipHasher24::new_with_keys(self.0, self.1);
         [txn.0].into_iter().chain(holder.map(|it| it.0)).for_each(|word| hasher.write(&word.to_le_bytes()));
         WritePermit(hasher.finish())
+    }
+
+    /// For hosts' beacons to one leader. It hashes nine bytes, which no voucher or permit does.
+    pub fn beacon_key(self, leader: BootId) -> BeaconKey {
+        let half = |which| {
+            let mut hasher = SipHasher24::new_with_keys(self.0, self.1);
+            hasher.write(&leader.0.to_le_bytes());
+            hasher.write(&[which]);
+            hasher.finish()
+        };
+        BeaconKey(half(0), half(1))
     }
 }
 

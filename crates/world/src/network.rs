@@ -343,6 +343,10 @@ impl State {
         Poll::Ready(Ok(bytes))
     }
 
+    pub(crate) fn peer_of(&self, id: EndId) -> Option<NodeId> {
+        self.network.ends.get(&id).map(|end| end.peer)
+    }
+
     pub(crate) fn shut_down(&mut self, id: EndId) {
         let Self { network: Network { ends, conditions, .. }, clock, rng, .. } = self;
         if let [Some(_), Some(other)] = ends.get_disjoint_mut([&id, &id.other()]) {

@@ -122,7 +122,8 @@ impl Listener for Listening {
             let Some(&end) = port.backlog.front() else { return Poll::Pending };
             let descriptor = descriptor?;
             port.backlog.pop_front();
-            Poll::Ready(Ok(socket(&self.world, end, descriptor)))
+            let peer = state.peer_of(end).map(|node| crate::udp::endpoint(node, 0).ip());
+            Poll::Ready(Ok(Socket { peer, ..socket(&self.world, end, descriptor) }))
         })
         .await
     }
@@ -139,7 +140,8 @@ impl Drop for Listening {
 }
 
 fn socket(world: &World, end: EndId, descriptor: Descriptor) -> Socket {
-    let next_look = NextLook::default();
+    // Its two halves count as one.
+    let (descriptor, next_look) = (Arc::new(descriptor), NextLook::default());
     let reader =
         Reader { world: world.clone(), end, next_look: next_look.clone(), _descriptor: descriptor.clone() };
     let damper =
@@ -153,7 +155,7 @@ struct Reader {
     world: World,
     end: EndId,
     next_look: NextLook,
-    _descriptor: Descriptor,
+    _descriptor: Arc<Descriptor>,
 }
 
 impl AsyncRead for Reader {
@@ -174,7 +176,7 @@ impl Drop for Reader {
 struct Writer {
     world: World,
     end: EndId,
-    _descriptor: Descriptor,
+    _descriptor: Arc<Descriptor>,
 }
 
 impl AsyncWrite for Writer {

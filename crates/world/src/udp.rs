@@ -57,7 +57,7 @@ impl World {
     }
 }
 
-fn endpoint(node: NodeId, port: u16) -> SocketAddr {
+pub(crate) fn endpoint(node: NodeId, port: u16) -> SocketAddr {
     (Ipv4Addr::from_bits(node.0 as u32), port).into()
 }
 

@@ -4,6 +4,7 @@
 //! here only decides when to claim the log: soon after its owner fails, and seldom otherwise.
 
 mod challenge;
+pub mod confirmation;
 pub mod handover;
 mod heartbeat;
 pub mod role;
@@ -16,22 +17,25 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped, is_wait_for_proof};
-use anabranch_model::{Address, Error, LogId, OwnerEpoch, Result};
+use anabranch_model::{Address, ClusterId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_registry::{Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::health::{HealthCall, Verdict};
+use anabranch_wire::calls::health::{Component, HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, LeaderStatus, StandbyCall};
 use anabranch_wire::links::answer_probe;
+use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, PeerSettings, Peers, Server};
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use tokio::sync::{mpsc, watch};
 
 use crate::Settings;
+use crate::beacons::BeaconInbox;
 use crate::election::challenge::{outdo, outdo_unheard, reaches_log_servers};
+use crate::election::confirmation::{confirm_silence, look_back, unless_overloaded};
 use crate::election::role::{ControllerRole, RoleCell};
-use crate::election::standbys::Standbys;
+use crate::election::standbys::{BeaconKeys, Standbys};
 use crate::leader::{ControllerContext, lead};
 use crate::state::State;
 
@@ -68,6 +72,7 @@ struct Candidate {
     /// What the log's present owner last told this controller.
     last_heard: Option<LeaderStatus>,
     slow_leaders: SlowLeaders,
+    beacon_keys: BeaconKeys,
 }
 
 /// Load follows the leader, and may be what makes it slow. So each that is found slow is given longer than the last.
@@ -123,9 +128,12 @@ pub async fn run(
         peers,
         logs,
         settings,
-        standbys: standbys.clone(),
+        standbys,
         handover: Default::default(),
         continuity: Default::default(),
+        beacons: BeaconInbox::new(env),
+        gauge: PressureGauge::default(),
+        needless_changes: Default::default(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
         serves_all: Arc::default(),
@@ -133,33 +141,9 @@ pub async fn run(
         verdict_on_predecessor: None,
     };
     let term = watch::Sender::new(None::<Term>);
-    let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
-    let (for_probes, logs) = (env.clone(), context.logs.clone());
-    let handover = context.handover.clone();
-    let server = Server::new(env, Some(cluster))
-        .with_boot(context.logs.boot())
-        .with_membership(context.logs.membership())
-        .serve(move |call| match call {
-            HealthCall::Probe(probe) => answer_probe(&for_probes, None, probe),
-            HealthCall::Observe(_) => call.fail(&Error::Invalid("only hosts report their links".into())),
-        })
-        .serve(move |call: ControlCall| match &*for_clients.borrow() {
-            Some(term) => term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader)),
-            None => call.fail(&Error::NotLeader),
-        })
-        .serve(move |call| match call {
-            StandbyCall::Follow(call) => {
-                let listed = standbys.list(call.request.standby.clone());
-                tasks.spawn(tell_standing(call, for_standbys.clone(), listed)).detach()
-            }
-            StandbyCall::Vacate(Inbound { request, responder, .. }) => {
-                responder.reply(&handover.ask(request, tasks.now()))
-            }
-            StandbyCall::CanTakeOver(Inbound { responder, .. }) => {
-                let logs = logs.clone();
-                tasks.spawn(async move { responder.reply(&logs.reaches(LogId::Controller).await) }).detach()
-            }
-        });
+    let _beacons = env.spawn_ahead(context.beacons.clone().receive(env.clone(), listener.address()));
+    let beacon_keys = BeaconKeys::default();
+    let server = server(&context, cluster, &term, &beacon_keys);
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
     let contested = watch::Sender::new(None);
     let beat = heartbeat::beat(context.clone(), contested.subscribe());
@@ -177,6 +161,7 @@ pub async fn run(
         ownerless_terms: 0,
         last_heard: None,
         slow_leaders,
+        beacon_keys,
     };
     tokio::select! {
         biased;
@@ -184,6 +169,55 @@ pub async fn run(
         Err(error) = candidate.run() => error,
         Err(error) = continuity => error,
         never = beat => match never {},
+    }
+}
+
+fn server(
+    context: &ControllerContext,
+    cluster: ClusterId,
+    term: &watch::Sender<Option<Term>>,
+    beacon_keys: &BeaconKeys,
+) -> Server {
+    let (ControllerContext { env, gauge, .. }, standbys) = (context, context.standbys.clone());
+    let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
+    let (for_probes, logs) = (env.clone(), context.logs.clone());
+    let handover = context.handover.clone();
+    let (probed, called, followed) = (gauge.clone(), gauge.clone(), beacon_keys.clone());
+    Server::new(env, Some(cluster))
+        .with_boot(context.logs.boot())
+        .with_membership(context.logs.membership())
+        .serve(move |call| take_health_call(&for_probes, &probed, call))
+        .serve(move |call: ControlCall| match &*for_clients.borrow() {
+            Some(term) => {
+                called.count_request();
+                term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader))
+            }
+            None => call.fail(&Error::NotLeader),
+        })
+        .serve(move |call| match call {
+            StandbyCall::Follow(call) => {
+                let Follow { standby, beacon_key, .. } = &call.request;
+                followed.send_modify(|keys| _ = keys.insert(standby.clone(), *beacon_key));
+                let listed = standbys.list(standby.clone());
+                tasks.spawn(tell_standing(call, for_standbys.clone(), listed)).detach()
+            }
+            StandbyCall::Vacate(Inbound { request, responder, .. }) => {
+                responder.reply(&handover.ask(request, tasks.now()))
+            }
+            StandbyCall::CanTakeOver(Inbound { responder, .. }) => {
+                let logs = logs.clone();
+                tasks.spawn(async move { responder.reply(&logs.reaches(LogId::Controller).await) }).detach()
+            }
+        })
+}
+
+fn take_health_call(env: &Env, gauge: &PressureGauge, call: HealthCall) {
+    match call {
+        HealthCall::Probe(probe) => answer_probe(probe),
+        HealthCall::TimedProbe(probe) => gauge.answer_probe(env, None, probe),
+        HealthCall::Observe(_) | HealthCall::ProbeFaster(_) => {
+            call.fail(&Error::Invalid("only hosts watch other nodes".into()))
+        }
     }
 }
 
@@ -216,6 +250,10 @@ impl Candidate {
             if self.duels > 0 {
                 self.contested.send_replace(Some(epoch));
             }
+            let (env, keys) = (&self.context.env, self.beacon_keys.subscribe());
+            let sender = (Component::Controller(self.node.address.clone()), self.context.logs.boot());
+            let standbys = move || Vec::from_iter(keys.borrow().clone());
+            let _beacons = env.spawn_ahead(self.context.gauge.clone().run(env.clone(), sender, standbys));
             let mut has_led = false;
             let stopped = tokio::select! {
                 biased;
@@ -237,6 +275,7 @@ impl Candidate {
                 self.context.env.count("controller_deposed");
                 // With the same epoch, it has given the log up by itself.
                 (self.duels, self.failed_takeovers) = (self.duels + u32::from(successor > epoch), 0);
+                self.context.needless_changes.record(self.context.env.now());
             } else if successor > epoch {
                 // With the same epoch, another standby was only quicker to claim.
                 (self.duels, self.failed_takeovers) = (self.duels + 1, self.failed_takeovers + 1);
@@ -324,11 +363,16 @@ impl Candidate {
         let (context, mut owner) = (self.context.clone(), found.value.owner);
         loop {
             let epoch = owner.epoch;
-            owner = tokio::select! {
+            let later = tokio::select! {
                 biased;
-                later = owner_after(&context, epoch) => later?,
-                () = self.outlast(&owner) => return Ok(epoch),
+                later = owner_after(&context, epoch) => Some(later?),
+                () = self.outlast(&owner) => None,
             };
+            if owner.address != self.node.address {
+                look_back(&context, &owner);
+            }
+            let Some(later) = later else { return Ok(epoch) };
+            owner = later;
             self.record_end_of_term();
         }
     }
@@ -357,9 +401,7 @@ impl Candidate {
             {
                 return;
             } else {
-                self.post.take_up(ControllerRole::TakingOver(Some(
-                    "the registry and a quorum of log servers".into(),
-                )));
+                self.post.take_up(ControllerRole::lacking_log_servers());
             }
             env.sleep(rpc_timeout / 4).await;
         }
@@ -382,6 +424,7 @@ impl Candidate {
         let (context, standing) = (self.context.clone(), watch::Sender::new(LeaderStatus::Sound));
         let (slow_from, is_heard) = (self.slow_leaders.spared_until, watch::Sender::new(true));
         let lacked_an_owner = self.ownerless_terms > 0;
+        let outdo = || outdo_unheard(&context, &standing, is_heard.subscribe());
         // Whatever is wrong with the leader, a claim that could not be followed through would be worse.
         let find_fault = async || loop {
             let verdict = witnesses::find_fault(
@@ -399,7 +442,7 @@ impl Candidate {
         tokio::select! {
             biased;
             () = self.listen_to(owner, &standing, &is_heard) => None,
-            () = outdo_unheard(&context, &standing, is_heard.subscribe()) => None,
+            () = unless_overloaded(&context, &owner.address, outdo) => None,
             verdict = find_fault() => {
                 self.slow_leaders.record(verdict, &context);
                 tracing::warn!("the leader at {} is sick: {verdict}", owner.address);
@@ -420,12 +463,24 @@ impl Candidate {
         let leader = peers.node(&owner.node, &owner.address).expect_boot(owner.boot).clone();
         let mut chance = leader.timeout();
         loop {
-            let follow = Follow { epoch: owner.epoch, standby: self.node.address.clone() };
+            let (standby, beacon_key) = (self.node.address.clone(), self.context.beacons.key_for_leaders);
+            let (follow, asked) = (Follow { epoch: owner.epoch, standby, beacon_key }, env.now());
             let mut standings = leader.subscribe(&follow, FOLLOW_WINDOW_BYTES);
             // It may be only the link between the two controllers that has failed.
             let is_serving = env.spawn(witnesses::reach_leader(self.context.clone()));
-            let Some(Some(Ok((first, _)))) = env.timeout(chance, standings.next()).await else {
-                if is_serving.now_or_never().is_none() {
+            let answer = env.timeout(chance, standings.next()).await;
+            let Some(Some(Ok((first, _)))) = answer else {
+                let is_silence =
+                    |error: &Error| leader.is_lost_by(error) && leader.is_slow(env.now() - asked);
+                let was_refused = matches!(&answer, Some(Some(Err(error))) if !is_silence(error));
+                let lacks_log_servers = || _ = self.post.take_up(ControllerRole::lacking_log_servers());
+                let has_failed = tokio::select! {
+                    biased;
+                    () = is_serving => false,
+                    () = std::future::ready(()), if was_refused => true,
+                    is_confirmed = confirm_silence(&self.context, &leader, lacks_log_servers) => is_confirmed,
+                };
+                if has_failed {
                     return;
                 }
                 is_heard.send_replace(false);
@@ -455,7 +510,8 @@ impl Candidate {
                     false
                 };
                 let replace = async {
-                    outdo(&self.context, standing.subscribe(), self.failed_takeovers).await;
+                    let outdo = || outdo(&self.context, standing.subscribe(), self.failed_takeovers);
+                    unless_overloaded(&self.context, &owner.address, outdo).await;
                     if present == LeaderStatus::WithoutRegistry {
                         handover::prepare(&self.context, &leader).await;
                     }

@@ -41,6 +41,10 @@ impl RoleCell {
 }
 
 impl ControllerRole {
+    pub fn lacking_log_servers() -> Self {
+        Self::TakingOver(Some("the registry and a quorum of log servers".into()))
+    }
+
     fn health_report(&self) -> HealthReport {
         let obstacle = match self {
             Self::Following

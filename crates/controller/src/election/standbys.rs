@@ -2,16 +2,21 @@
 //!
 //! A frozen standby keeps its call open, and one that has reconnected may have two. So each is asked afresh.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 
 use anabranch_model::Address;
 use anabranch_wire::calls::standby::CanTakeOver;
+use anabranch_wire::pressure::BeaconKey;
 use anabranch_wire::rpc::Peers;
 use futures::future::join_all;
+use tokio::sync::watch;
 
 #[derive(Clone, Default)]
 pub struct Standbys(Arc<Mutex<Vec<Weak<Address>>>>);
+
+/// Each standby's latest. It outlasts the standby's call, which an overload may break.
+pub type BeaconKeys = watch::Sender<BTreeMap<Address, BeaconKey>>;
 
 impl Standbys {
     /// The standby is listed until the result is dropped.

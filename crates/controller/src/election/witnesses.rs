@@ -20,8 +20,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
+use crate::election::confirmation::is_overloaded;
 use crate::leader::{ControllerContext, follow_links, host_records};
 use crate::policy::Health;
+use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
 
 /// A majority is left when three of them fail.
 const WITNESSES: usize = 7;
@@ -80,7 +82,7 @@ async fn find_needed_host(
             let have_probed = |(host, address): (NodeName, Address)| {
                 let (sender, peer) = (sender.clone(), context.peers.node(&host, &address));
                 let deliver = move |links| drop(sender.send(links));
-                env.spawn(follow_links(context.clone(), peer, Some(leader.clone()), deliver))
+                env.spawn(follow_links(context.clone(), (host, peer), Some(leader.clone()), deliver))
             };
             let mut _probes = Vec::new();
             loop {
@@ -110,7 +112,7 @@ async fn find_needed_host(
 
 async fn hear_witnesses(
     context: &ControllerContext,
-    leader: &Address,
+    address: &Address,
     standing: watch::Receiver<LeaderStatus>,
     slow_from: Instant,
     lacked_an_owner: bool,
@@ -121,14 +123,14 @@ async fn hear_witnesses(
     let have_probed = |controller: &Address, witnesses: &[(NodeName, Address)]| {
         Vec::from_iter(witnesses.iter().cloned().map(|(host, address)| {
             let sender = sender.clone();
-            let peer = context.peers.node(&host, &address);
+            let peer = (host.clone(), context.peers.node(&host, &address));
             let deliver = move |links| drop(sender.send((host.clone(), links)));
             env.spawn(follow_links(context.clone(), peer, Some(controller.clone()), deliver))
         }))
     };
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
     let (mut health, mut isolated_since, mut cut_since) = (Health::new(settings), None, None);
-    let (mut heard_at, mut has_others) = (BTreeMap::new(), false);
+    let (mut heard_at, mut has_others, mut answered_at) = (BTreeMap::new(), false, env.now());
     loop {
         let (host, links) = tokio::select! {
             biased;
@@ -137,7 +139,7 @@ async fn hear_witnesses(
                 has_others = records.len() > chosen.len();
                 if chosen != witnesses {
                     heard_at = chosen.iter().map(|(host, _)| (host.clone(), env.now())).collect();
-                    (_leader_probes, own_probes, witnesses) = (have_probed(leader, &chosen), None, chosen);
+                    (_leader_probes, own_probes, witnesses) = (have_probed(address, &chosen), None, chosen);
                 }
                 continue;
             }
@@ -145,20 +147,32 @@ async fn hear_witnesses(
         };
         let now = env.now();
         heard_at.entry(host.clone()).and_modify(|at| *at = now);
+        let [leader, itself] = [address, logs.address()].map(|it| Component::Controller(it.clone()));
+        let answered = links.iter().find(|it| it.subject == leader).and_then(|it| it.answered_age);
+        answered_at = answered_at.max(answered.and_then(|age| now.checked_sub(age)).unwrap_or(answered_at));
         health.record(Component::Host(host), &links, now);
+        let mut overload = context.beacons.with_pressures(|it| it.assess(witnesses.len(), now));
+        let is_excused = (overload.nodes.remove(&leader) || is_overloaded(context, address))
+            && now < answered_at + LONGEST_OUTAGE_BY_OVERLOAD;
+        overload.nodes.extend(is_excused.then(|| leader.clone()));
+        health.record_overload(overload);
         let rpc_timeout = settings.rpc_timeout + health.shortage_grace();
         let silent = heard_at.iter().filter(|(_, at)| now > **at + rpc_timeout);
         context.silent_witnesses.send_replace(silent.map(|(host, _)| host.clone()).collect());
-        let evidence =
-            health.evidence(BTreeSet::new(), settings.silence_timeout(snapshot_bytes.load(Relaxed)), now);
-        let [leader, itself] = [leader, logs.address()].map(|it| Component::Controller(it.clone()));
+        if is_excused {
+            (own_probes, cut_since, isolated_since) = (None, None, None);
+            continue;
+        }
+        let timeout =
+            settings.silence_timeout(snapshot_bytes.load(Relaxed)) + context.needless_changes.grace(now);
+        let evidence = health.evidence(BTreeSet::new(), timeout, now);
         let is_majority = |votes| 2 * votes > witnesses.len();
         if is_majority(evidence.votes(&leader).against) {
             let (since, _) = own_probes.get_or_insert_with(|| (now, have_probed(logs.address(), &witnesses)));
             let is_quicker =
                 now > *since + 2 * settings.report_interval && is_majority(evidence.votes(&itself).in_favour);
             let may_serve_a_few =
-                has_others || evidence.is_answering(&leader) || evidence.observers() < witnesses.len();
+                has_others || evidence.is_answering(&leader) || evidence.observing_hosts() < witnesses.len();
             match evidence.verdict(&leader) {
                 Some(Verdict::Silent) if lacked_an_owner && may_serve_a_few && now < slow_from => {}
                 Some(Verdict::Silent) if lacked_an_owner && may_serve_a_few => {
@@ -174,7 +188,7 @@ async fn hear_witnesses(
         }
         // A host that returns from an outage may reach this controller a moment before the leader. So a cut must last
         // while the host gives up one connection, opens another, and reports that.
-        let is_cut = evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observers());
+        let is_cut = evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observing_hosts());
         cut_since = cut_since.or(Some(now)).filter(|_| is_cut);
         // This controller must reach more of them than the leader does, unless those of the leader are no use to it.
         let reaches_more = match *standing.borrow() {

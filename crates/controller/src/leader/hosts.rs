@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use anabranch_model::{ContainerId, NodeName};
 use anabranch_platform::Task;
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::orders::{Assign, HostReport, Phase};
-use futures::future::select_ok;
+use anabranch_wire::calls::health::{Component, Verdict};
+use anabranch_wire::calls::orders::{HostReport, Phase};
 
+use super::confirmation::{ControlGroup, Suspicion};
 use super::monitor::{Heard, Monitor, find_hosts};
 use super::{ControllerContext, Event, Events, Leader};
 use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
@@ -141,18 +142,24 @@ impl Leader {
 
     pub(super) fn call_witnesses(&mut self, host: NodeName, asked: Instant) {
         let witnesses = self.hosts.placer.witnesses(&host, asked, self.now);
-        if witnesses.is_empty() || !self.state().placement.hosts.contains_key(&host) {
-            return;
-        }
-        // A host answers an assignment that is older than its own, and otherwise ignores it.
-        let calls = select_ok(
-            witnesses
-                .iter()
-                .map(|it| self.context.peers.node(&it.name, &it.address).call(&Assign::default())),
-        );
+        let placement = &self.state().placement;
+        let Some(address) = placement.hosts.get(&host).filter(|_| !witnesses.is_empty()) else { return };
+        let is_silent_to_all = placement.verdict_on(&host) == Some(Verdict::Silent)
+            || self.hosts.placer.suspects.contains(&Component::Host(host.clone()));
+        let ControllerContext { env, peers, settings, .. } = &self.context;
+        let suspicion =
+            match self.hosts.placer.silence(&host, self.now).map(|it| it.max(settings.rpc_timeout)) {
+                None => Suspicion::Gone,
+                Some(silence) if is_silent_to_all => Suspicion::SilentToAll(silence),
+                Some(silence) => Suspicion::SilentToLeader(silence, peers.node(&host, address)),
+            };
+        let witnesses = witnesses.iter().map(|it| peers.node(&it.name, &it.address)).collect();
+        let group = ControlGroup { env: env.clone(), witnesses, call_quorum: self.journal.quorum_caller() };
         let events = self.events.clone();
-        let report = async move { calls.await.map(|_| events.send(Event::Witnessed(host)).is_ok()) };
-        self.context.env.spawn(report).detach();
+        env.spawn(
+            async move { group.confirms(suspicion).await && events.send(Event::Witnessed(host)).is_ok() },
+        )
+        .detach();
     }
 
     pub(super) fn condemn(&mut self, host: NodeName) {

@@ -10,6 +10,7 @@ mod backlog;
 mod balancing;
 mod clients;
 mod commits;
+mod confirmation;
 mod groups;
 mod hosts;
 mod in_flight_calls;
@@ -44,6 +45,7 @@ use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
 use anabranch_wire::calls::health::{Component, LinkReport, Reach, Verdict};
 use anabranch_wire::calls::orders::{HostReport, LeaderId, OrdersApplied};
 use anabranch_wire::calls::standby::LeaderStatus;
+use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, Peers};
 use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::{Mutex, mpsc, watch};
@@ -51,7 +53,9 @@ use tokio::sync::{Mutex, mpsc, watch};
 use self::in_flight_calls::InFlightCall;
 use self::replicated_state::ReplicatedState;
 use crate::Settings;
+use crate::beacons::BeaconInbox;
 use crate::continuity::ContinuityTracker;
+use crate::election::confirmation::NeedlessChanges;
 use crate::election::handover::Handover;
 use crate::election::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
@@ -79,6 +83,9 @@ pub struct ControllerContext {
     pub standbys: Standbys,
     pub handover: Handover,
     pub continuity: ContinuityTracker,
+    pub beacons: BeaconInbox,
+    pub gauge: PressureGauge,
+    pub needless_changes: NeedlessChanges,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_model::{Address, BootId, NodeName, OwnerEpoch};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::health::{LinkReport, Observe};
+use anabranch_wire::calls::health::{Component, LinkReport, Observation, Observe};
 use anabranch_wire::calls::orders::{Assign, Continuity, LeaderId, Report, SetContinuity};
 use anabranch_wire::rpc::Peer;
 use futures::{Stream, StreamExt, stream};
@@ -52,7 +52,7 @@ pub async fn find_hosts(context: ControllerContext, events: Events) {
 /// Hands on a host's reports on its links, through any failures.
 pub async fn follow_links(
     context: ControllerContext,
-    host: Peer,
+    (name, host): (NodeName, Peer),
     controller: Option<Address>,
     deliver: impl Fn(Vec<LinkReport>),
 ) {
@@ -60,7 +60,10 @@ pub async fn follow_links(
     let request = Observe { interval: settings.tick, controller };
     loop {
         let mut reports = host.subscribe(&request, REPORT_WINDOW_BYTES);
-        while let Some(Ok((links, _))) = reports.next().await {
+        while let Some(Ok((Observation { links, pressure }, _))) = reports.next().await {
+            context
+                .beacons
+                .with_pressures(|it| it.record(Component::Host(name.clone()), pressure, env.now()));
             deliver(links);
         }
         env.sleep(settings.rpc_timeout / 4).await;
@@ -82,8 +85,8 @@ impl Monitor {
     pub async fn run(mut self) {
         let (host, events) = (self.host.clone(), self.events.clone());
         let deliver = move |links| drop(events.send(Event::Observed(host.clone(), links)));
-        let _links =
-            self.context.env.spawn(follow_links(self.context.clone(), self.peer.clone(), None, deliver));
+        let observer = (self.host.clone(), self.peer.clone());
+        let _links = self.context.env.spawn(follow_links(self.context.clone(), observer, None, deliver));
         let mut backoff =
             Backoff::new(self.context.settings.tick / 10, self.context.settings.rpc_timeout / 4);
         loop {

@@ -243,6 +243,10 @@ impl ReplicatedState {
     }
 
     /// Whether only the part of the servers' reserve that is kept for administrators and takeovers is left.
+    pub fn quorum_caller(&self) -> super::confirmation::QuorumCaller {
+        Box::new(self.replicated.log().quorum_caller())
+    }
+
     pub fn is_full(&self) -> bool {
         self.replicated.log().is_full()
     }

@@ -4,17 +4,26 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
+use anabranch_wire::calls::health::{Component, LinkReport, ProbeFaster, Verdict};
 
 use super::{ControllerContext, Leader};
 use crate::policy::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 use crate::state::{Placement, PlacementChange, Record};
+use crate::tuning::{FASTER_PROBES_FOR, MOST_HOSTS_PROBING_FASTER};
 
 impl Leader {
     /// A link that is overdue cannot wait for the next tick, but all the links are gone through only once in a time slice.
     pub(super) fn record_links(&mut self, observer: Component, links: &[LinkReport]) {
         let overdue = self.hosts.health.record(observer, links, self.now);
-        if overdue >= self.context.settings.silence_timeout(0) / SUSPICIONS_PER_TIMEOUT
+        let hosts = &self.journal.state().placement.hosts;
+        if hosts.len() <= MOST_HOSTS_PROBING_FASTER && self.hosts.health.wants_faster_probes(self.now) {
+            self.context.env.count("hosts_probed_faster");
+            for (host, address) in hosts {
+                drop(self.context.peers.node(host, address).call(&ProbeFaster(FASTER_PROBES_FOR)));
+            }
+        }
+        let timeout = self.context.settings.silence_timeout(0) + self.hosts.placer.shortage_grace;
+        if overdue >= timeout / SUSPICIONS_PER_TIMEOUT
             && self.now >= self.hosts.judged + self.context.settings.time_slice
         {
             self.judge_health();
@@ -24,9 +33,18 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let ControllerContext { settings, logs, handover, .. } = &self.context;
+        let ControllerContext { env, settings, logs, handover, beacons, gauge, .. } = &self.context;
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
+        beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
+        let overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
+        for node in overload.nodes.difference(&hosts.placer.overloaded) {
+            tracing::info!("{node} is overloaded, and keeps its containers");
+            env.count("host_found_overloaded");
+        }
+        gauge.set_common_delay(overload.longest_common_delay());
+        hosts.placer.overloaded.clone_from(&overload.nodes);
+        hosts.health.record_overload(overload);
         let timeout = settings.silence_timeout(hosts.placer.largest_snapshot_bytes());
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
 
@@ -59,7 +77,13 @@ impl Leader {
             }
         }
 
-        let accused = if hosts.placer.damping.grace(now).is_zero() { evidence.accused() } else { Vec::new() };
+        // The few hosts that a choked leader hears may be those on its own machine, which find everyone silent.
+        let hears_enough = 2 * evidence.observing_hosts() >= placement.hosts.len();
+        let accused = if hears_enough && hosts.placer.damping.grace(now).is_zero() {
+            evidence.accused()
+        } else {
+            Vec::new()
+        };
         hosts.placer.suspects =
             accused.iter().copied().filter(|it| evidence.is_suspect(it)).cloned().collect();
         let is_doubted = |node: &&Component| !evidence.votes(node).are_in_favour();

@@ -21,6 +21,7 @@ use super::SegmentPlacer;
 use super::flap_damping::FlapDamping;
 use crate::Settings;
 use crate::state::{ContainerAssignment, Placement, PlacementChange};
+use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
 
 const WITNESSES: usize = 3;
 const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
@@ -33,6 +34,8 @@ pub struct ContainerPlacer {
     pub suspects: BTreeSet<Component>,
     /// Those, and the others that most observers have something against. They are given containers last.
     pub doubted: BTreeSet<Component>,
+    /// See [`super::overload`]. They keep their containers.
+    pub overloaded: BTreeSet<Component>,
     /// The hosts that may soon be found cut off from long-term storage. A new owner needs that to serve readers.
     pub without_storage: BTreeSet<Component>,
     /// How many log servers each host is known not to reach. Those with the fewest are given containers first.
@@ -121,6 +124,7 @@ impl ContainerPlacer {
             damping,
             suspects,
             doubted,
+            overloaded: BTreeSet::new(),
             without_storage: BTreeSet::new(),
             lost_log_servers: BTreeMap::new(),
             shortage_grace: Duration::ZERO,
@@ -257,13 +261,15 @@ impl ContainerPlacer {
         // Its chance to answer came while this controller stood by, and heard the others.
         let has_had_its_chance = matches!(link, Some(Link::Untried)) && self.unheard_before.contains(host);
         let asked = if has_had_its_chance { now } else { asked };
+        let silence = self.silence(host, now);
+        if silence.is_some_and(|it| it < LONGEST_OUTAGE_BY_OVERLOAD) && self.is_overloaded(host) {
+            return Vec::new();
+        }
         let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
             Link::Untried => has_had_its_chance || now - self.began >= self.settings.rpc_timeout,
             Link::Sound { .. } => false,
             // A shortage of CPU may silence a host, but closes no connection.
-            Link::Broken if contact.broke_at >= contact.reported_at + self.settings.rpc_timeout => {
-                now >= contact.broke_at + grace.max(self.shortage_grace)
-            }
+            Link::Broken if silence.is_some() => now >= contact.broke_at + grace.max(self.shortage_grace),
             Link::Broken => now >= contact.broke_at + grace,
         });
         let qualifies =
@@ -274,6 +280,20 @@ impl ContainerPlacer {
             .take(WITNESSES)
             .map(|it| &it.record)
             .collect()
+    }
+
+    /// How long a host has been out of touch, unless that began with a closed connection.
+    pub fn silence(&self, host: &NodeName, now: Instant) -> Option<Duration> {
+        let &Contact { link, broke_at, reported_at, .. } = self.contacts.get(host)?;
+        match link {
+            Link::Untried => Some(now - reported_at),
+            Link::Broken if broke_at >= reported_at + self.settings.rpc_timeout => Some(now - reported_at),
+            Link::Broken | Link::Sound { .. } => None,
+        }
+    }
+
+    fn is_overloaded(&self, host: &NodeName) -> bool {
+        !self.overloaded.is_empty() && self.overloaded.contains(&Component::Host(host.clone()))
     }
 
     pub fn is_in_touch(&self, host: &NodeName) -> bool {

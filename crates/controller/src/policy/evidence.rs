@@ -2,7 +2,7 @@
 //!
 //! One bad link accuses both of its ends, so a verdict needs most of a node's links, and needs the cluster's other
 //! links to be good. That is why nothing is concluded when all are slow. A verdict then explains the node's bad
-//! links, which stop counting against their other ends.
+//! links, which stop counting against their other ends. So does an overload, for which there is no verdict.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,14 +11,13 @@ use std::time::{Duration, Instant};
 use anabranch_wire::calls::health::{Component, LinkKind, Verdict};
 use anabranch_wire::links::SAMPLE_INTERVAL;
 
+use super::confirmation::Tally;
 use super::health::{Link, is_late};
 
 /// For each observer, since a hiccup draws a complaint from each. Two small ones are forgiven, or one large.
 const TOLERATED_COMPLAINTS: usize = 2;
 /// With fewer, chance alone would too often reach what is tolerated.
 const LEAST_OBSERVERS_COUNTED: usize = 3;
-/// Two bad links may meet at a sound node by chance.
-const LEAST_OTHER_ENDS: usize = 3;
 /// Each of a node's links may also complain this many times as often as the cluster's others do.
 const NOISE_FACTOR: f64 = 6.0;
 /// Where links commonly have more complaints than this, a short silence means little.
@@ -79,7 +78,11 @@ pub struct Evidence<'a> {
     inbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
     outbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
     backgrounds: BTreeMap<LinkKind, Background>,
+    /// With those that are overloaded.
     sick: BTreeSet<Component>,
+    overloaded: &'a BTreeSet<Component>,
+    /// The nodes that have given a sign of life within the silence timeout.
+    heard: BTreeSet<&'a Component>,
     silence_timeout: Duration,
     /// The delay that most hosts' own stalls could have caused lately.
     common_stall: Duration,
@@ -97,16 +100,21 @@ struct Background {
 impl<'a> Evidence<'a> {
     pub(super) fn new(
         edges: &[Edge<'a>],
-        sick: BTreeSet<Component>,
+        mut sick: BTreeSet<Component>,
+        overloaded: &'a BTreeSet<Component>,
+        heard: BTreeSet<&'a Component>,
         silence_timeout: Duration,
         shortage_grace: Duration,
     ) -> Self {
+        sick.extend(overloaded.iter().cloned());
         let (inbound, outbound, backgrounds) = Default::default();
         let mut evidence = Self {
             inbound,
             outbound,
             backgrounds,
             sick,
+            overloaded,
+            heard,
             silence_timeout,
             common_stall: Duration::ZERO,
             shortage_grace,
@@ -229,7 +237,9 @@ impl<'a> Evidence<'a> {
     pub fn verdict(&self, node: &Component) -> Option<Verdict> {
         let is_cut_off =
             |kind, timeout| most(&self.outbound(node, kind), 1, |edge| self.waits_alone(edge, timeout));
-        if self.is_silent(node) {
+        if self.overloaded.contains(node) {
+            self.has_long_lacked_storage(node).then_some(Verdict::CutOffFromStorage)
+        } else if self.is_silent(node) {
             Some(Verdict::Silent)
         } else if is_cut_off(LinkKind::Appends, 2 * self.silence_timeout) {
             Some(Verdict::CutOffFromLogServers)
@@ -285,6 +295,7 @@ impl<'a> Evidence<'a> {
     fn is_silent(&self, node: &Component) -> bool {
         let inbound = self.inbound(node);
         let is_unheard = !self.outbound.contains_key(node)
+            && !self.heard.contains(node)
             && inbound.iter().all(|it| it.link.overdue >= self.suspicion_timeout());
         let last_answered = inbound.iter().filter_map(|it| it.ago(it.link.report.answered_age)).max();
         let is_overtaken = |edge: &Edge<'_>| {
@@ -308,35 +319,56 @@ impl<'a> Evidence<'a> {
     }
 
     /// A host's own probes count too, since a bad network delays both. Its appends do not: they grow with its load.
+    fn timed_links(&self, node: &Component) -> Vec<Edge<'a>> {
+        [self.inbound(node), self.outbound(node, LinkKind::Probes)].concat()
+    }
+
     fn slowness(&self, node: &Component) -> Option<Verdict> {
-        let (inbound, background) = (self.inbound(node), self.background(node));
-        let edges = [inbound.clone(), self.outbound(node, LinkKind::Probes)].concat();
+        let delay = self.suspected_delay(node).filter(|&delay| self.is_confirmed(node, delay))?;
+        Some(Verdict::Slow { delay, usual: self.background(node).delay })
+    }
+
+    /// What its links typically complain of, if that is bad enough to be worth a move.
+    fn suspected_delay(&self, node: &Component) -> Option<Duration> {
+        let (inbound, edges, background) =
+            (self.inbound(node), self.timed_links(node), self.background(node));
         let mut delays =
             Vec::from_iter(edges.iter().flat_map(|it| &it.link.complaints).map(|&(_, delay)| delay));
         delays.sort_unstable();
         let (delay, usual) = (*delays.get(delays.len() / 2)?, background.delay);
         let hiccups = TOLERATED_COMPLAINTS * inbound.len().max(LEAST_OBSERVERS_COUNTED);
         let tolerated = hiccups as f64 + NOISE_FACTOR * background.complaints * edges.len() as f64;
-        // In a trouble's first interval, the other links may not have been reported yet.
-        let has_lasted = |it: &Edge<'_>| {
-            it.link.complaints.front().map(|it| it.0) != it.link.complaints.back().map(|it| it.0)
-        };
         let is_slow = delays.len() as f64 > tolerated
             && edges.iter().any(has_lasted)
             && delay > self.shortage_grace
             && is_late(delay, usual.max(self.common_stall))
-            && (most(&inbound, 2, |it| self.accuses(it)) || self.is_common_end(node, &edges));
-        is_slow.then_some(Verdict::Slow { delay, usual })
+            && [&inbound, &edges].iter().any(|edges| most(edges, 2, |it| self.accuses(it)));
+        is_slow.then_some(delay)
     }
 
-    /// Whether its links to several nodes complain, while those have far less against them. Lost packets strike links
-    /// by chance, and may spare most of its observers for seconds.
-    fn is_common_end(&self, node: &Component, edges: &[Edge<'_>]) -> bool {
-        let bad = edges.iter().filter(|it| !it.link.complaints.is_empty() && self.accuses(it));
-        let other_ends = bad.map(|it| if it.observer == node { it.subject() } else { it.observer });
-        let own = self.complaints_at(node);
-        BTreeSet::from_iter(other_ends.filter(|it| 2 * self.complaints_at(it) <= own)).len()
-            >= LEAST_OTHER_ENDS
+    /// Whether answers that take `delay` are clearly more common on a suspect's links than on those of other nodes.
+    fn is_confirmed(&self, suspect: &Component, delay: Duration) -> bool {
+        let edges = self.timed_links(suspect);
+        let Some(since) = edges.iter().filter_map(|it| Some(it.link.complaints.front()?.0)).min() else {
+            return false;
+        };
+        let tally = |edge: &Edge<'_>| edge.link.tally(since, delay);
+        // No network makes a node's own timers late, so it has then confirmed its stalls itself.
+        if self.outbound(suspect, LinkKind::Timers).iter().any(|it| has_lasted(it) && tally(it).late > 0) {
+            return true;
+        }
+        let mut suspects = self.worst_nodes();
+        suspects.retain(|it| self.suspected_delay(it).is_some());
+        let is_sound = |node| node != suspect && !suspects.contains(node) && !self.sick.contains(node);
+        let control = |kinds: &[LinkKind]| {
+            let sound =
+                self.inbound.values().flatten().filter(|it| is_sound(it.observer) && is_sound(it.subject()));
+            sound.filter(|it| kinds.contains(&it.kind())).map(tally).sum()
+        };
+        // Links of the other kind cross the same network, but may have delays of their own.
+        let own: Tally = edges.iter().map(tally).sum();
+        own.is_clearly_worse_than(control(&TIMED))
+            || own.is_clearly_worse_than(control(&[suspect.link_kind()]))
     }
 
     /// Whether a link is doing plainly worse than the background, though perhaps not badly enough for a verdict.
@@ -380,8 +412,8 @@ impl<'a> Evidence<'a> {
         self.background(node).complaints < CALM_COMPLAINTS
     }
 
-    pub fn observers(&self) -> usize {
-        self.outbound.len()
+    pub fn observing_hosts(&self) -> usize {
+        self.outbound.keys().filter(|it| matches!(it, Component::Host(_))).count()
     }
 
     /// Whether it is on its way to being found silent, so that a successor should prepare.
@@ -399,6 +431,11 @@ impl Votes {
     pub fn are_in_favour(&self) -> bool {
         self.in_favour >= self.against
     }
+}
+
+/// Whether it has complained of several intervals. In a trouble's first, the other links may not have been reported yet.
+fn has_lasted(edge: &Edge<'_>) -> bool {
+    edge.link.complaints.front().map(|it| it.0) != edge.link.complaints.back().map(|it| it.0)
 }
 
 /// Whether more than half of `edges` pass `test`, and at least `least` do.

@@ -5,14 +5,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anabranch_wire::calls::health::{Component, LinkKind, LinkReport};
+use anabranch_wire::calls::health::{
+    Component, DelayCounts, LinkKind, LinkReport, TOLERATED_DELAY, USUAL_FACTOR,
+};
 
+use super::confirmation::Tally;
 use super::evidence::{Edge, Evidence};
+use super::overload::Overload;
 use crate::Settings;
+use crate::tuning::{FASTER_PROBES_ONCE_IN, LONGEST_SHORTAGE_GRACE, SUSPICIOUS_DELAY};
 
-/// A delay is late if it passes this, plus a multiple of what is usual. That is about what a p99 can absorb.
-const TOLERATED_DELAY: Duration = Duration::from_millis(5);
-const USUAL_FACTOR: u32 = 3;
 /// A link complains twice of this many times as much. Stalls that are long and seldom would otherwise take long to count.
 const SEVERE_FACTOR: u32 = 4;
 const COMPLAINTS_KEPT_FOR: Duration = Duration::from_secs(5);
@@ -23,12 +25,16 @@ const LATE_INTERVALS: usize = 3;
 const SHORTAGE_KEPT_FOR: Duration = COMPLAINTS_KEPT_FOR;
 /// A scheduler favours the processes that mostly sleep, so one with work to do may wait this many times as long as a timer.
 const SHORTAGE_FACTOR: u32 = 64;
-/// However short of CPU the cluster is, a node that has really failed is found this much later at most.
-const LONGEST_SHORTAGE_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Health {
     report_interval: Duration,
+    tick: Duration,
     observers: BTreeMap<Component, Observer>,
+    /// It is worked out once in a tick, so that a report costs the same however many hosts there are.
+    usual_delays: Option<(Instant, BTreeMap<LinkKind, Duration>)>,
+    overload: Overload,
+    has_suspicion: bool,
+    probed_faster: Option<Instant>,
 }
 
 struct Observer {
@@ -51,6 +57,8 @@ pub(super) struct Link {
     pub stalled: Option<Instant>,
     /// The report's totals at the start of the present interval.
     start: (Instant, u64, Duration),
+    /// Its counts at the start of each recent interval.
+    counts: VecDeque<(Instant, DelayCounts)>,
 }
 
 pub(super) fn is_late(delay: Duration, usual: Duration) -> bool {
@@ -59,21 +67,29 @@ pub(super) fn is_late(delay: Duration, usual: Duration) -> bool {
 
 impl Health {
     pub fn new(settings: &Settings) -> Self {
-        Self { report_interval: settings.report_interval, observers: BTreeMap::new() }
+        let (observers, usual_delays, overload, has_suspicion, probed_faster) = Default::default();
+        let &Settings { report_interval, tick, .. } = settings;
+        Self { report_interval, tick, observers, usual_delays, overload, has_suspicion, probed_faster }
     }
 
     /// Returns the longest that any of these links is overdue.
     pub fn record(&mut self, observer: Component, reports: &[LinkReport], now: Instant) -> Duration {
+        let is_recent = |at: Instant| now < at + COMPLAINTS_KEPT_FOR;
+        if self.usual_delays.as_ref().is_none_or(|(at, _)| now >= *at + self.tick) {
+            self.observers.retain(|_, observer| is_recent(observer.reported));
+            self.usual_delays = Some((now, self.usual_delays()));
+        }
         let (mut before, mut shortage, onset) =
             self.observers.remove(&observer).map(|it| (it.links, it.shortage, it.onset)).unwrap_or_default();
         let lateness = before.iter().find_map(|link| link.lateness_until(reports));
         let onset = lateness.map(|it| (it, now)).or(onset.filter(|&(_, at)| now < at + self.report_interval));
-        let (mut usual, is_recent) = (BTreeMap::new(), |at: Instant| now < at + COMPLAINTS_KEPT_FOR);
         let links = Vec::from_iter(reports.iter().map(|report| {
             let is_same = |link: &mut Link| {
                 link.report.subject == report.subject && link.report.samples <= report.samples
             };
             let mut link = before.extract_if(.., is_same).next().unwrap_or_else(|| Link::new(report, now));
+            self.has_suspicion |= report.subject.link_kind() == LinkKind::Probes
+                && report.answers.since(&link.report.answers, SUSPICIOUS_DELAY) > 0;
             (link.report, link.overdue) = (report.clone(), report.overdue(reports));
             let is_stalled = report.unanswered_age >= Some(self.report_interval);
             link.stalled = is_stalled.then_some(now).or(link.stalled.filter(|&at| is_recent(at)));
@@ -82,15 +98,15 @@ impl Health {
             if let Some(delay) =
                 link.end_interval(self.report_interval, now).filter(|it| *it > TOLERATED_DELAY)
             {
-                let kind = report.subject.link_kind();
-                let usual = *usual.entry(kind).or_insert_with(|| self.usual_delay(kind));
+                let usual =
+                    self.usual_delays.as_ref().and_then(|(_, it)| it.get(&report.subject.link_kind()));
+                let usual = usual.copied().unwrap_or_default();
                 let degrees = [delay, delay / SEVERE_FACTOR].into_iter().filter(|it| is_late(*it, usual));
                 link.complaints.extend(degrees.map(|_| (now, delay)));
             }
             link
         }));
         let overdue = links.iter().map(|link| link.overdue).max().unwrap_or_default();
-        self.observers.retain(|_, observer| is_recent(observer.reported));
         let lateness = links.iter().find_map(Link::lasting_lateness);
         shortage.retain(|&(earlier, at)| now < at + SHORTAGE_KEPT_FOR && Some(earlier) > lateness);
         shortage.extend(lateness.map(|it| (it, now)));
@@ -98,7 +114,34 @@ impl Health {
         overdue
     }
 
-    /// How much longer than usual any node may keep others waiting, because most hosts are short of CPU.
+    /// What an overloaded node's links have complained of is forgotten, or it would be held against the node afterwards.
+    pub fn record_overload(&mut self, overload: Overload) {
+        for (observer, Observer { links, .. }) in
+            self.observers.iter_mut().filter(|_| !overload.nodes.is_empty())
+        {
+            let is_overloaded = |node| overload.nodes.contains(node);
+            for link in links {
+                if is_overloaded(observer) || overload.nodes.contains(&link.report.subject) {
+                    link.complaints.clear();
+                }
+            }
+        }
+        self.overload = overload;
+    }
+
+    /// Whether an answer has just been so late that the hosts should probe faster, to confirm or clear the suspicion.
+    pub fn wants_faster_probes(&mut self, now: Instant) -> bool {
+        let is_wanted = std::mem::take(&mut self.has_suspicion)
+            && self.probed_faster.is_none_or(|at| now >= at + FASTER_PROBES_ONCE_IN)
+            && self.overload.nodes.is_empty()
+            && self.shortage_grace().is_zero();
+        if is_wanted {
+            self.probed_faster = Some(now);
+        }
+        is_wanted
+    }
+
+    /// How much longer than usual any node may keep others waiting, because most hosts are short of CPU, or overloaded.
     ///
     /// Whichever node was last unlucky then stands out, and to move its load would only leave the others shorter.
     pub fn shortage_grace(&self) -> Duration {
@@ -108,19 +151,23 @@ impl Health {
         );
         lateness.sort_unstable();
         let median = lateness.get(lateness.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE)
+        (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE).max(self.overload.grace)
     }
 
     /// The lower quartile, since in a cluster of three most links have the sick node at one end.
-    fn usual_delay(&self, kind: LinkKind) -> Duration {
-        let links = self.observers.values().flat_map(|observer| &observer.links);
-        let mut delays = Vec::from_iter(
-            links
-                .filter(|it| it.report.subject.link_kind() == kind)
-                .filter_map(|it| Some(it.delays.back()?.1)),
-        );
-        delays.sort_unstable();
-        delays.get(delays.len() / 4).copied().unwrap_or_default()
+    fn usual_delays(&self) -> BTreeMap<LinkKind, Duration> {
+        let mut by_kind = BTreeMap::<_, Vec<_>>::new();
+        for link in self.observers.values().flat_map(|observer| &observer.links) {
+            by_kind
+                .entry(link.report.subject.link_kind())
+                .or_default()
+                .extend(link.delays.back().map(|it| it.1));
+        }
+        let quartile = |(kind, mut delays): (_, Vec<Duration>)| {
+            delays.sort_unstable();
+            Some((kind, *delays.get(delays.len() / 4)?))
+        };
+        by_kind.into_iter().filter_map(quartile).collect()
     }
 
     /// Hosts report several times in each `silence_timeout`, so one that has not is no observer just now.
@@ -136,7 +183,16 @@ impl Health {
         let edges = present.flat_map(|(observer, &Observer { reported, ref links, .. })| {
             links.iter().map(move |link| Edge { observer, reported, link })
         });
-        Evidence::new(&Vec::from_iter(edges), sick, silence_timeout, grace)
+        let heard =
+            self.overload.heard.iter().filter(|(_, at)| now < **at + silence_timeout).map(|(node, _)| node);
+        Evidence::new(
+            &Vec::from_iter(edges),
+            sick,
+            &self.overload.nodes,
+            heard.collect(),
+            silence_timeout,
+            grace,
+        )
     }
 }
 
@@ -144,7 +200,15 @@ impl Link {
     fn new(report: &LinkReport, now: Instant) -> Self {
         let (overdue, delays, complaints, stalled) = Default::default();
         let start = (now, report.samples, report.waited);
-        Self { report: report.clone(), overdue, delays, complaints, stalled, start }
+        let counts = [(now, report.answers)].into();
+        Self { report: report.clone(), overdue, delays, complaints, stalled, start, counts }
+    }
+
+    /// Its answers from the interval that ended at `moment`, or was under way, until now. Those that took `delay` are late.
+    pub fn tally(&self, moment: Instant, delay: Duration) -> Tally {
+        let (_, before) = self.counts.iter().rfind(|(at, _)| *at < moment).unwrap_or(&self.counts[0]);
+        let count = |delay| self.report.answers.since(before, delay).into();
+        Tally { answers: count(Duration::ZERO), late: count(delay) }
     }
 
     /// `None` unless these are the observer's own timers, and they keep being late.
@@ -170,6 +234,8 @@ impl Link {
             return None;
         }
         self.start = (now, report.samples, report.waited);
+        self.counts.retain(|&(at, _)| at == began || now < at + COMPLAINTS_KEPT_FOR + 2 * interval);
+        self.counts.push_back((now, report.answers));
         let delay = report.waited.saturating_sub(waited).div_f64((report.samples - samples) as f64);
         self.delays.push_back((now, delay));
         Some(delay)

@@ -1,6 +1,7 @@
 //! Judgements that may be wrong without breaking a promise. Nothing here does I/O, and a new leader starts afresh.
 
 mod autoscale;
+mod confirmation;
 mod container_placer;
 mod evidence;
 mod fair_queue;
@@ -9,6 +10,7 @@ mod health;
 mod hot_containers;
 mod hot_hosts;
 mod meter;
+mod overload;
 mod pace;
 mod quarantine;
 mod segment_placer;
@@ -24,6 +26,7 @@ pub use health::Health;
 pub use hot_containers::HotContainers;
 pub use hot_hosts::{HotHosts, Sampled};
 pub use meter::Meter;
+pub use overload::Pressures;
 pub use pace::Pace;
 pub use quarantine::Quarantine;
 pub use segment_placer::{Containers, SegmentPlacer};

@@ -32,9 +32,7 @@ fn run_without_faults_has_no_takeover_even_on_a_slow_network() {
     }
 }
 
-/// About one seed in a hundred fails.
 #[test]
-#[should_panic(expected = "a container moved without a fault")] // Known bug 144
 fn no_container_moves_in_a_thousand_runs_on_a_slow_network() {
     for seed in 0..1000 {
         run(seed, 3, async |cluster @ Cluster { world, .. }| {
@@ -50,9 +48,7 @@ fn no_container_moves_in_a_thousand_runs_on_a_slow_network() {
     }
 }
 
-/// About one seed in seven fails.
 #[test]
-#[should_panic(expected = "was not found sick within 2.5 s")] // Known bug 147
 fn one_host_of_three_that_loses_packets_is_always_found_sick_in_time() {
     for seed in 0..200 {
         run(seed, 3, async |cluster @ Cluster { world, .. }| {

@@ -71,6 +71,7 @@ impl Host {
         max_defer: Duration,
         deliver: impl FnOnce(Written) + Send + 'static,
     ) {
+        self.probes.gauge.count_request();
         let answer = Answer::new(appends.len(), self.env.wall_clock(), deliver);
         for (index, (mut append, events)) in appends.enumerate() {
             append.caller = self.believe(append.caller);

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,7 +21,7 @@ use super::successor::{Readiness, Successor};
 use super::takeover_buffer::TakeoverBuffer;
 use crate::container::Container;
 use crate::server::Host;
-use crate::tuning::TIMER_GRAIN;
+use crate::tuning::{BLOCKED_TAKEOVER_AWAITED_FOR, TIMER_GRAIN};
 
 #[derive(Default)]
 pub(crate) struct ContainerSlots {
@@ -71,6 +70,10 @@ impl ContainerSlot {
     fn failing_pulls(&self) -> Vec<(ContainerId, ContainerId)> {
         let Tenant::Serving(container) = &self.tenant else { return Vec::new() };
         container.silent_holders.lock().iter().map(|&holder| (container.id, holder)).collect()
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.is_out_of_reach || matches!(self.tenant, Tenant::Absent(Phase::TakingOver(Some(_))))
     }
 
     fn awaits_proof(&self) -> bool {
@@ -167,6 +170,7 @@ impl Host {
         let is_assigned = |id| assign.hosts.iter().flat_map(|host| &host.containers).any(|it| it.0 == id);
         slots.own.retain(|&id, slot| own.get(&id) == Some(&slot.epoch) || !is_assigned(id));
         self.context.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
+        self.probes.gauge.set_containers(own.len());
         self.logs.avoid(assign.sick_log_servers.clone());
         self.probes.follow_ring(&self.name, &assign.hosts);
         let is_wanted = is_sick || !assign.sick_log_servers.is_empty();
@@ -196,13 +200,16 @@ impl Host {
             self.probes.probe_storage_now();
         }
         (slots.routes, slots.is_listed) = (routes, is_listed);
-        let is_down = |former: &Address| assign.hosts.iter().all(|host| host.address != *former);
+        let up = BTreeSet::from_iter(assign.hosts.iter().map(|host| &host.address));
+        let listed =
+            BTreeSet::from_iter(assign.hosts.iter().filter(|it| it.is_listed()).map(|it| &it.address));
+        let is_down = |former: &Address| !up.contains(former);
         for former in slots.assigned.hosts.iter().filter(|it| it.host != self.name && is_down(&it.address)) {
             self.take_for_silent(&former.address);
         }
         assign.hosts.iter().for_each(|host| self.note_host_up(&host.address));
         for former in slots.assigned.hosts.iter().filter(|host| host.is_listed()) {
-            if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
+            if !listed.contains(&former.address) {
                 self.relay.abandon(&former.address);
             }
         }
@@ -222,15 +229,8 @@ impl Host {
             let fenced_in = self.env.now() - began;
             Ok((Replicated::recover_from(preload, log, &waiting).await?, fenced_in))
         };
-        let mut take_over = pin!(take_over);
         let watchdog = self.env.spawn(self.clone().check_reach(id, epoch));
-        let taken = match self.env.timeout(self.settings.rpc_timeout, &mut take_over).await {
-            Some(taken) => taken,
-            None => {
-                self.empty_takeover_buffer(id, epoch);
-                take_over.await
-            }
-        };
+        let taken = take_over.await;
         drop(watchdog);
         self.set_reach(id, epoch, true);
         let stopped = match taken {
@@ -270,7 +270,22 @@ impl Host {
             biased;
             never = self.logs.watch_reach(LogId::Container(id), |it| self.set_reach(id, epoch, it)) => never,
             never = self.measure_reach(id, epoch) => never,
+            never = self.close_buffer_if_blocked(id, epoch) => never,
         }
+    }
+
+    /// Under pressure it is the clients that hold the takeover up, and turning them away would only bring them back.
+    async fn close_buffer_if_blocked(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
+        let mut advanced = self.env.now();
+        while self.env.now() < advanced + BLOCKED_TAKEOVER_AWAITED_FOR {
+            self.env.sleep(self.settings.rpc_timeout).await;
+            let is_blocked = self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.is_blocked());
+            if !is_blocked || self.probes.gauge.pressure().is_some() {
+                advanced = self.env.now();
+            }
+        }
+        self.empty_takeover_buffer(id, epoch);
+        std::future::pending().await
     }
 
     async fn measure_reach(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {

@@ -1,7 +1,7 @@
 //! Where appends wait while their container is being taken over.
 //!
 //! Sent away, hundreds of workers and thousands of terminals would try again and again, and slow the takeover with
-//! their packets. It is open only at first, since a takeover that is slow may be made elsewhere instead.
+//! their packets. So it stays open until the takeover ends, unless that has long been waiting for something that is missing.
 
 use std::time::Duration;
 

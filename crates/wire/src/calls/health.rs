@@ -8,17 +8,52 @@ use serde::{Deserialize, Serialize};
 
 crate::service! {
     HealthCall = 9 {
-        1: Probe -> ProbeReply,
-        2: Observe -> Vec<LinkReport>,
+        1: Probe -> (),
+        2: Observe -> Observation,
+        3: TimedProbe -> ProbeReply,
+        4: ProbeFaster -> (),
     }
 }
 
 /// The body of a probe and of its reply. It fills a packet, since a network may drop only the large ones.
 pub static PROBE_PADDING: [u8; 2048] = [0; 2048];
 
+/// A delay is late if it passes this, plus a multiple of what is usual. That is about what a p99 can absorb.
+pub const TOLERATED_DELAY: Duration = Duration::from_millis(5);
+pub const USUAL_FACTOR: u32 = 3;
+
 /// Asks a host or a controller for a reply at once, ahead of its backlog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe;
+
+/// The same from one of the node's observers, which also tells it how it is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimedProbe {
+    /// It only tells the observers apart.
+    pub observer: u64,
+    /// How much of the last probe's wait neither distance nor work explains.
+    pub lateness: Duration,
+}
+
+/// Has a host probe its peers several times as often for so long, since the leader has a suspicion to confirm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeFaster(pub Duration);
+
+/// The work that a node takes in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub containers: u32,
+    pub requests_per_s: u32,
+    pub cpu_percent: u32,
+}
+
+/// What a node says of itself while it is busy, and all its observers find it late. See [`crate::pressure`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pressure {
+    pub delay: Duration,
+    /// Neither it nor most of its peers have lately carried as much promptly. Or it leads, and most hosts are about as late.
+    pub is_overloaded: bool,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ProbeReply {
@@ -26,6 +61,8 @@ pub struct ProbeReply {
     pub cpu_time: Duration,
     /// How long ago that thread was last idle. Only its work since then can have kept the probe waiting.
     pub awake_for: Duration,
+    /// The most that it has lately carried promptly.
+    pub proven: Load,
     /// By this a host that has lost the leader finds that its own routes are old. A controller has none.
     pub routes: Option<RoutesSummary>,
 }
@@ -45,6 +82,12 @@ pub struct Observe {
     pub interval: Duration,
     /// Has the host probe this controller too, for as long as the stream lasts.
     pub controller: Option<Address>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observation {
+    pub links: Vec<LinkReport>,
+    pub pressure: Option<Pressure>,
 }
 
 /// One end of a link.
@@ -98,9 +141,32 @@ pub struct LinkReport {
     /// How many calls have been timed since the link came into use, and how long they took in all.
     pub samples: u64,
     pub waited: Duration,
+    /// These also count the prompt answers to faster probes, which would dilute the mean of those above.
+    pub answers: DelayCounts,
     /// How long ago the oldest call that has no answer was sent, and the latest that has one.
     pub unanswered_age: Option<Duration>,
     pub answered_age: Option<Duration>,
+}
+
+/// How many answers there have been, and how many took at least [`TOLERATED_DELAY`], twice that, and so on. They wrap around.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayCounts([u32; 10]);
+
+impl DelayCounts {
+    fn step(&self, delay: Duration) -> usize {
+        let steps = (delay.as_micros() / TOLERATED_DELAY.as_micros()).checked_ilog2();
+        steps.map_or(0, |it| (it as usize + 1).min(self.0.len() - 1))
+    }
+
+    pub fn record(&mut self, delay: Duration) {
+        let step = self.step(delay);
+        self.0[..=step].iter_mut().for_each(|count| *count = count.wrapping_add(1));
+    }
+
+    /// How many answers since `earlier` took at least `delay`, which is rounded down to a step.
+    pub fn since(&self, earlier: &Self, delay: Duration) -> u32 {
+        self.0[self.step(delay)].wrapping_sub(earlier.0[self.step(delay)])
+    }
 }
 
 impl LinkReport {

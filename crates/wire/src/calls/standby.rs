@@ -4,6 +4,7 @@ use anabranch_model::{Address, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::health::Reach;
+use crate::pressure::BeaconKey;
 
 crate::service! {
     StandbyCall = 7 {
@@ -19,6 +20,7 @@ crate::service! {
 pub struct Follow {
     pub epoch: OwnerEpoch,
     pub standby: Address,
+    pub beacon_key: BeaconKey,
 }
 
 /// Whether this controller reaches all that it would need in order to lead.

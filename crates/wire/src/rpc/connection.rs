@@ -25,6 +25,13 @@ use super::{ClusterPin, PeerSettings, Registration};
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
 const TICKS_PER_TIMEOUT: u32 = 4;
 
+#[derive(Clone, Copy, Default)]
+pub(super) enum CallerRole {
+    #[default]
+    Client,
+    Node(Option<Registration>),
+}
+
 pub(super) enum Waiter {
     Once(oneshot::Sender<Result<Frame>>),
     /// Bounded by the stream's credit.
@@ -71,13 +78,15 @@ impl Connection {
         address: Address,
         settings: PeerSettings,
         boot: Option<BootId>,
-        caller: Option<Registration>,
+        caller: CallerRole,
         pin: Option<ClusterPin>,
         stretch: Arc<AtomicU32>,
     ) -> (Arc<Self>, Task) {
         let (heartbeat, cluster) = (settings.rpc_timeout / TICKS_PER_TIMEOUT, settings.cluster);
-        let mut hello = Hello { heartbeat, cluster, boot, names_caller: caller.is_some() }.encode();
-        caller.into_iter().for_each(|caller| caller.encode_into(&mut hello));
+        let registration = if let CallerRole::Node(registration) = caller { registration } else { None };
+        let (names_caller, is_from_node) = (registration.is_some(), matches!(caller, CallerRole::Node(_)));
+        let mut hello = Hello { heartbeat, cluster, boot, names_caller, is_from_node }.encode();
+        registration.into_iter().for_each(|it| it.encode_into(&mut hello));
         let connection = Arc::new(Self {
             outbox: Outbox::starting_with(&hello, None),
             calls: Mutex::default(),

@@ -1,11 +1,11 @@
 //! Bounds on what all of a server's connections hold together. Nodes that have proved who they are do not count.
 //!
 //! Whatever runs short is shared evenly among clients, and then among each client's connections. So a client gains
-//! nothing by opening more of them. Without security all callers count as one client.
+//! nothing by opening more of them. Without security all callers count as one client, but a node is let in beyond the limit.
 //!
 //! | what | when there is too much |
 //! | --- | --- |
-//! | connections | the newest one of the client with the most is closed, or refused |
+//! | connections, for the memory or for the clients' share of the descriptors | the newest one of the client with the most is closed, or refused |
 //! | buffers: room for frames that are arriving, and replies that are unsent | the longest stalled of the clients beyond their share are closed |
 //! | calls that are unanswered, subscriptions included | a client beyond its share has those beyond a connection's share turned away |
 //! | a client's heartbeats | they come less often than it asks, but as often as the usual timeout needs |
@@ -19,6 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::ClientId;
+use anabranch_platform::DescriptorShares;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -56,7 +57,8 @@ impl Default for ServerLimits {
 
 #[derive(Default)]
 pub(super) struct ConnectionLimits {
-    pub limits: ServerLimits,
+    limits: ServerLimits,
+    descriptors: Mutex<DescriptorShares>,
     seats: Mutex<Seats>,
     buffer_bytes: AtomicUsize,
     call_bytes: AtomicUsize,
@@ -125,6 +127,18 @@ impl ConnectionLimits {
         Arc::new(Self { limits, ..Self::default() })
     }
 
+    /// An operator can raise the limit of a process that is running.
+    pub fn set_descriptors(&self, shares: DescriptorShares) {
+        *self.descriptors.lock() = shares;
+    }
+
+    /// For each of the two [lines](super::arrivals). They may also use the descriptors that clients leave.
+    pub fn most_handshakes(&self) -> usize {
+        let DescriptorShares { clients, handshakes, .. } = *self.descriptors.lock();
+        let descriptors = handshakes + clients.saturating_sub(self.seats.lock().total);
+        (descriptors / 2).min(self.limits.connections / 16).max(1)
+    }
+
     /// Lets in a connection, unless its client has `quota` of them already, or no room can fairly be made.
     pub fn seat(self: &Arc<Self>, client: Option<ClientId>, quota: u64) -> Option<Arc<ConnectionPermit>> {
         let mut seats = self.seats.lock();
@@ -132,8 +146,8 @@ impl ConnectionLimits {
         if count as u64 > quota {
             return None;
         }
-        let displaced =
-            if seats.total < self.limits.connections { Weak::new() } else { seats.displace(count)? };
+        let has_room = seats.total < self.limits.connections.min(self.descriptors.lock().clients);
+        let displaced = if has_room { Weak::new() } else { seats.displace(count)? };
         let seat = Arc::new(ConnectionPermit {
             crowd: self.clone(),
             client,

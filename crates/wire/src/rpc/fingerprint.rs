@@ -34,10 +34,12 @@ fn formats_have_not_changed_without_their_versions() {
     standby::StandbyCall::visit_calls(&mut protocol);
     tokens::TokensCall::visit_calls(&mut protocol);
     protocol.shape::<Error>().shape::<control::OnBehalfOf>().shape::<Datagram>().event();
+    protocol.shape::<crate::pressure::Beacon>();
     // It is never sent, but is declared here.
     protocol.shape::<events::PieceId>();
 
     let mut hello = Hello {
+        is_from_node: true,
         heartbeat: Duration::from_millis(1),
         cluster: Some(ClusterId(2)),
         boot: None,

@@ -6,7 +6,8 @@
 //!
 //! A cluster that is restored from a backup has the original's id, and its registry has the original's addresses. So a
 //! node that calls another names the boot that it means in place of the cluster, and sets the interval's top bit. It also
-//! sets the next bit, and adds its own boot u64 and the revision u64 of its [`Registration`](super::Registration).
+//! sets the next bit, and adds its own boot u64 and the revision u64 of its [`Registration`](super::Registration). The bit
+//! after that is set by every node, so that a server without security can keep room and time for nodes.
 //!
 //! The layout up to the version must never change, so that any two builds can tell each other that they differ.
 //!
@@ -25,7 +26,8 @@ pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
 const MAGIC: &[u8; 8] = b"anabrnch";
 const NAMES_BOOT: u32 = 1 << 31;
 const NAMES_CALLER: u32 = 1 << 30;
-const INTERVAL_MASK: u32 = NAMES_CALLER - 1;
+const FROM_NODE: u32 = 1 << 29;
+const INTERVAL_MASK: u32 = FROM_NODE - 1;
 
 /// Why a server will not talk to a caller. It has read none of the caller's calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -83,6 +85,8 @@ pub(super) struct Hello {
     pub boot: Option<BootId>,
     /// Whether a [`Registration`](super::Registration) follows.
     pub names_caller: bool,
+    /// It proves nothing, so a secure server ignores it.
+    pub is_from_node: bool,
 }
 
 impl Hello {
@@ -93,7 +97,8 @@ impl Hello {
         bytes.put_u32_le(PROTOCOL_VERSION);
         let heartbeat_ms = self.heartbeat.as_millis().min(u128::from(INTERVAL_MASK)) as u32;
         let names_caller = if self.names_caller { NAMES_CALLER } else { 0 };
-        bytes.put_u32_le(heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT) | names_caller);
+        let from_node = if self.is_from_node { FROM_NODE } else { 0 };
+        bytes.put_u32_le(heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT) | names_caller | from_node);
         bytes.put_u64_le(self.boot.map(|boot| boot.0).or(self.cluster.map(|cluster| cluster.0)).unwrap_or(0));
         bytes
     }
@@ -124,7 +129,7 @@ impl Hello {
             (Some(found), Some(expected)) if found != expected => {
                 Err(Error::WrongCluster { what: sender.to_string(), found, expected }.into())
             }
-            _ => Ok(Self { heartbeat, cluster, boot, names_caller }),
+            _ => Ok(Self { heartbeat, cluster, boot, names_caller, is_from_node: interval & FROM_NODE != 0 }),
         }
     }
 }

@@ -7,6 +7,7 @@
 //! A server sends heartbeats while it owes an answer. So a call may wait as long as the server needs, yet fails
 //! within the caller's timeout if the server freezes or is cut off.
 
+mod arrivals;
 mod branch;
 mod charge;
 mod connection;

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
-use super::connection::{Connection, Waiter};
+use super::connection::{CallerRole, Connection, Waiter};
 use super::frame::{CallId, Header, Kind};
 use super::outbox::Head;
 use super::replies::{Replies, Reply, ReplyFrame};
@@ -45,7 +45,7 @@ struct PeerState {
     address: Address,
     settings: PeerSettings,
     boot: Mutex<Option<BootId>>,
-    caller: OnceLock<Registration>,
+    caller: OnceLock<CallerRole>,
     pin: Option<ClusterPin>,
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
@@ -76,6 +76,15 @@ impl Peer {
         }))
     }
 
+    /// The same server, by a connection of its own. One that has lost packets may wait for seconds before it sends again.
+    pub fn afresh(&self) -> Self {
+        let PeerState { env, address, settings, boot, caller, pin, .. } = &*self.0;
+        let fresh = Self::with_pin(env, address.clone(), *settings, pin.clone());
+        *fresh.0.boot.lock() = *boot.lock();
+        fresh.0.caller.get_or_init(|| caller.get().copied().unwrap_or_default());
+        fresh
+    }
+
     /// From its next connection on, only this boot of a node takes its calls.
     pub fn expect_boot(&self, boot: BootId) -> &Self {
         *self.0.boot.lock() = Some(boot);
@@ -84,7 +93,13 @@ impl Peer {
 
     /// From its next connection on, only a node whose registry lists `caller` takes its calls.
     pub fn call_as(&self, caller: Registration) -> &Self {
-        self.0.caller.get_or_init(|| caller);
+        self.0.caller.get_or_init(|| CallerRole::Node(Some(caller)));
+        self
+    }
+
+    /// For a node's calls that could do no harm in a copy of the cluster, and so need not wait for a look at the registry.
+    pub fn call_as_any_node(&self) -> &Self {
+        self.0.caller.get_or_init(|| CallerRole::Node(None));
         self
     }
 
@@ -214,7 +229,7 @@ impl Peer {
         let (connection, _) = slot.get_or_insert_with(|| {
             self.0.connections_opened.fetch_add(1, Relaxed);
             let settings = PeerSettings { cluster, ..*settings };
-            let (boot, caller) = (*boot.lock(), caller.get().copied());
+            let (boot, caller) = (*boot.lock(), caller.get().copied().unwrap_or_default());
             Connection::open(env, address.clone(), settings, boot, caller, pin.clone(), stretch.clone())
         });
         (connection.clone(), connection.start(request, head, body, waiter))

@@ -2,17 +2,19 @@
 //!
 //! In a secure cluster, no frame is read from a caller that is neither a node nor let in by the server's [`Gate`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, CallerId, ClientId, ClusterId, Error, Principal, Secret};
-use anabranch_platform::{Backoff, Caller, Env, Listener, Socket, TimeSlices};
+use anabranch_platform::{Backoff, Caller, Env, Listener, Socket, TimeShare, TimeSlices};
 use futures::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
+use super::arrivals::{Line, NodeAddresses};
 use super::branch::branch;
 use super::connection_limits::{ConnectionLimits, ConnectionPermit};
 use super::frame::{CallId, Header, Kind};
@@ -22,8 +24,8 @@ use super::session::Session;
 use super::{Gate, Membership, Registration, ServerLimits, Service, Unparsed};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
-/// No handshake is cut short sooner, however many others are waiting.
-const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
+/// For a server that is full. A node sends its hello as soon as it is connected.
+const NODES_HELLO_WITHIN: Duration = Duration::from_secs(1);
 const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -36,6 +38,7 @@ pub struct Server {
     gate: Option<Arc<dyn Gate>>,
     crowd: Arc<ConnectionLimits>,
     slices: Arc<TimeSlices>,
+    node_addresses: NodeAddresses,
 }
 
 /// A node has neither of these, and a caller without security has no token.
@@ -64,6 +67,7 @@ impl Server {
             gate: None,
             crowd: Arc::default(),
             slices: Arc::default(),
+            node_addresses: NodeAddresses::default(),
         }
     }
 
@@ -115,24 +119,23 @@ impl Server {
         let server = Arc::new(self);
         let running = watch::Sender::new(());
         let mut backoff = Backoff::default();
-        // Only the latest arrivals may still be proving who they are, so strangers cannot fill the server.
-        let mut arrivals = VecDeque::new();
+        let (mut from_nodes, mut from_others) = (Line::default(), Line::default());
         loop {
             match listener.accept().await {
                 Ok(socket) => {
                     backoff.reset();
-                    arrivals.push_back((
-                        server.env.now() + HANDSHAKE_GRACE,
-                        server.env.spawn(server.clone().receive(socket, running.subscribe())),
-                    ));
-                    if arrivals.len() > server.crowd.limits.connections / 16
-                        && let Some((safe_until, oldest)) = arrivals.pop_front()
-                    {
-                        server
-                            .env
-                            .timeout(safe_until.saturating_duration_since(server.env.now()), oldest)
-                            .await;
-                    }
+                    server.crowd.set_descriptors(server.env.descriptor_shares());
+                    let (env, limit) = (&server.env, server.crowd.most_handshakes());
+                    let line = if server.node_addresses.may_contain(socket.peer) {
+                        from_nodes.await_room(env, limit).await;
+                        &mut from_nodes
+                    } else if from_others.has_room(env, limit).await {
+                        &mut from_others
+                    } else {
+                        env.count("connection_over_limit");
+                        continue;
+                    };
+                    line.push(env, env.spawn(server.clone().receive(socket, running.subscribe())));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -165,10 +168,17 @@ impl Server {
     /// A caller that cannot be judged just now is dropped without a word, and so tries again.
     async fn admit(&self, socket: Socket) -> Option<(Socket, Admitted)> {
         let failed = |error: &std::io::Error| tracing::debug!(%error, "a handshake failed");
-        let (socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
+        let (mut socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
         let admitted = match (caller, self.gate.clone()) {
-            (Caller::Node, _) => Ok(Admitted::default()),
-            (Caller::Anyone, _) => Ok(self.seat(None)?),
+            (Caller::Node, _) => {
+                self.node_addresses.insert(socket.peer);
+                Ok(Admitted::default())
+            }
+            (Caller::Anyone, _) => match self.seat(None) {
+                Some(admitted) => Ok(admitted),
+                None if self.says_it_is_a_node(&mut socket).await? => Ok(Admitted::default()),
+                None => Err(Denial::TooManyConnections),
+            },
             (Caller::Bearer(token), Some(gate)) => match gate.authenticate(&token).await {
                 Ok(principal) => {
                     let id = CallerId { client: ClientId::of(&principal.client), token: token.hash().id() };
@@ -187,6 +197,15 @@ impl Server {
                 self.env.pace_handshake(socket.peer, self.deny(socket, denial)).await.ok().and(None)
             }
         }
+    }
+
+    /// The hello can be read again afterwards. Returns `None` if there is none.
+    async fn says_it_is_a_node(&self, caller: &mut Socket) -> Option<bool> {
+        let mut hello = [0; Hello::BYTES];
+        self.env.timeout(NODES_HELLO_WITHIN, caller.reader.read_exact(&mut hello)).await?.ok()?;
+        let rest = std::mem::replace(&mut caller.reader, Box::new(tokio::io::empty()));
+        caller.reader = Box::new(std::io::Cursor::new(hello).chain(rest));
+        Some(Hello::accept(&hello, &"the caller", self.cluster).is_ok_and(|it| it.is_from_node))
     }
 
     async fn deny(&self, mut socket: Socket, denial: Denial) -> std::io::Result<()> {
@@ -215,7 +234,14 @@ impl Server {
     }
 
     fn hello(&self) -> Vec<u8> {
-        Hello { heartbeat: Duration::ZERO, cluster: self.cluster, boot: None, names_caller: false }.encode()
+        Hello {
+            heartbeat: Duration::ZERO,
+            cluster: self.cluster,
+            boot: None,
+            names_caller: false,
+            is_from_node: false,
+        }
+        .encode()
     }
 
     fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
@@ -239,7 +265,7 @@ impl Server {
         let seat = &session.seat;
         let mut inbox = Inbox::new(socket.reader, seat.clone()).counting(socket.kept_bytes);
         let read = async {
-            let Err(broken) = self.converse(session, guest, &mut inbox).await;
+            let Err(broken) = self.converse(session, guest, socket.peer, &mut inbox).await;
             if self.say_why(session, broken) {
                 // Closing with bytes unread would reset the connection, and might destroy the goodbye.
                 self.env.timeout(GOODBYE_WITHIN, async { while inbox.take(1 << 10).await.is_ok() {} }).await;
@@ -291,6 +317,7 @@ impl Server {
         &self,
         session: &Arc<Session>,
         guest: Option<&Guest>,
+        from: Option<IpAddr>,
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
         let hello = self.env.timeout(HELLO_WITHIN, inbox.take(Hello::BYTES)).await;
@@ -303,11 +330,18 @@ impl Server {
             return Err(Broken::Denied(Denial::OtherBoot));
         }
         self.require_member(&hello, guest, inbox).await?;
+        // A server that checks no membership has callers that do not say what they are, and no clients.
+        let is_node =
+            guest.is_none() && (self.env.is_secure() || hello.is_from_node || self.membership.is_none());
+        if is_node {
+            self.node_addresses.insert(from);
+        }
+        let time = (!is_node).then(|| self.slices.share(&self.env, guest.map(|guest| guest.id.client)));
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {
             biased;
-            broken = self.read_requests(session, guest, inbox) => broken,
+            broken = self.read_requests(session, guest, time, inbox) => broken,
             never = branch(session.send_heartbeats(&self.env, heartbeat)) => match never {},
         }
     }
@@ -330,14 +364,14 @@ impl Server {
         }
     }
 
+    /// Clients wait in line for their `time`, and so keep no node waiting.
     async fn read_requests(
         &self,
         session: &Arc<Session>,
         guest: Option<&Guest>,
+        mut time: Option<TimeShare>,
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
-        // Without security a client cannot be told from a node, whose calls must not wait in line.
-        let mut time = guest.map(|guest| self.slices.share(&self.env, Some(guest.id.client)));
         let mut last_id = 0;
         loop {
             let take = self.take_frame(session, guest, inbox, &mut last_id);

@@ -3,6 +3,7 @@
 mod calls;
 mod fairness;
 mod raw;
+mod reserve;
 mod rig;
 mod silence;
 mod strangers;

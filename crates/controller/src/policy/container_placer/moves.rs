@@ -2,7 +2,8 @@
 //!
 //! A move ends whatever the owner was doing. So a container goes only to a successor that has shown that it can do
 //! what the owner cannot, and each takeover in a row is given longer than the last. It moves without such proof only
-//! if its host is down, or if its takeover is stuck for no known reason.
+//! if its host is down, or if its takeover is stuck for no known reason. What an overloaded owner fails to do is no
+//! reason for a move, since the load would come along.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use anabranch_wire::calls::orders::Phase;
 use super::{Contact, ContainerPlacer, Plan};
 use crate::policy::SegmentPlacer;
 use crate::state::{ContainerAssignment, Placement};
+use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
 
 /// A takeover that is stuck on a second host too is probably no better off on a third. It is given this many times as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
@@ -87,6 +89,7 @@ impl ContainerPlacer {
         if let Some(reach) = self.reach_while_awaiting_proof(container, seat).filter(|_| !is_down) {
             return self.plan_search(container, seat, reach, placement, now);
         }
+        let partner = partner.filter(|it| !self.is_overloaded(it) && !self.is_overloaded(&seat.host));
         let is_stuck = !matches!(phase, Some(Phase::Lost(_))) && self.is_stuck(container, now);
         let untried =
             if is_stuck { self.next_in_turn(container, seat, placement, spread, now) } else { None };
@@ -157,6 +160,7 @@ impl ContainerPlacer {
                     && may_leave
                     && !self.lacks_storage(&seat.preferred_host)
                     && is_fit(&seat.preferred_host)
+                    && !self.is_overloaded(&seat.preferred_host)
                     && self.has_settled(&seat.preferred_host, now)
                     && !self.contacts[&seat.preferred_host].lacks_registry =>
             {
@@ -251,9 +255,21 @@ impl ContainerPlacer {
         let cannot_claim = matches!(self.phase(container, seat), Some(Phase::TakingOver(_)))
             && self.contacts[&seat.host].lacks_registry;
         says_so
+            && !self.is_excused_by_overload(container, seat, now)
             && self.settings.max_sick_hosts > 0
             && self.damping.grace(now).is_zero()
             && (cannot_claim || self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.rpc_timeout))
+    }
+
+    fn is_excused_by_overload(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        now: Instant,
+    ) -> bool {
+        let outage = self.outages.get(&container).filter(|it| it.served_in != Some(seat.epoch));
+        self.is_overloaded(&seat.host)
+            && outage.is_none_or(|it| now < it.tried_at + LONGEST_OUTAGE_BY_OVERLOAD)
     }
 
     /// Whether it has been given to a host that cannot reach its log. No one is serving it, or rolling it to other servers.
@@ -268,7 +284,7 @@ impl ContainerPlacer {
     }
 
     fn lacks_storage(&self, host: &NodeName) -> bool {
-        self.without_storage.contains(&Component::Host(host.clone()))
+        self.without_storage.contains(&Component::Host(host.clone())) && !self.is_overloaded(host)
     }
 
     fn is_sick_without_storage(&self, host: &NodeName, placement: &Placement) -> bool {
@@ -280,6 +296,7 @@ impl ContainerPlacer {
     /// Hosts notice at different moments that the registry has gone, or is back. That is no difference between them.
     fn has_long_lacked_registry(&self, host: &NodeName, now: Instant) -> bool {
         self.contacts.get(host).is_some_and(|it| it.lacks_registry && self.is_registry_news_old(it, now))
+            && !self.is_overloaded(host)
     }
 
     fn has_long_had_registry(&self, host: &NodeName, now: Instant) -> bool {
@@ -315,7 +332,7 @@ impl ContainerPlacer {
             }
             return;
         }
-        let is_in_touch = self.is_in_touch(&seat.host);
+        let is_excused = !self.is_in_touch(&seat.host) || self.is_excused_by_overload(container, seat, now);
         let outage = self.outages.entry(container).or_insert(Outage::new(seat.epoch, now));
         if outage.served_in == Some(seat.epoch) {
             // That owner has failed, so this is no further try of the same move.
@@ -326,7 +343,7 @@ impl ContainerPlacer {
             *outage =
                 Outage { began, tries: tries + 1, times_stuck, tried_on, ..Outage::new(seat.epoch, now) };
         }
-        if !is_in_touch {
+        if is_excused {
             outage.unexcused_since = now;
         }
     }
@@ -463,7 +480,7 @@ impl ContainerPlacer {
                     self.lost_log_servers.get(&Component::Host((*host).clone())).map_or(0, |it| *it),
                     **host != seat.preferred_host,
                 ),
-                guests,
+                (guests, self.is_overloaded(host)),
                 is_strained(&self.contacts[*host]),
                 load,
             )

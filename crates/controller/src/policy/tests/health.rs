@@ -67,11 +67,13 @@ impl Ring {
     }
 
     fn step(&mut self, observer: usize, delay_ms: Option<u64>, subject: Component) -> LinkReport {
-        let (samples, waited, unanswered_age, answered_age) = Default::default();
-        let new = LinkReport { subject: subject.clone(), samples, waited, unanswered_age, answered_age };
+        let (samples, waited, answers, unanswered_age, answered_age) = Default::default();
+        let new =
+            LinkReport { subject: subject.clone(), samples, waited, answers, unanswered_age, answered_age };
         let link = self.links.entry((observer, subject)).or_insert(new);
         if let Some(delay) = delay_ms.map(Duration::from_millis) {
             (link.samples, link.waited) = (link.samples + 1, link.waited + delay);
+            link.answers.record(delay);
             (link.unanswered_age, link.answered_age) = (None, Some(Duration::ZERO));
         } else {
             link.unanswered_age = Some(link.unanswered_age.unwrap_or_default() + STEP);
@@ -102,6 +104,7 @@ fn verdict_after_waits(waits_ms: [u64; 2]) -> Option<Verdict> {
         subject,
         samples: 1,
         waited: Duration::ZERO,
+        answers: Default::default(),
         unanswered_age,
         answered_age: Some(answered_age),
     };

@@ -3,10 +3,12 @@
 //! Every test runs the same load at several seeds, judges by what the clients saw, and ends by checking every promise.
 //! `SEED=3` runs one seed alone, for `WORLD_LOG`.
 
+mod crowd;
 mod damping;
 mod false_alarms;
 mod load;
 mod moves;
+mod overload;
 mod partial_failures;
 mod slow_nodes;
 mod trial;
