@@ -16,6 +16,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [reads-without-entries](reads-without-entries.md): why only a change takes room in the controller's log.
 - [registry](registry.md): etcd and the embedded registry, and what they cost.
 - [quiet-registry](quiet-registry.md): sessions and watches in place of polling, and a witness with no clock.
+- [init](init.md): why an operator creates a cluster, and how the controller knows which containers have begun.
+- [continuity](continuity.md): how a cluster knows that it has kept running, without storing that or polling the registry.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.
 

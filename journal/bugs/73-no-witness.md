@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are [those that later reviews found](#a-witness-without-clocks), but for **[one that is open](#what-is-open).** That needs a backup from before any log began, and either from before three log servers had joined or from before two were declared lost.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left, and [those that later reviews found](#a-witness-without-clocks). [The last](#the-last-case) could not be fixed while a cluster started by itself, so [only `anabranch init`](../init.md) now creates one.
 
 ## How it showed
 
@@ -143,7 +143,9 @@ The tests are in `log_hazards`:
 The first two fail without the rule, and so does the test of the wait. With it, 3,000 new seeds of the `ledger` scenario passed.
 An independent review ran 2,000 random first starts, and none stalled with at most one server lost. It ran about 86,000 `ledger` seeds, most of them only until every server had joined, and found the one stall of bug 149.
 
-## What is open
+## The last case
+
+This section describes the case as it stood before [`anabranch init`](../init.md) closed it. Its four tests now pass, and the rules above for a log's first ledger are gone.
 
 **A backup has no ledger at all, and is from before three log servers had joined.** If the logs then began on servers of which it names at most one, and it is restored and run without those, the logs begin again, empty.
 The tests are `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own` and `a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_names`, which are expected to fail.

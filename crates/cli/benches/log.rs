@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Parts, SpaceClass};
+use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings, Parts, SpaceClass};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use anabranch_processes::{Flags, Launcher, Node, Port, Role};
@@ -43,7 +43,7 @@ async fn main() -> Result<()> {
     let (name, machine, address) = ("bench".parse()?, "bench".parse()?, "bench:1".parse()?);
     let owner = anabranch_ledger::Node { name, machine, address };
     let client = LogClient::new(&env, &registry, registry.cluster().await?, owner, LogSettings::default());
-    let log = Log::take_over(&client, LOG, OwnerEpoch(1), &|_| {}).await?;
+    let log = Log::take_over(&client, LOG, OwnerEpoch(1), IfMissing::Create, &|_| {}).await?;
 
     let (mut fio_rates, mut log_rates) = (Vec::new(), Vec::new());
     for round in 0..WARM_UPS + ROUNDS {
@@ -100,6 +100,7 @@ fn start_nodes(folder: &Path) -> Result<(Vec<Node>, Vec<Port>)> {
         nodes.push(launcher.start(role, index, port.address())?);
         nodes[index].wait_until_serving()?;
     }
+    launcher.init(&["--share-storage"])?;
     Ok((nodes, ports))
 }
 

@@ -71,13 +71,24 @@ impl ClientArgs {
 
     /// For a command that goes to the registry itself, and so takes a node's certificates in a secure cluster.
     pub fn run_as_node(&self, command: impl AsyncFnOnce(&Env, Output) -> Result<()>) -> Result<()> {
+        self.run_as_node_explaining(|| None, command)
+    }
+
+    /// If the command takes too long, `explain` can say that it is not the registry's fault.
+    pub fn run_as_node_explaining(
+        &self,
+        explain: impl FnOnce() -> Option<String>,
+        command: impl AsyncFnOnce(&Env, Output) -> Result<()>,
+    ) -> Result<()> {
         let certs = self.certs.as_deref().map(NodeCerts::load).transpose()?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             let env = Env::real().with_tls(certs);
             let outcome = env.timeout(self.wait, command(&env, Output { json: self.json })).await;
-            let advice =
-                "Check --registry, and --certs if the cluster is secure. It is safe to run this again";
-            outcome.ok_or_else(|| Error::Interrupted(format!("the registry has not answered. {advice}")))?
+            let silence =
+                "the registry has not answered. Check --registry, and --certs if the cluster is secure";
+            let reason = || explain().unwrap_or(silence.into());
+            outcome
+                .ok_or_else(|| Error::Interrupted(format!("{}. It is safe to run this again", reason())))?
         })
     }
 

@@ -19,13 +19,19 @@ pub struct LogArgs {
     #[arg(long)]
     machine: Option<Machine>,
 
-    /// How many log servers keep each entry. A majority of them acknowledges it
-    #[arg(long, default_value = "3", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|it| it.parse::<usize>()))]
-    copies: usize,
+    #[command(flatten)]
+    copies: CopiesArg,
 
     /// How long a takeover waits for a missing log server before it believes restarted ones. Anything but "never" can lose acknowledged events
     #[arg(long, default_value = "never", value_name = "DURATION", value_parser = duration_or_never)]
     believe_after: std::option::Option<Duration>,
+}
+
+#[derive(Args)]
+pub struct CopiesArg {
+    /// How many log servers keep each entry. A majority of them acknowledges it
+    #[arg(long, default_value = "3", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|it| it.parse::<usize>()))]
+    pub copies: usize,
 }
 
 impl LogArgs {
@@ -35,7 +41,11 @@ impl LogArgs {
     }
 
     pub fn settings(&self) -> LogSettings {
-        LogSettings { copies: self.copies, believe_after: self.believe_after, ..LogSettings::default() }
+        LogSettings {
+            copies: self.copies.copies,
+            believe_after: self.believe_after,
+            ..LogSettings::default()
+        }
     }
 }
 

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anabranch_model::{Address, LedgerNumber, LogId, Lsn, OwnerEpoch};
+use anabranch_model::{Address, ClusterId, LedgerNumber, LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use anabranch_processes::Process;
+use anabranch_registry::Location;
 use anabranch_wire::calls::log_server::{
     Append, Entry, Fence, GetReplicaStatus, LogStart, MAX_ENTRY_BYTES, Parts, Read, SpaceClass, Stored, Tail,
 };
@@ -30,11 +31,17 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start() -> Self {
+    async fn start() -> Self {
         let (folder, mut command) = (TempDir::new().unwrap(), Command::new(env!("CARGO_BIN_EXE_anabranch")));
         command.args(["registry", "--data-dir"]).arg(folder.path().join("registry"));
         let mut registry = Process::start_node(command).unwrap();
-        Self { address: registry.listening().unwrap(), _registry: registry, folder }
+        let (env, address) = (Env::real(), registry.listening().unwrap());
+        Location::Embedded(address.clone())
+            .connect(&env)
+            .create_cluster(ClusterId(env.secret()), None)
+            .await
+            .unwrap();
+        Self { address, _registry: registry, folder }
     }
 
     fn data_dir(&self) -> PathBuf {
@@ -114,7 +121,7 @@ fn assert_fails_saying(mut command: Command, text: &str) {
 
 #[tokio::test]
 async fn entries_of_every_size_survive_a_kill() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start().await;
     let sizes = [0, 100, 4096, MAX_ENTRY_BYTES, 300_000, 1];
     let entries: Vec<_> = (0..).zip(sizes).map(|(lsn, bytes)| entry(lsn, bytes)).collect();
     let first = cluster.log_server().await;
@@ -130,7 +137,7 @@ async fn entries_of_every_size_survive_a_kill() {
 
 #[tokio::test]
 async fn the_folder_stays_within_its_budget_as_files_are_used_again() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start().await;
     let server = cluster.log_server().await;
     let mut next = 0;
     for _ in 0..3 {
@@ -148,7 +155,7 @@ async fn the_folder_stays_within_its_budget_as_files_are_used_again() {
 
 #[tokio::test]
 async fn a_flipped_bit_and_a_file_cut_short_are_reported_and_the_rest_is_served() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start().await;
     let entries: Vec<_> = (0..5).map(|lsn| entry(lsn, 10_000)).collect();
     cluster.log_server().await.store(&entries).await;
     let place = |entry: &Entry| {
@@ -168,7 +175,7 @@ async fn a_flipped_bit_and_a_file_cut_short_are_reported_and_the_rest_is_served(
 
 #[tokio::test]
 async fn a_data_folder_in_use_is_refused_and_its_server_is_unharmed() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start().await;
     let server = cluster.log_server().await;
     assert_fails_saying(cluster.command("a", &cluster.data_dir()), "already in use");
     server.store(&[entry(0, 100)]).await;
@@ -176,7 +183,7 @@ async fn a_data_folder_in_use_is_refused_and_its_server_is_unharmed() {
 
 #[tokio::test]
 async fn another_clusters_disk_and_another_servers_are_refused_and_left_untouched() {
-    let (cluster, other) = (Cluster::start(), Cluster::start());
+    let (cluster, other) = (Cluster::start().await, Cluster::start().await);
     cluster.log_server().await.store(&[entry(0, 100)]).await;
     let before = cluster.files();
     assert_fails_saying(other.command("a", &cluster.data_dir()), "the data folder belongs to cluster");

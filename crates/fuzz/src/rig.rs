@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anabranch_client::{Client, ReadOptions, StoredEvent, Stream};
-use anabranch_ledger::{Log, LogClient, Node};
+use anabranch_ledger::{IfMissing, Log, LogClient, Node};
 use anabranch_model::{ContainerId, Event, KeyHash, KeyRange, LogId, OwnerEpoch, Result, Timestamp};
 use anabranch_registry::Location;
 use anabranch_sim::pipeline::Tuning;
@@ -26,7 +26,9 @@ pub async fn take_over(cluster: &Cluster, epoch: u64) -> Log {
     let (name, machine) = ("owner".parse().expect("it is valid"), "owner".parse().expect("it is valid"));
     let node = Node { name, machine, address: world.node("owner").address(PORT) };
     let client = LogClient::new(&world.env(), &registry, cluster.id, node, Default::default());
-    Log::take_over(&client, log, OwnerEpoch(epoch), &|_| ()).await.expect("there is no rival")
+    Log::take_over(&client, log, OwnerEpoch(epoch), IfMissing::Create, &|_| ())
+        .await
+        .expect("there is no rival")
 }
 
 pub fn restart<'a>(processes: impl Iterator<Item = &'a Arc<Process>>) {

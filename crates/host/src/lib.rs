@@ -6,6 +6,7 @@
 
 mod container;
 mod continuity;
+mod first_start;
 mod flush_timer;
 mod frontend;
 mod health_report;

@@ -34,7 +34,7 @@ use crate::storage_identity::badge::Badged;
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
-use crate::{Settings, continuity};
+use crate::{Settings, continuity, first_start};
 
 pub(crate) struct Host {
     pub env: Env,
@@ -64,7 +64,7 @@ pub async fn run(
     listener: Box<dyn Listener>,
     settings: Settings,
 ) -> Result<Infallible> {
-    let cluster = registry.cluster().await?;
+    let cluster = first_start::await_cluster(&registry, &node.name, &*storage).await?;
     let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
     let storage = Arc::new(Badged::new(env, storage, cluster));
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());

@@ -33,6 +33,7 @@ pub(crate) type Roster = Arc<BTreeMap<NodeName, LogServerRecord>>;
 pub struct LogClient {
     pub(crate) env: Env,
     pub(crate) registry: Registry,
+    pub(crate) cluster: ClusterId,
     pub(crate) node: Node,
     boot: BootId,
     registration: OwnRegistration,
@@ -109,6 +110,7 @@ impl LogClient {
         Self {
             env: env.clone(),
             registry: registry.clone(),
+            cluster,
             node,
             boot,
             registration,

@@ -17,8 +17,8 @@ use crate::shared::{Progress, Shared};
 use crate::takeover::Opened;
 use crate::window::Window;
 use crate::{
-    Confirmation, LogClient, LogReader, Stopped, confirmation, maintenance, repair, replicator, roll,
-    salvage, takeover,
+    Confirmation, IfMissing, LogClient, LogReader, Stopped, Wait, confirmation, maintenance, repair,
+    replicator, roll, salvage, takeover,
 };
 
 /// Between surveys, a snapshot may grow by one part in this many of a server's budget.
@@ -34,17 +34,20 @@ pub struct Log {
 }
 
 impl Log {
-    /// Becomes the owner of a log, creating it if need be, unless it has had an owner of `epoch` or later.
+    /// Becomes the owner of a log, unless it has had an owner of `epoch` or later.
     ///
     /// It takes as long as it must. `waiting` is told what for.
     pub async fn take_over(
         client: &LogClient,
         id: LogId,
         epoch: OwnerEpoch,
-        waiting: &(dyn Fn(String) + Sync),
+        if_missing: IfMissing,
+        waiting: &(dyn Fn(Wait) + Sync),
     ) -> Result<Self, Stopped> {
-        let (mut ownership, salvage) =
-            futures::try_join!(Ownership::claim(client, id, epoch), client.find_salvage().err_into())?;
+        let (mut ownership, salvage) = futures::try_join!(
+            Ownership::claim(client, id, epoch, if_missing, waiting),
+            client.find_salvage().err_into()
+        )?;
         let predecessor = ownership.record().ledgers.last().map(|it| it.number.owner()).unwrap_or_default();
         let Opened { answers, salvage, tenure } =
             takeover::open_next_ledger(client, id, &mut ownership, salvage.is_some(), waiting).await?;

@@ -41,11 +41,6 @@ impl LogClient {
         }
     }
 
-    /// The registry's, as this process last found them. It makes no request.
-    pub fn last_incarnations(&self) -> Vec<anabranch_registry::Incarnation> {
-        self.registry.known_incarnations()
-    }
-
     /// Whether any such log server takes this process for a member of its own cluster.
     pub async fn is_known_to_any(&self, is_meant: impl Fn(&LogServerRecord) -> bool) -> bool {
         let ask = async |server: LogServerRecord| {

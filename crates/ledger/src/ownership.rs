@@ -3,11 +3,11 @@
 //! Every write requires that the record still names this owner. Once one has found that it does not, the owner
 //! stops for good.
 
-use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch};
-use anabranch_registry::records::{LogRecord, Owner, stale_registry};
+use anabranch_model::{BootId, Error, LedgerNumber, LogId, OwnerEpoch};
+use anabranch_registry::records::{LogRecord, Owner, Salvage, stale_registry};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 
-use crate::LogClient;
+use crate::{LogClient, Wait};
 
 /// No owner of a sound cluster opens so many.
 const LEDGERS_BEFORE_SALVAGE: u32 = 1 << 31;
@@ -24,6 +24,15 @@ pub enum Stopped {
     Halted(String),
 }
 
+/// What it means if the registry has no ledger of a log. The registry cannot say, since an old backup lacks logs too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfMissing {
+    /// The controller's log says that this container is new, so its log cannot have acknowledged any event.
+    Create,
+    /// The log has begun. The controller's always has, with the cluster.
+    RegistryIsStale,
+}
+
 pub(crate) struct Ownership {
     registry: Registry,
     log: LogId,
@@ -33,7 +42,13 @@ pub(crate) struct Ownership {
 }
 
 impl Ownership {
-    pub async fn claim(client: &LogClient, log: LogId, epoch: OwnerEpoch) -> Result<Self, Stopped> {
+    pub async fn claim(
+        client: &LogClient,
+        log: LogId,
+        epoch: OwnerEpoch,
+        if_missing: IfMissing,
+        waiting: &(dyn Fn(Wait) + Sync),
+    ) -> Result<Self, Stopped> {
         let (registry, node) = (client.registry.clone(), &client.node);
         let claim = BootId(client.env.random());
         let owner = Owner {
@@ -44,6 +59,9 @@ impl Ownership {
             boot: client.boot(),
         };
         let mut found = registry.get_patiently::<LogRecord>(&log).await?;
+        if if_missing == IfMissing::RegistryIsStale && !has_ledger(found.as_ref()) {
+            found = on_missing_log(client, log, waiting).await?;
+        }
         loop {
             let (expected, owner) = (found.as_ref().map(|found| found.revision), owner.clone());
             let record = match found.map(|found| found.value) {
@@ -51,14 +69,7 @@ impl Ownership {
                     return Err(Stopped::Superseded(record.owner.epoch));
                 }
                 Some(record) => LogRecord { owner, ..record },
-                None => LogRecord {
-                    owner,
-                    start: Lsn(0),
-                    checkpoint: Lsn(0),
-                    snapshot_bytes: 0,
-                    deletions: 0,
-                    ledgers: Vec::new(),
-                },
+                None => LogRecord::new(owner),
             };
             match registry.swap(&log, expected, &record).await? {
                 Swap::Written(revision) => {
@@ -113,4 +124,32 @@ impl Ownership {
             }
         }
     }
+}
+
+fn has_ledger(record: Option<&Versioned<LogRecord>>) -> bool {
+    record.is_some_and(|it| !it.value.ledgers.is_empty())
+}
+
+/// Makes the cluster read-only, unless the ledger is only the controller's first and has yet to be put in place.
+async fn on_missing_log(
+    client: &LogClient,
+    log: LogId,
+    waiting: &(dyn Fn(Wait) + Sync),
+) -> Result<Option<Versioned<LogRecord>>, Error> {
+    let LogClient { env, registry, .. } = client;
+    if registry.find_cluster().await?.is_none() {
+        waiting(Wait::Init);
+    }
+    let found = registry.cluster().await?;
+    if found != client.cluster {
+        return Err(Error::WrongCluster { what: "the registry".into(), found, expected: client.cluster });
+    }
+    let record = registry.get_patiently::<LogRecord>(&log).await?;
+    if !has_ledger(record.as_ref()) && client.find_salvage().await?.is_none() {
+        let evidence = format!("log {log} has gone back: it has begun, but the registry has no ledger of it");
+        tracing::error!("the cluster can only be read from now on: {evidence}");
+        env.count("logs_out_of_step");
+        Salvage { evidence, may_deliver_orders: false }.declare(registry).await?;
+    }
+    Ok(record)
 }

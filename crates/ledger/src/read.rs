@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use crate::shared::Shared;
-use crate::{LogClient, Stopped};
+use crate::{LogClient, Stopped, Wait};
 
 /// A read gives about this much at most.
 const READ_BYTES: u64 = 2 << 20;
@@ -64,14 +64,14 @@ impl LogReader {
     pub(crate) async fn read_heads_patiently(
         &self,
         entries: Range<Lsn>,
-        waiting: &(dyn Fn(String) + Sync),
+        waiting: &(dyn Fn(Wait) + Sync),
     ) -> Result<Vec<Entry>, Stopped> {
         let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
         loop {
             self.0.progress.borrow().stopped.clone().map_or(Ok(()), Err)?;
             match self.read(entries.clone(), Parts::Heads).await {
                 Ok(heads) => return Ok(heads),
-                Err(error) => waiting(error.to_string()),
+                Err(error) => waiting(Wait::Unreadable(error)),
             }
             backoff.wait(&self.0.client.env).await;
         }
@@ -110,7 +110,17 @@ impl LedgerRead<'_> {
     }
 
     async fn read_from(&self, server: &NodeName, request: &Read) -> Result<Vec<Entry>> {
-        let (infos, mut bytes) = self.client.bulk_peer(server)?.call_with(request, &[]).await?;
+        let peer = self.client.bulk_peer(server)?;
+        let (was_connected, sent) = (peer.has_connected(), self.client.env.now());
+        let (infos, mut bytes) = match peer.call_with(request, &[]).await {
+            // An idle connection outlasts its server's power cut unnoticed, and its end says nothing of the server now.
+            Err(Error::ConnectionLost { .. })
+                if was_connected && !peer.is_slow(self.client.env.now() - sent) =>
+            {
+                peer.call_with(request, &[]).await?
+            }
+            reply => reply?,
+        };
         let mut entries = Vec::with_capacity(infos.len());
         for (info, lsn) in infos.into_iter().zip(request.entries.start.0..request.entries.end.0) {
             if info.lsn != Lsn(lsn) {

@@ -15,12 +15,12 @@ use anabranch_registry::records::{Ledger, LogRecord, LostDisk};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, Parts};
 use rangemap::RangeSet;
 
-use crate::LogClient;
 use crate::batch::{begins_snapshot, ends_snapshot};
 use crate::lost_disk::not_declared_lost;
 use crate::read::LedgerRead;
 use crate::settings::LEAST_QUORUM;
 use crate::survey::Answers;
+use crate::{LogClient, Wait};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -40,7 +40,7 @@ pub(crate) async fn rediscover(
     client: &LogClient,
     log: LogId,
     record: &LogRecord,
-    waiting: &(dyn Fn(String) + Sync),
+    waiting: &(dyn Fn(Wait) + Sync),
 ) -> Result<Option<Rediscovered>> {
     loop {
         client.roster_known().await;
@@ -65,18 +65,18 @@ pub(crate) async fn rediscover(
             return Ok(None);
         }
         match silent.first() {
-            Some(server) => waiting(format!(
+            Some(server) => waiting(Wait::Salvage(format!(
                 "log server {server}, which may have what is left of the log. Start it, or run `{}`",
                 LostDisk::COMMAND
-            )),
-            None if answers.is_empty() => waiting("log servers".into()),
+            ))),
+            None if answers.is_empty() => waiting(Wait::Salvage("log servers".into())),
             None => match find_checkpoint(client, log, &line, &answers, beginning).await {
-                Ok(None) if is_unrecorded && !line.is_empty() => waiting(format!(
+                Ok(None) if is_unrecorded && !line.is_empty() => waiting(Wait::Salvage(format!(
                     "a log server with its first entry or a whole snapshot: those that answer have only entries from {} on",
                     line[0].1.start
-                )),
+                ))),
                 Ok(found) => return Ok(found),
-                Err(error) => waiting(error.to_string()),
+                Err(error) => waiting(Wait::Unreadable(error)),
             },
         }
         client.env.sleep(RETRY_AFTER).await;

@@ -15,7 +15,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::batch::{self, Contents, Framed};
 use crate::ensemble::is_cramped;
 use crate::replay::Replay;
-use crate::{Log, Preload, Stopped, heads};
+use crate::{Log, Preload, Stopped, Wait, heads};
 
 /// What reading one more entry costs a replay, as if it were this many bytes of records.
 const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
@@ -117,7 +117,7 @@ impl Snapshots {
 
 impl<M: StateMachine> Replicated<M> {
     /// Rebuilds the state from the last snapshot and the records since. It reads no bodies and writes nothing.
-    pub async fn recover(log: Log, waiting: &(dyn Fn(String) + Sync)) -> Result<Self, Stopped> {
+    pub async fn recover(log: Log, waiting: &(dyn Fn(Wait) + Sync)) -> Result<Self, Stopped> {
         Self::recover_from(Preload::default(), log, waiting).await
     }
 
@@ -125,7 +125,7 @@ impl<M: StateMachine> Replicated<M> {
     pub async fn recover_from(
         mut preload: Preload<M>,
         log: Log,
-        waiting: &(dyn Fn(String) + Sync),
+        waiting: &(dyn Fn(Wait) + Sync),
     ) -> Result<Self, Stopped> {
         let (env, reader) = (&log.client().env, log.reader());
         let preloaded = preload.take_if_part_of(&log.record()).inspect(|_| env.count("takeover_preloaded"));

@@ -16,10 +16,10 @@ use crate::ensemble::{Candidate, choose, is_better, is_cramped, on_distinct_mach
 use crate::ranges::missing_from;
 use crate::shared::Shared;
 use crate::survey::Answers;
-use crate::takeover::want_of_witness;
+
 use crate::window::{Follower, Health};
 use crate::witnesses::{Testimony, confirm_ownership};
-use crate::{LogClient, Stopped, replicator};
+use crate::{LogClient, Stopped, Wait, replicator};
 
 /// A server that fails to keep up again and again is shunned for up to this many upkeep intervals.
 const MAX_SHUN_INTERVALS: u32 = 16;
@@ -175,7 +175,8 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
     let (record, known) = (log.record(), Testimony::known_to(&log.client, &ledger.members));
     let warning = Once::new();
     let waiting = |silent: Vec<_>| {
-        warning.call_once(|| tracing::warn!(log = %log.id, "a roll waits for {}", want_of_witness(&silent)))
+        warning
+            .call_once(|| tracing::warn!(log = %log.id, "a roll waits for {}", Wait::Witness(silent.clone())))
     };
     let tenure = || log.tenure.lock().clone();
     let confirm =

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member, Salvage};
+use anabranch_registry::records::{Ledger, LogRecord, Member, Salvage};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{
     Entry, Fence, GetReplicaStatus, Parts, ReplicaStatus, SpaceClass, Superseded, Tail,
@@ -31,7 +31,7 @@ use crate::survey::Answers;
 use crate::witnesses::{
     Heard, Stray, Testimony, await_witness, confirm_ownership, find_lost_ledger, find_strays,
 };
-use crate::{LogClient, Stopped};
+use crate::{LogClient, Stopped, Wait};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a takeover that waits looks for an operator's word.
@@ -41,17 +41,6 @@ const DECLARATIONS_EVERY: Duration = Duration::from_millis(500);
 const ANSWERS_KEPT: Duration = Duration::from_millis(250);
 /// A server that takes this long over its copies has failed, and is tried again only after the others.
 const WRITE_BACK_TIMEOUTS: u32 = 10;
-
-const PROOF: &str = "proof of where the log ends";
-/// The fault may then be in the way to this node.
-const UNREADABLE: &str = "its last entries cannot be read";
-/// Any log server may then end the wait, and another node may reach one that this one does not.
-const UNWITNESSED: &str = "it may have gone on with";
-
-/// Whether a takeover that says it waits for `what` would wait as long on any node that reaches the same servers.
-pub fn is_wait_for_proof(what: &str) -> bool {
-    what.starts_with(PROOF) && !what.contains(UNREADABLE) && !what.contains(UNWITNESSED)
-}
 
 pub(crate) struct Opened {
     /// The survey by which the new ledger's members were chosen.
@@ -66,7 +55,7 @@ pub(crate) async fn open_next_ledger(
     log: LogId,
     ownership: &mut Ownership,
     is_read_only: bool,
-    waiting: &(dyn Fn(String) + Sync),
+    waiting: &(dyn Fn(Wait) + Sync),
 ) -> Result<Opened, Stopped> {
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
@@ -84,16 +73,9 @@ pub(crate) async fn open_next_ledger(
         let mut witnesses = takeover.find_witnesses().await?;
         Ok::<_, Stopped>((takeover.settle(&mut witnesses).await?, witnesses))
     };
-    let (((first, stand_ins), mut witnesses), answers) = futures::try_join!(settle, survey)?;
+    let (((first, stand_ins), witnesses), answers) = futures::try_join!(settle, survey)?;
     let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
-    let (mut members, mut answers) = takeover.choose_members(recent).await;
-    if record.ledgers.is_empty() && takeover.needs_witnesses() {
-        let chosen = client.env.now();
-        witnesses = takeover.await_witness(None).await?;
-        if client.env.now() >= chosen + ANSWERS_KEPT {
-            (members, answers) = takeover.choose_members(None).await;
-        }
-    }
+    let (members, answers) = takeover.choose_members(recent).await;
     // A stale registry would have the log end where an older ledger did.
     let tenure = own.with_answers(&witnesses.answers);
     let ((), mut salvage, ()) = futures::try_join!(
@@ -128,28 +110,12 @@ pub(crate) async fn open_next_ledger(
     Ok(Opened { answers, salvage, tenure: known })
 }
 
-/// What a takeover waits for, if only a server's return or an operator can end the wait.
-fn want_of_proof(details: &str) -> String {
-    format!(
-        "{PROOF}: {details}. Bring each log server back with its disk, or run `{}` for one \
-         that is gone for good",
-        LostDisk::COMMAND
-    )
-}
-
-pub(crate) fn want_of_witness(silent: &[NodeName]) -> String {
-    let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
-    want_of_proof(&format!(
-        "its servers have restarted or been out of touch, and {UNWITNESSED} {names}, which have not answered"
-    ))
-}
-
 struct Takeover<'a> {
     client: &'a LogClient,
     log: LogId,
     epoch: OwnerEpoch,
     record: &'a LogRecord,
-    waiting: &'a (dyn Fn(String) + Sync),
+    waiting: &'a (dyn Fn(Wait) + Sync),
 }
 
 impl Takeover<'_> {
@@ -218,7 +184,7 @@ impl Takeover<'_> {
 
             let believe = recovery_timer.note_believable(evidence.believed_end().is_some());
             let Some(unsettled) = evidence.unsettled(believe) else {
-                (self.waiting)(want_of_proof(&evidence.describe()));
+                (self.waiting)(Wait::Proof(evidence.describe()));
                 continue;
             };
             let strays = find_strays(ledger, unsettled.end, witnesses);
@@ -249,19 +215,15 @@ impl Takeover<'_> {
     }
 
     async fn find_witnesses(&self) -> Result<Heard> {
-        match self.record.ledgers.last() {
-            Some(open) if self.needs_witnesses() => self.await_witness(Some(open)).await,
-            _ => Ok(Heard::default()),
-        }
-    }
-
-    async fn await_witness(&self, ledger: Option<&Ledger>) -> Result<Heard> {
+        let Some(open) = self.record.ledgers.last().filter(|_| self.needs_witnesses()) else {
+            return Ok(Heard::default());
+        };
         self.client.roster_known().await;
-        await_witness(self.client, self.log, ledger, |silent| (self.waiting)(want_of_witness(&silent))).await
+        await_witness(self.client, self.log, open, |silent| (self.waiting)(Wait::Witness(silent))).await
     }
 
     async fn confirm_ownership(&self, tenure: &Testimony) -> Result<(), Stopped> {
-        let waiting = |silent: Vec<_>| (self.waiting)(want_of_witness(&silent));
+        let waiting = |silent| (self.waiting)(Wait::Witness(silent));
         let open = self.record.ledgers.last();
         confirm_ownership(self.client, self.log, self.epoch, open, || tenure.clone(), waiting).await
     }
@@ -320,7 +282,7 @@ impl Takeover<'_> {
         entries: Range<Lsn>,
         strays: &[Stray],
         failures: &mut BTreeMap<NodeName, u32>,
-    ) -> Result<Vec<NodeName>, String> {
+    ) -> Result<Vec<NodeName>, Wait> {
         let LogClient { env, settings, .. } = self.client;
         let has_all = |server: &NodeName| {
             evidence.tail(server).is_some_and(|tail| missing(entries.clone(), tail.held.clone()).is_empty())
@@ -334,7 +296,7 @@ impl Takeover<'_> {
         let enough = if failures.is_empty() { needed } else { usize::MAX };
         let (copies, answers) =
             futures::join!(self.read(ledger, evidence, entries.clone(), strays), self.survey(enough));
-        let copies = copies.map_err(|error| want_of_proof(&format!("{UNREADABLE} ({error})")))?;
+        let copies = copies.map_err(Wait::UnreadableTail)?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
         let mut targets = self.client.candidates(&answers);
@@ -368,7 +330,7 @@ impl Takeover<'_> {
             for target in targets.into_iter().filter(|target| !stored.contains(&target.member.server)) {
                 *failures.entry(target.member.server).or_default() += 1;
             }
-            return Err("a quorum for the log's last entries: too few log servers took copies".into());
+            return Err(Wait::TailCopies);
         }
         Ok(targets
             .into_iter()
@@ -412,7 +374,7 @@ impl Takeover<'_> {
             if let Some(chosen) = choose(self.client.candidates(&answers), copies) {
                 return (chosen.into_iter().map(|candidate| candidate.member).collect(), answers);
             }
-            (self.waiting)(format!("log servers on {needed} machines; {} have answered", answers.len()));
+            (self.waiting)(Wait::Servers { needed, answered: answers.len() });
             self.client.env.sleep(RETRY_AFTER).await;
         }
     }

@@ -101,18 +101,6 @@ impl Testimony {
         (!testimony.servers.is_empty()).then_some(testimony)
     }
 
-    /// Those that had begun before enough servers for any log had started, if a `quorum` are in
-    /// their first boot.
-    fn for_first_start(quorum: usize, answers: &Answers) -> Option<Self> {
-        let has_seen_all = |it: &&ReplicaStatus| it.identity.is_first_boot();
-        let mut testimony = Self::default();
-        for (server, now) in answers.iter().filter(|(_, it)| it.recency.servers_at_boot < LEAST_QUORUM) {
-            testimony.add(server, &now.recency.incarnations_at_boot);
-        }
-        let is_enough = answers.values().filter(has_seen_all).count() >= quorum;
-        (is_enough && !testimony.servers.is_empty()).then_some(testimony)
-    }
-
     fn add(&mut self, server: &NodeName, incarnations: &[Incarnation]) {
         self.servers.push(server.clone());
         self.incarnations.extend(incarnations);
@@ -153,14 +141,11 @@ pub(crate) struct Heard {
 pub(crate) async fn await_witness(
     client: &LogClient,
     log: LogId,
-    ledger: Option<&Ledger>,
+    ledger: &Ledger,
     waiting: impl Fn(Vec<NodeName>),
 ) -> Result<Heard> {
-    let (env, needed) = (&client.env, quorum(ledger.map_or(client.settings.copies, |it| it.copies)));
-    let testimony = |answers: &Answers| match ledger {
-        Some(open) => Testimony::for_ledger(open, answers),
-        None => Testimony::for_first_start(needed, answers),
-    };
+    let (env, needed) = (&client.env, quorum(ledger.copies));
+    let testimony = |answers: &Answers| Testimony::for_ledger(ledger, answers);
     let survey = |enough| {
         let servers = client.roster().keys().cloned().collect();
         client.survey_until(GetReplicaStatus::of(log), servers, enough, |it| testimony(it).is_some())
@@ -182,7 +167,7 @@ pub(crate) async fn await_witness(
         if testimony(&first).is_some() {
             env.sleep(WITNESS_HEAD_START).await;
         }
-        await_enough_servers(client, log, ledger, &Roster::default(), first.clone(), waiting).await
+        await_enough_servers(client, log, Some(ledger), &Roster::default(), first.clone(), waiting).await
     };
     tokio::select! {
         biased;

@@ -11,9 +11,10 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use anabranch_model::{BootId, LedgerNumber, LogId, Lsn, OwnerEpoch};
+use anabranch_model::{BootId, ClusterId, LedgerNumber, LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use anabranch_processes::Process;
+use anabranch_registry::Location;
 use anabranch_wire::calls::log_server::{
     Append, Entry, EntryInfo, GetReplicaStatus, LogStart, Parts, Read, SpaceClass, Stored,
 };
@@ -112,7 +113,9 @@ async fn main() -> Result<()> {
     };
     let (env, folder) = (Env::real(), tempfile::tempdir_in(folder)?);
     let mut registry = start(binary, "registry", folder.path(), &[])?;
-    let flags = ["--name=measured", "--budget=8GB", &format!("--registry={}", registry.listening()?)];
+    let address = registry.listening()?;
+    Location::Embedded(address.clone()).connect(&env).create_cluster(ClusterId(env.secret()), None).await?;
+    let flags = ["--name=measured", "--budget=8GB", &format!("--registry={address}")];
     let mut server = start(binary, "log-server", folder.path(), &flags)?;
     let settings = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(30) };
     let peer = Peer::new(&env, server.listening()?, settings);

@@ -6,7 +6,7 @@
 //!
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 //! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
-//! If it is new, it waits until other servers have noted its coming (`join`).
+//! If it is new, it waits until other servers have noted its coming (`join`), or `anabranch init` has named it (`first_start`).
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 
 use crate::Settings;
 use crate::budget::Budget;
+use crate::first_start::{await_cluster_or_roll_call, enrol};
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::join::await_witnesses;
@@ -50,21 +51,22 @@ pub async fn boot(
     waiting: &(dyn Fn() + Sync),
 ) -> Result<Booted> {
     let mut found = FoundManifests::read(&*disk).await?;
-    let cluster = registry.cluster().await?;
-    if env.is_secure() {
-        // In a secure cluster it calls hosts, to hear of revoked tokens.
-        registry.register_boot(&settings.name, &settings.address, BootId(env.secret())).await?;
-    }
-    let manifest = match found.newest.take() {
+    let mut manifest = match found.newest.take() {
         Some(manifest) => manifest,
         None => Manifest::empty(
-            cluster,
+            Manifest::NO_CLUSTER,
             settings.name.clone(),
             Geometry::choose(settings, disk.block_bytes() as u64)?,
         ),
     };
-    manifest.require_owner(cluster, &settings.name)?;
     let (manifest_bytes, max_files) = divide_budget(settings, &manifest, found.bytes)?;
+    let cluster = await_cluster_or_roll_call(registry, &settings.name, &manifest, waiting).await?;
+    cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
+    manifest.require_server(&settings.name)?;
+    if env.is_secure() {
+        // In a secure cluster it calls hosts, to hear of revoked tokens.
+        registry.register_boot(&settings.name, &settings.address, BootId(env.secret())).await?;
+    }
 
     let (mark, incarnations) =
         futures::join!(registry.get_patiently::<JournalMark>(&settings.name), registry.incarnations());
@@ -72,9 +74,11 @@ pub async fn boot(
     let confirmed = MarkFile::read(&*disk).await;
     let found_mark = mark.as_ref().map(|mark| mark.value);
     let marks = Marks::read(registry).await?;
-    let at_boot = AtBoot { incarnations, servers: marks.servers().count() };
+    let at_boot = AtBoot { incarnations };
     accept_if_told(marks.require(&settings.name, confirmed), registry, settings).await?;
-    if found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot)) {
+    if let Some(cluster) = cluster
+        && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
+    {
         await_clearance(env, registry, cluster, settings, waiting).await?;
     }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
@@ -97,11 +101,16 @@ pub async fn boot(
     let Recovered { mut journal, index, damaged, .. } = recovered;
     gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
     let identity = noted.mark.identity;
+    let record = describe(settings, identity, disk.identity().await.map_err(disk_failed)?);
+    let cluster = match cluster {
+        Some(cluster) => cluster,
+        None => enrol(registry, &record, &manifests, &mut journal).await?,
+    };
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter()
         .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
     await_witnesses(env, registry, cluster, settings, waiting).await?;
-    register(registry, settings, identity, disk.identity().await.map_err(disk_failed)?).await?;
+    registry.register(&settings.name, record).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
 }
@@ -167,8 +176,7 @@ async fn settle_lineage(
             tracing::warn!("the disk is damaged, empty or old, so what it lacks will not be believed");
         }
         if !is_unbroken {
-            let (random, is_first_boot) = (env.random(), previous.is_none() && confirmed == MarkNumber(0));
-            journal.manifest.lineage = Lineage(if is_first_boot { boot.0 } else { random });
+            journal.manifest.lineage = Lineage(env.random());
             journal.manifest.lineage_from = position;
         }
         journal.manifest.damaged = recovered.damaged;
@@ -208,8 +216,7 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
     Ok(())
 }
 
-async fn register(registry: &Registry, settings: &Settings, identity: Identity, folder: u64) -> Result<()> {
+fn describe(settings: &Settings, identity: Identity, folder: u64) -> LogServerRecord {
     let Settings { name, machine, address, .. } = settings.clone();
-    let record = LogServerRecord { name, machine, address, identity, folder, draining: false };
-    registry.register(&settings.name, record).await
+    LogServerRecord { name, machine, address, identity, folder, draining: false }
 }

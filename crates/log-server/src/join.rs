@@ -4,11 +4,11 @@
 //! that has no witness waits while a quorum of the named servers is silent, or less than a quorum of its ledger's members
 //! answers. So it is enough that a quorum would refuse, or that less than a quorum would not.
 //!
-//! This holds before any log has begun too, since one could begin on new servers alone, and again on the named ones.
+//! The servers that `anabranch init` named need not join, since every registry that has the cluster names them.
 //!
 //! The new server has made its own first mark by now, and a takeover on any later registry does miss it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,7 +46,7 @@ pub async fn await_witnesses(
     if registry.get_patiently::<LogServerRecord>(name).await?.is_some() {
         return Ok(());
     }
-    if registry.list_patiently::<LogServerRecord>().await?.entries.is_empty() {
+    if named_servers(registry).await?.contains_key(name) {
         return Ok(());
     }
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
@@ -64,8 +64,8 @@ pub async fn await_witnesses(
     };
     let (mut witnesses, mut last_awaited) = (BTreeSet::new(), Vec::new());
     loop {
-        let servers = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
-        let servers = Vec::from_iter(servers.map(|it| it.1.value).filter(|it| !witnesses.contains(&it.name)));
+        let servers = named_servers(registry).await?.into_values();
+        let servers = Vec::from_iter(servers.filter(|it| !witnesses.contains(&it.name)));
         let (mut marks, mut others) =
             (FuturesUnordered::from_iter(servers.iter().map(&makes_mark)), servers.len());
         while let Some(witness) = marks.next().await {
@@ -92,6 +92,13 @@ pub async fn await_witnesses(
         }
         env.sleep(RETRY_AFTER).await;
     }
+}
+
+/// The founders are read first, so that one which registers meanwhile is not missed.
+async fn named_servers(registry: &Registry) -> Result<BTreeMap<NodeName, LogServerRecord>> {
+    let founders = registry.unregistered_founders().await?.into_iter();
+    let registered = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
+    Ok(founders.chain(registered.map(|(_, it)| it.value)).map(|it| (it.name.clone(), it)).collect())
 }
 
 fn report_wait(env: &Env, awaited: &[NodeName]) {

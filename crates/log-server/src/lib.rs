@@ -5,7 +5,7 @@
 //! | | |
 //! | --- | --- |
 //! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
-//! | starts | `boot`, `folder`, `recovery`, `mark` |
+//! | starts | `boot`, `first_start`, `folder`, `recovery`, `mark` |
 //! | serves | `server`, `queue`, `writer`, `sync_group`, `rate_limit`, `reader`, `marking`, `compaction` |
 
 mod boot;
@@ -14,6 +14,7 @@ mod compaction;
 mod continuity;
 #[cfg(test)]
 mod fingerprint;
+mod first_start;
 mod folder;
 mod index;
 mod join;

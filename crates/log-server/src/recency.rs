@@ -11,7 +11,6 @@ use anabranch_wire::calls::log_server::{Recency, StillOpen};
 /// The registry as the server began to start.
 pub struct AtBoot {
     pub incarnations: Vec<Incarnation>,
-    pub servers: usize,
 }
 
 pub struct Contacts {
@@ -38,7 +37,6 @@ impl Contacts {
             still_open: self.still_open.get(&log).cloned(),
             incarnations: self.registry.known_incarnations(),
             incarnations_at_boot: self.at_boot.incarnations.clone(),
-            servers_at_boot: self.at_boot.servers,
         }
     }
 }

@@ -23,7 +23,7 @@ pub struct Plan {
     pub hosts: usize,
     /// Must not change while the folder has data.
     pub file_stores: usize,
-    /// What hosts are given as `--long-term`, in place of the file stores.
+    /// What hosts are given as `--long-term`, in place of the file stores. Other clusters may be there too.
     pub long_term: Option<String>,
     /// Three etcd members, in place of the embedded registry.
     pub etcd: bool,
@@ -62,7 +62,7 @@ impl Plan {
         self
     }
 
-    /// Returns once every node listens. Until a controller leads, clients are made to wait.
+    /// Returns once every node listens, and the cluster exists. Until a controller leads, clients are made to wait.
     pub fn start(self) -> Result<Cluster> {
         self.start_with(|_, _| Ok(()))
     }
@@ -82,6 +82,7 @@ impl Plan {
             |wanted| join(places.iter().filter(|(role, ..)| *role == wanted).map(|(.., address)| address));
         let etcd =
             self.etcd.then(|| Etcd::start_with(&self.folder.join("etcd"), certs.as_deref())).transpose()?;
+        let init_flags = Vec::from_iter(self.long_term.as_ref().map(|_| "--share-storage"));
         let launcher = Launcher {
             binary: self.binary,
             folder: self.folder,
@@ -107,6 +108,7 @@ impl Plan {
             started.iter_mut().try_for_each(Node::wait_until_serving)?;
             nodes.extend(started);
         }
+        launcher.init(&init_flags)?;
         Ok(Cluster { nodes, etcd, certs, launcher, _ports: ports })
     }
 

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anabranch_model::Address;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::Process;
 
@@ -63,6 +63,23 @@ pub struct Launcher {
 }
 
 impl Launcher {
+    /// Runs `anabranch init`, with those of the controllers' flags that it has too. It changes nothing if there is a cluster.
+    pub fn init(&self, flags: &[&str]) -> Result<()> {
+        let is_shared =
+            |flag: &&String| ["--certs=", "--config=", "--copies="].iter().any(|it| flag.starts_with(it));
+        let mut command = Command::new(&self.binary);
+        command.args(["init", "--registry", &self.registry]).args(flags);
+        let output = command
+            .args(self.flags.get(&Role::Controller).into_iter().flatten().filter(is_shared))
+            .output()?;
+        ensure!(
+            output.status.success(),
+            "`anabranch init` failed: {}",
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        Ok(())
+    }
+
     /// Returns at once. Follow it with [`Node::wait_until_serving`].
     pub fn start(&self, role: Role, index: usize, address: Address) -> Result<Node> {
         self.start_with_http(role, index, address, None)

@@ -5,6 +5,7 @@ use anabranch_model::{ContainerId, LogId, Secret, codec, formats};
 
 use crate::Record;
 use crate::embedded::Rows;
+use crate::first_start::{HostAnswer, LogServerAnswer, RollCall, Waiting};
 use crate::records::*;
 use crate::tokens::TokenRecord;
 
@@ -35,6 +36,11 @@ fn formats_have_not_changed_without_their_versions() {
     add::<HostRecord>(&mut records);
     add::<LogRecord>(&mut records);
     add::<TokenRecord>(&mut records);
+    add::<ContinuityNonce>(&mut records);
+    add::<DeletionClaim>(&mut records);
+    add::<RollCall>(&mut records);
+    add::<Waiting<LogServerAnswer>>(&mut records);
+    add::<Waiting<HostAnswer>>(&mut records);
     add::<crate::quotas::QuotaRecord>(&mut records);
     records.sample([Cluster::KEY, Badge::KEY]).sample(codec::encode(&Secret([1; 32]).hash()));
     records.sample([LogId::Controller, LogId::Container(ContainerId(1))].map(|log| log.to_string()));

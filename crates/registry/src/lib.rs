@@ -9,6 +9,7 @@ pub mod embedded;
 mod etcd;
 #[cfg(test)]
 mod fingerprint;
+pub mod first_start;
 mod health;
 mod incarnations;
 mod location;

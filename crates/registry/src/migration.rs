@@ -38,6 +38,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<TokenRecord>("TokenRecord")
         .reads::<QuotaRecord>("QuotaRecord")
         .reads::<ReleasedReceipt>("StorageReceipt")
+        .added("Cluster", "founding")
         .build()
 });
 

@@ -17,8 +17,19 @@ use crate::{Record, Registry, Swap};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cluster {
     pub id: ClusterId,
+    /// `None` in a cluster that is older than `anabranch init`.
+    pub founding: Option<Founding>,
     /// Of the formats in which the cluster stores its data.
     pub versions: [u8; STORED.len()],
+}
+
+/// What `anabranch init` decided.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    /// These belong to the cluster from the start. Any other server must join it.
+    pub servers: Vec<LogServerRecord>,
+    /// Of the controller's log. It stays empty, but the first leader must take it over like any other.
+    pub first_ledger: Ledger,
 }
 
 impl Cluster {
@@ -362,6 +373,23 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
+    /// Of a log that has no ledger yet.
+    pub fn new(owner: Owner) -> Self {
+        Self {
+            owner,
+            start: Lsn(0),
+            checkpoint: Lsn(0),
+            snapshot_bytes: 0,
+            deletions: 0,
+            ledgers: Vec::new(),
+        }
+    }
+
+    /// The controller's log has none until its first leader claims it.
+    pub fn has_owner(&self) -> bool {
+        self.owner.epoch > OwnerEpoch(0)
+    }
+
     /// Every ledger but the open one, with those of its entries that are not truncated.
     pub fn closed_ledgers(&self) -> impl Iterator<Item = (&Ledger, Range<Lsn>)> {
         self.ledgers.windows(2).map(|pair| (&pair[0], pair[0].first.max(self.start)..pair[1].first))

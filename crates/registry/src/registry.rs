@@ -5,8 +5,8 @@ use std::fmt::Display;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use anabranch_model::formats::{REGISTRY, STORED};
-use anabranch_model::{ClusterId, NodeName, Result, codec};
+use anabranch_model::formats::REGISTRY;
+use anabranch_model::{NodeName, Result, codec};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::health::PROBE_PADDING;
 use anabranch_wire::rpc::OwnRegistration;
@@ -16,7 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::health::HealthChecks;
 use crate::incarnations::KnownIncarnations;
-use crate::records::{Cluster, Drainable, WriteProbe};
+use crate::records::{Drainable, WriteProbe};
 use crate::tokens::Following;
 use crate::watched::Watches;
 use crate::{Backend, Listing, Revision, Session, Swap, Versioned, migration};
@@ -56,20 +56,6 @@ impl Registry {
             own: Arc::default(),
             has_unanswered_write: Arc::default(),
         }
-    }
-
-    /// The cluster's id, which the first caller draws. Waits for the registry for as long as it takes.
-    ///
-    /// Every node asks this first, so it fails if the cluster's data is in any format that this build cannot read.
-    pub async fn cluster(&self) -> Result<ClusterId> {
-        let versions = STORED.map(|format| format.version);
-        let drawn = Cluster { id: ClusterId(self.env.random().max(1)), versions };
-        let cluster = match self.swap(Cluster::KEY, None, &drawn).await? {
-            Swap::Conflict(Some(existing)) => existing.value,
-            Swap::Written(_) | Swap::Conflict(None) => drawn,
-        };
-        crate::upgrade::require_current(cluster.versions)?;
-        Ok(cluster.id)
     }
 
     pub async fn get<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {

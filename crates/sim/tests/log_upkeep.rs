@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_ledger::{
-    BodyPlace, Log, LogClient, LogSettings, Node, Replicated, SpaceClass, StateMachine, Stopped,
+    BodyPlace, IfMissing, Log, LogClient, LogSettings, Node, Replicated, SpaceClass, StateMachine, Stopped,
 };
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
 use anabranch_sim::{Auditor, Cluster, Shape};
@@ -63,7 +63,7 @@ async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
 }
 
 async fn take_over(client: &LogClient, id: LogId, epoch: u64) -> Log {
-    Log::take_over(client, id, OwnerEpoch(epoch), &drop).await.unwrap()
+    Log::take_over(client, id, OwnerEpoch(epoch), IfMissing::Create, &drop).await.unwrap()
 }
 
 async fn recover(client: &LogClient, epoch: u64) -> Replicated<Longest> {
@@ -257,7 +257,7 @@ fn neither_a_takeover_nor_an_owner_goes_on_from_a_stale_registry_that_no_server_
         owner.truncate(Lsn(1), Lsn(1));
         assert!(is_stale(&owner.acknowledgement(owner.next()).await.unwrap_err()));
         for log in [LogId::Controller, LogId::Container(ContainerId(0))] {
-            let stopped = Log::take_over(&client, log, OwnerEpoch(3), &drop).await.err();
+            let stopped = Log::take_over(&client, log, OwnerEpoch(3), IfMissing::Create, &drop).await.err();
             assert!(stopped.as_ref().is_some_and(is_stale), "{stopped:?}");
         }
     });

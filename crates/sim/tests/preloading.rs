@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_ledger::{
-    BodyPlace, Log, LogClient, LogSettings, Node, Preload, Replicated, SpaceClass, StateMachine, Stopped,
+    BodyPlace, IfMissing, Log, LogClient, LogSettings, Node, Preload, Replicated, SpaceClass, StateMachine,
+    Stopped,
 };
 use anabranch_model::{LogId, Lsn, OwnerEpoch};
 use anabranch_sim::{Cluster, Shape};
@@ -63,7 +64,7 @@ async fn add_client(cluster: &Cluster, name: &str) -> LogClient {
 }
 
 async fn take_over<M: StateMachine>(client: &LogClient, epoch: u64, preload: Preload<M>) -> Replicated<M> {
-    let log = Log::take_over(client, LOG, OwnerEpoch(epoch), &drop).await.unwrap();
+    let log = Log::take_over(client, LOG, OwnerEpoch(epoch), IfMissing::Create, &drop).await.unwrap();
     Replicated::recover_from(preload, log, &drop).await.unwrap()
 }
 

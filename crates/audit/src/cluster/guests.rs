@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anabranch_processes::{Process, wait_for};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::{BUDGET_BYTES, Cluster, Network, Role, copy};
 
@@ -127,6 +127,11 @@ impl Cluster {
             let mut command = self.guest_command(guest, program)?;
             command.args(line.split(' ')).args(self.security_flags(role));
             guest.processes.push(Process::start(command)?);
+        }
+        if !is_restored {
+            let mut init = self.guest_command(guest, &self.binary)?;
+            init.args(["init", "--share-storage", &format!("--registry=etcd://{ip}:7500")]);
+            ensure!(init.args(self.certs_flag()).status()?.success(), "the guest's `anabranch init` failed");
         }
         Ok(())
     }

@@ -156,7 +156,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Returns at once: nodes and clients should wait for what they need. Data goes in `folder`, and logs in `logs`.
+    /// Returns once `anabranch init` has run: clients should wait for the rest. Data goes in `folder`, and logs in `logs`.
     pub fn start(binary: &Path, shape: Shape, folder: &Path, logs: &Path, is_isolated: bool) -> Result<Self> {
         let places = shape.places();
         let network = is_isolated.then(|| Network::build(places.len())).transpose()?;
@@ -196,6 +196,9 @@ impl Cluster {
                 cluster.create_bucket()?;
             }
         }
+        let mut init = Command::new(&cluster.binary);
+        init.args(["init", "--wait=5m", &format!("--copies={}", shape.copies), &cluster.registry_flag()]);
+        succeed(init.args(cluster.certs_flag()))?;
         Ok(cluster)
     }
 
@@ -267,10 +270,14 @@ impl Cluster {
 
     /// Gives the operator's word that a log server's disk is gone for good.
     pub fn declare_lost(&self, server: usize) -> Result<()> {
-        let members: Vec<_> = self.addresses_of(Role::Etcd).map(|[address, _]| address.as_str()).collect();
         let mut command = Command::new(&self.binary);
         command.args(["node", "declare-lost", &self.nodes[server].name]).args(self.certs_flag());
-        succeed(command.arg(format!("--registry=etcd://{}", members.join(","))))
+        succeed(command.arg(self.registry_flag()))
+    }
+
+    fn registry_flag(&self) -> String {
+        let members: Vec<_> = self.addresses_of(Role::Etcd).map(|[address, _]| address.as_str()).collect();
+        format!("--registry=etcd://{}", members.join(","))
     }
 
     fn as_operator(&self, words: &[&str]) -> Command {

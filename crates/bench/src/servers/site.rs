@@ -134,6 +134,10 @@ impl Site {
         let start = |role| launcher.start(role, index, machines.all(place(role))?.swap_remove(index));
         let mut nodes = roles.into_iter().map(start).collect::<Result<Vec<_>>>()?;
         nodes.iter_mut().try_for_each(Node::wait_until_serving)?;
+        if index == 0 {
+            // The other machines may be started at leisure.
+            launcher.init(&["--wait=1h"])?;
+        }
         let members = etcd.iter().map(|process| (format!("etcd-{index}"), process.id())).collect();
         Ok(Self {
             nodes,

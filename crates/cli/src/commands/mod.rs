@@ -7,6 +7,7 @@ mod cut;
 mod file_store;
 mod group;
 mod host;
+mod init;
 mod log_server;
 mod node;
 mod read;
@@ -31,6 +32,8 @@ use crate::connection::ClientArgs;
 pub enum Command {
     /// Starts a whole cluster on this machine, and runs it until Ctrl-C
     Up(up::Settings),
+    /// Creates a cluster from nodes that are waiting for one. Run it once in the cluster's life
+    Init(init::Settings),
     /// Creates, shows, scales and deletes streams
     Stream(stream::Settings),
     /// Writes events from stdin to a stream, one for each line, and ends once all are saved
@@ -77,6 +80,7 @@ impl Command {
         }
         match self {
             Self::Up(settings) => up::run(&settings),
+            Self::Init(settings) => init::run(&settings),
             Self::Stream(settings) => stream::run(&settings),
             Self::Write(settings) => write::run(&settings),
             Self::Read(settings) => read::run(&settings),

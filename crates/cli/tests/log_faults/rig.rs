@@ -67,6 +67,7 @@ impl Rig {
         let servers = (0..copies).map(|index| launcher.start(Role::LogServer, index, ports[index].address()));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         servers.iter_mut().try_for_each(Node::wait_until_serving)?;
+        launcher.init(&["--share-storage", &format!("--copies={copies}")])?;
         let orders = Orders {
             registry: etcd.location(),
             epoch: OwnerEpoch(0),

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Node, SpaceClass};
+use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings, Node, SpaceClass};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch, codec};
 use anabranch_platform::Env;
 use anabranch_processes::{Process, wait_for};
@@ -65,7 +65,7 @@ impl Orders {
         };
         let node = Node { name: "writer".parse()?, machine: "apart".parse()?, address: "apart:1".parse()? };
         let client = LogClient::new(env, registry, registry.cluster().await?, node, settings);
-        Ok(Log::take_over(&client, LOG, self.epoch, &|_| {}).await?)
+        Ok(Log::take_over(&client, LOG, self.epoch, IfMissing::Create, &|_| {}).await?)
     }
 
     async fn carry_out(&self) -> Result<()> {

@@ -60,6 +60,9 @@ impl Cluster {
                 cluster.start_controller(machine);
             }
         }
+        let env = cluster.world.env();
+        let registry = Location::Embedded(cluster.world.node("registry-0").address(PORT)).connect(&env);
+        anabranch_ledger::Init::new(&env).run(&env, &registry, drop).await.unwrap();
         let client = cluster.client("admin").await;
         let containers =
             async || client.routes().await.unwrap().hosts.iter().filter(|it| !it.1.is_empty()).count();

@@ -8,8 +8,8 @@ use std::convert::Infallible;
 
 use anabranch_model::{OwnerEpoch, Result};
 use anabranch_platform::Backoff;
-use anabranch_registry::Versioned;
 use anabranch_registry::records::DeletionClaim;
+use anabranch_registry::{Versioned, Watched};
 use anabranch_wire::calls::orders::{ClaimOutcome, ConfirmClaim};
 
 use super::{ContinuityTracker, Findings};
@@ -26,11 +26,16 @@ impl Findings {
     }
 }
 
-/// It watches the registry only while objects are held.
 pub async fn follow(context: &ControllerContext, tracker: &ContinuityTracker) -> Result<Infallible> {
-    let (mut findings, mut known) = (tracker.findings.subscribe(), None);
+    tracker
+        .findings
+        .subscribe()
+        .wait_for(Findings::holds_objects)
+        .await
+        .map(drop)
+        .expect("the tracker holds the sender");
+    let (mut claims, mut known) = (context.registry.follow_one::<DeletionClaim>(DeletionClaim::KEY), None);
     loop {
-        findings.wait_for(Findings::holds_objects).await.map(drop).expect("the tracker holds the sender");
         let act = async {
             if let Some(claim) = &known {
                 carry_out(context, tracker, claim).await?;
@@ -39,24 +44,19 @@ pub async fn follow(context: &ControllerContext, tracker: &ContinuityTracker) ->
         };
         known = tokio::select! {
             biased;
-            _ = async { findings.wait_for(|it| !it.holds_objects()).await.is_ok() } => None,
-            later = await_other_claim(context, known.as_ref()) => Some(later?),
+            later = await_other_claim(&mut claims, known.as_ref()) => Some(later),
             Err(error) = act => return Err(error),
         };
     }
 }
 
 async fn await_other_claim(
-    ControllerContext { env, registry, .. }: &ControllerContext,
+    claims: &mut Watched<DeletionClaim>,
     known: Option<&Versioned<DeletionClaim>>,
-) -> Result<Versioned<DeletionClaim>> {
-    let mut backoff = Backoff::new(SHORTEST_CONTINUITY_PAUSE, LONGEST_CONTINUITY_PAUSE);
+) -> Versioned<DeletionClaim> {
     loop {
-        let mut listing = registry.list_patiently::<DeletionClaim>().await?;
-        match listing.entries.pop() {
-            Some((_, claim)) if known.is_none_or(|it| it.revision != claim.revision) => return Ok(claim),
-            _ if registry.watch::<DeletionClaim>(listing.revision).await.is_ok() => backoff.reset(),
-            _ => backoff.wait(env).await,
+        if let Some(claim) = claims.next().await.only().filter(|it| known != Some(it)) {
+            return claim.clone();
         }
     }
 }

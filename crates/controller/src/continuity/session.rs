@@ -120,7 +120,7 @@ impl<'a> Session<'a> {
     /// Without news it asks the registry only if the process has seen other incarnations. The value is then learnt again
     /// at once, while the log servers still have it.
     async fn check(&mut self, has_news: bool) -> Check {
-        let seen = self.context.logs.last_incarnations();
+        let seen = self.context.registry.known_incarnations();
         if !has_news && (seen == self.seen || self.is_among(&seen)) {
             return Check::Lasts;
         }

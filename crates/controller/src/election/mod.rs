@@ -16,9 +16,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped, is_wait_for_proof};
+use anabranch_ledger::{IfMissing, Log, LogClient, Node, Replicated, Stopped, Wait};
 use anabranch_model::{Address, ClusterId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
+use anabranch_registry::first_start::AWAITING_INIT;
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_registry::{Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
@@ -100,7 +101,7 @@ pub async fn run(
     node: Node,
     settings: Settings,
 ) -> Error {
-    let cluster = match registry.cluster().await {
+    let cluster = match await_cluster(&registry).await {
         Ok(cluster) => cluster,
         Err(error) => return error,
     };
@@ -170,6 +171,14 @@ pub async fn run(
         Err(error) = continuity => error,
         never = beat => match never {},
     }
+}
+
+async fn await_cluster(registry: &Registry) -> Result<ClusterId> {
+    if let Some(cluster) = registry.find_cluster().await? {
+        return Ok(cluster);
+    }
+    registry.report_no_cluster(AWAITING_INIT.into());
+    registry.cluster().await
 }
 
 fn server(
@@ -301,13 +310,20 @@ impl Candidate {
         has_led: &mut bool,
     ) -> Result<Infallible, Stopped> {
         self.post.take_up(ControllerRole::TakingOver(None));
-        let waiting = |reason: String| {
+        let waiting = |reason: Wait| {
             if self.post.take_up(ControllerRole::TakingOver(Some(reason.clone()))) {
                 tracing::info!("taking over; waiting for {reason}");
             }
         };
         let take_over = async {
-            let log = Log::take_over(&self.context.logs, LogId::Controller, epoch, &waiting).await?;
+            let log = Log::take_over(
+                &self.context.logs,
+                LogId::Controller,
+                epoch,
+                IfMissing::RegistryIsStale,
+                &waiting,
+            )
+            .await?;
             *has_led = true;
             Replicated::<State>::recover(log, &waiting).await
         };
@@ -323,7 +339,7 @@ impl Candidate {
             self.post.take_up(ControllerRole::Leading(standing));
             self.set_standing(standing);
         };
-        let is_unused = replicated.state().placement.seats.is_empty();
+        let is_unused = replicated.state().is_unused();
         tokio::select! {
             biased;
             ended = self.context.continuity.lead(&self.context, epoch, is_unused) => {
@@ -346,17 +362,17 @@ impl Candidate {
             let reach = self.context.logs.reach(LogId::Controller).await;
             self.set_standing(match self.post.awaited() {
                 None if reach.is_enough() => LeaderStatus::TakingOver,
-                what => LeaderStatus::Waiting {
-                    reach,
-                    is_for_proof: what.is_some_and(|it| is_wait_for_proof(&it)),
-                },
+                what => {
+                    LeaderStatus::Waiting { reach, is_for_proof: what.is_some_and(|it| it.is_for_proof()) }
+                }
             });
         }
     }
 
     /// Waits until the log's owner has failed, and gives its epoch.
     async fn stand_by(&mut self) -> Result<OwnerEpoch> {
-        let Some(found) = self.context.registry.get_patiently::<LogRecord>(&LogId::Controller).await? else {
+        let found = self.context.registry.get_patiently::<LogRecord>(&LogId::Controller).await?;
+        let Some(found) = found.filter(|it| it.value.has_owner()) else {
             return Ok(OwnerEpoch(0));
         };
         allow_for_snapshots(&self.context, &found.value);
@@ -401,7 +417,7 @@ impl Candidate {
             {
                 return;
             } else {
-                self.post.take_up(ControllerRole::lacking_log_servers());
+                self.post.take_up(ControllerRole::OutOfReach);
             }
             env.sleep(rpc_timeout / 4).await;
         }
@@ -473,7 +489,7 @@ impl Candidate {
                 let is_silence =
                     |error: &Error| leader.is_lost_by(error) && leader.is_slow(env.now() - asked);
                 let was_refused = matches!(&answer, Some(Some(Err(error))) if !is_silence(error));
-                let lacks_log_servers = || _ = self.post.take_up(ControllerRole::lacking_log_servers());
+                let lacks_log_servers = || _ = self.post.take_up(ControllerRole::OutOfReach);
                 let has_failed = tokio::select! {
                     biased;
                     () = is_serving => false,

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use anabranch_ledger::Wait;
 use anabranch_model::LogId;
 use anabranch_platform::{Env, HealthReport, Metric};
 use anabranch_wire::calls::standby::LeaderStatus;
@@ -11,7 +12,9 @@ pub enum ControllerRole {
     Seeking,
     Following,
     /// With what it is waiting for, if it has had to wait.
-    TakingOver(Option<String>),
+    TakingOver(Option<Wait>),
+    /// It would take over, but lacks the registry or a quorum of log servers.
+    OutOfReach,
     Leading(LeaderStatus),
 }
 
@@ -31,7 +34,7 @@ impl RoleCell {
     }
 
     /// What its takeover last had to wait for.
-    pub fn awaited(&self) -> Option<String> {
+    pub fn awaited(&self) -> Option<Wait> {
         if let ControllerRole::TakingOver(what) = &*self.role() { what.clone() } else { None }
     }
 
@@ -41,10 +44,6 @@ impl RoleCell {
 }
 
 impl ControllerRole {
-    pub fn lacking_log_servers() -> Self {
-        Self::TakingOver(Some("the registry and a quorum of log servers".into()))
-    }
-
     fn health_report(&self) -> HealthReport {
         let obstacle = match self {
             Self::Following
@@ -56,6 +55,9 @@ impl ControllerRole {
             | Self::Leading(LeaderStatus::TakingOver | LeaderStatus::Waiting { .. }) => {
                 Some("it is taking over".into())
             }
+            Self::OutOfReach => {
+                Some("it is taking over, and waiting for the registry and a quorum of log servers".into())
+            }
             Self::TakingOver(Some(what)) => Some(format!("it is taking over, and waiting for {what}")),
             Self::Leading(LeaderStatus::WithoutQuorum | LeaderStatus::CannotRoll) => {
                 Some("it leads, but has too few log servers".into())
@@ -65,7 +67,7 @@ impl ControllerRole {
         let readings = vec![
             Metric::LEADING.is(matches!(self, Self::Leading(_))),
             Metric::RECOVERY_WAITING
-                .is(matches!(self, Self::TakingOver(Some(_))))
+                .is(matches!(self, Self::TakingOver(Some(_)) | Self::OutOfReach))
                 .of("log", LogId::Controller),
         ];
         HealthReport { obstacles: obstacle.into_iter().collect(), readings }

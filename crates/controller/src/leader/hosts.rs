@@ -110,6 +110,7 @@ impl Leader {
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();
+        self.propose_any(self.state().admit_begun(&serving));
         for &stream in containers.iter().flat_map(|report| &report.to_open) {
             if let Some(open) = self.state().admit_open(stream)
                 && !self.journal.is_full()

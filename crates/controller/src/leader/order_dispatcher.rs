@@ -135,7 +135,11 @@ impl OrderDispatcher {
                 let logged = reported.copied().filter(|&it| queue.is_complete(it)).collect();
                 (container, queue.last_released(), logged)
             }));
-            self.horizons.push_back(Horizon { lsn, queues, assign: is_new.then(|| placement.assign()) });
+            self.horizons.push_back(Horizon {
+                lsn,
+                queues,
+                assign: is_new.then(|| journal.state().assign()),
+            });
         }
         let durable = self.horizons.partition_point(|horizon| horizon.lsn <= journal.durable());
         for Horizon { queues, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
@@ -152,6 +156,9 @@ impl OrderDispatcher {
         for host in &assign.hosts {
             for &(container, epoch) in &host.containers {
                 self.order_senders.entry(container).or_default();
+                if assign.new_containers.contains(&container) {
+                    continue;
+                }
                 routes.insert(container, (self.context.peers.node(&host.host, &host.address), epoch));
             }
         }

@@ -19,6 +19,7 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
             "NewRequestId",
             fields!(|memory_bytes: u64| Record::RequestIdsIssued { count: 1, memory_bytes }),
         )
+        .added("Placement", "begun")
         .build()
 });
 

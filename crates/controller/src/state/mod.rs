@@ -5,6 +5,7 @@
 
 mod accounts;
 mod advances;
+mod begun;
 mod clock;
 mod commit;
 mod cuts;

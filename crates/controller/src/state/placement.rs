@@ -35,6 +35,8 @@ pub struct Placement {
     pub master_keys: MasterKeys,
     pub boots: BTreeMap<NodeName, BootId>,
     master_key_drawn_at: Uptime,
+    /// The containers that have been seen to have a ledger. See [`State::has_begun`](super::State::has_begun).
+    pub begun: BTreeSet<ContainerId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +74,7 @@ pub enum PlacementChange {
     HostBooted(NodeName, BootId),
     Successor(ContainerId, Option<NodeName>),
     Verdict(Component, Option<Verdict>),
+    Begun(Vec<ContainerId>),
 }
 
 impl Placement {
@@ -134,7 +137,7 @@ impl Placement {
             self.spread_over.iter().copied().filter(|&it| self.is_at_preferred_host(it)).collect();
     }
 
-    pub fn assign(&self) -> Assign {
+    pub(super) fn assign(&self, new_containers: BTreeSet<ContainerId>) -> Assign {
         let mut hosts: BTreeMap<_, _> = (self.hosts.iter())
             .map(|(host, address)| {
                 let boot = self.boots.get(host).copied();
@@ -165,6 +168,7 @@ impl Placement {
         Assign {
             leader: Default::default(),
             version: self.version,
+            new_containers,
             hosts: hosts.into_values().collect(),
             sick_log_servers: self.sick_log_servers(),
             voucher_key: self.voucher_key.unwrap_or_default(),
@@ -218,6 +222,7 @@ impl Placement {
             }
             PlacementChange::Verdict(node, Some(verdict)) => _ = self.sick.insert(node, verdict),
             PlacementChange::Verdict(node, None) => _ = self.sick.remove(&node),
+            PlacementChange::Begun(containers) => self.begun.extend(containers),
             PlacementChange::SpreadOver(containers) => self.spread_over = containers,
             PlacementChange::Draining(host, true) => _ = self.draining.insert(host),
             PlacementChange::Draining(host, false) => _ = self.draining.remove(&host),

@@ -32,6 +32,8 @@ pub fn run(seed: u64, controllers: usize, scenario: impl AsyncFnOnce(&Cluster)) 
         for name in [&["registry", "store"][..], &LOG_SERVERS, &HOSTS].concat() {
             start(&world, name);
         }
+        let env = world.env();
+        anabranch_ledger::Init::new(&env).run(&env, &registry(&world, &env), drop).await.unwrap();
         world.sleep(SECOND).await;
         CONTROLLERS[..controllers].iter().for_each(|name| start(&world, name));
         let hosts = HOSTS.map(|name| world.node(name).address(PORT));

@@ -1,6 +1,6 @@
 //! Whatever one client makes the controller hold, the others and the administrator go on.
 
-use anabranch_ledger::{Log, LogClient, Node};
+use anabranch_ledger::{IfMissing, Log, LogClient, Node};
 use anabranch_model::Right::{Admin, Read};
 use anabranch_model::{
     Autoscale, ClientId, ContainerId, Error, ErrorKind, LogId, OwnerEpoch, Participant, Position, Resource,
@@ -154,8 +154,15 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
             ("hog".parse().unwrap(), "hog".parse().unwrap(), "hog:1".parse().unwrap());
         let (id, node) = (registry.cluster().await.unwrap(), Node { name, machine, address });
         let logs = LogClient::new(&env, &registry, id, node, Default::default());
-        let hog =
-            Log::take_over(&logs, LogId::Container(ContainerId(99)), OwnerEpoch(1), &|_| ()).await.unwrap();
+        let hog = Log::take_over(
+            &logs,
+            LogId::Container(ContainerId(99)),
+            OwnerEpoch(1),
+            IfMissing::Create,
+            &|_| (),
+        )
+        .await
+        .unwrap();
         let append = || hog.append(vec![0].into(), vec![0; 64 << 10].into(), SpaceClass::Control);
         while env.timeout(20 * SECOND, hog.acknowledgement(append())).await.is_some() {}
         while let Some(answer) = env.timeout(5 * SECOND, ann.begin()).await {

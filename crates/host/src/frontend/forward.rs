@@ -53,7 +53,12 @@ impl Forwarder {
     ) -> Infallible {
         let mut log = registry.follow_one::<LogRecord>(&LogId::Controller);
         loop {
-            let owner = log.next().await.only().map(|found| found.value.owner.clone());
+            let owner = log
+                .next()
+                .await
+                .only()
+                .filter(|it| it.value.has_owner())
+                .map(|found| found.value.owner.clone());
             if let Some(Owner { epoch, address, boot, .. }) = owner.filter(|_| log.view().is_current()) {
                 self.set_leader(env, epoch, (address != *own_address).then_some((address, boot)), settings);
             }

@@ -31,11 +31,19 @@ struct Table {
 }
 
 impl RouteTable {
-    pub fn publish(&self, Assign { version, hosts, master_keys, .. }: &Assign, is_secure: bool) {
+    pub fn publish(
+        &self,
+        Assign { version, hosts, new_containers, master_keys, .. }: &Assign,
+        is_secure: bool,
+    ) {
         let listed = || hosts.iter().filter(|host| host.is_listed());
         let boots = listed().map(|host| host.boot.unwrap_or_default()).filter(|_| is_secure).collect();
-        let hosts =
-            listed().map(|it| (it.address.clone(), it.containers.iter().map(|(id, _)| *id).collect()));
+        let hosts = listed().map(|it| {
+            (
+                it.address.clone(),
+                it.containers.iter().map(|(id, _)| *id).filter(|id| !new_containers.contains(id)).collect(),
+            )
+        });
         let (hosts, oldest_master_key) = (hosts.collect(), master_keys.oldest());
         self.replace(Routes { version: *version, hosts, boots, oldest_master_key, ..Routes::default() });
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, Preload, Replicated, Stopped, is_wait_for_proof};
+use anabranch_ledger::{IfMissing, Log, Preload, Replicated, Stopped, Wait};
 use anabranch_model::{Address, BootId, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::health::Reach;
@@ -52,6 +52,7 @@ struct ContainerSlot {
     tenant: Tenant,
     takeover_buffer: TakeoverBuffer,
     is_out_of_reach: bool,
+    awaits_proof: bool,
     /// As it was last measured, which is only while the takeover waits for proof.
     reach: Option<Reach>,
     _task: Task,
@@ -74,10 +75,6 @@ impl ContainerSlot {
 
     fn is_blocked(&self) -> bool {
         self.is_out_of_reach || matches!(self.tenant, Tenant::Absent(Phase::TakingOver(Some(_))))
-    }
-
-    fn awaits_proof(&self) -> bool {
-        matches!(&self.tenant, Tenant::Absent(Phase::TakingOver(Some(what))) if is_wait_for_proof(what))
     }
 }
 
@@ -180,13 +177,19 @@ impl Host {
         }
         for (id, epoch) in own {
             let successor = slots.successors.remove(&id);
+            let if_missing = if assign.new_containers.contains(&id) {
+                IfMissing::Create
+            } else {
+                IfMissing::RegistryIsStale
+            };
             slots.own.entry(id).or_insert_with(|| ContainerSlot {
                 epoch,
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
                 takeover_buffer: TakeoverBuffer::default(),
                 is_out_of_reach: false,
+                awaits_proof: false,
                 reach: None,
-                _task: self.env.spawn(self.clone().hold(id, epoch, successor)),
+                _task: self.env.spawn(self.clone().hold(id, epoch, if_missing, successor)),
             });
         }
         slots.successors.retain(|id, _| successor_for.contains(id));
@@ -217,15 +220,27 @@ impl Host {
         self.context.report_due.notify_waiters();
     }
 
-    async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch, successor: Option<Successor>) {
+    async fn hold(
+        self: Arc<Self>,
+        id: ContainerId,
+        epoch: OwnerEpoch,
+        if_missing: IfMissing,
+        successor: Option<Successor>,
+    ) {
         let began = self.env.now();
-        let waiting = |what| self.set_tenant(id, epoch, Tenant::Absent(Phase::TakingOver(Some(what))));
+        let waiting = |what: Wait| {
+            // It can go out with the next regular report.
+            if let Some(slot) = self.slots.lock().at_epoch(id, epoch) {
+                slot.tenant = Tenant::Absent(Phase::TakingOver(Some(what.to_string())));
+                slot.awaits_proof = what.is_for_proof();
+            }
+        };
         let take_over = async {
             let preload = match successor {
                 Some(successor) => successor.stop().await,
                 None => Preload::default(),
             };
-            let log = Log::take_over(&self.logs, LogId::Container(id), epoch, &waiting).await?;
+            let log = Log::take_over(&self.logs, LogId::Container(id), epoch, if_missing, &waiting).await?;
             let fenced_in = self.env.now() - began;
             Ok((Replicated::recover_from(preload, log, &waiting).await?, fenced_in))
         };
@@ -291,7 +306,7 @@ impl Host {
     async fn measure_reach(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
         loop {
             self.env.sleep(self.settings.rpc_timeout).await;
-            if self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof()) {
+            if self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof) {
                 let reach = self.logs.reach(LogId::Container(id)).await;
                 self.slots.lock().at_epoch(id, epoch).into_iter().for_each(|it| it.reach = Some(reach));
             }
@@ -312,7 +327,7 @@ impl Host {
             if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
                 self.context.report_due.notify_waiters();
             }
-            slot.tenant = tenant;
+            (slot.tenant, slot.awaits_proof) = (tenant, false);
         }
     }
 
@@ -356,7 +371,7 @@ impl Host {
         let out_of_reach =
             slots.own.iter().filter(|(_, it)| it.is_out_of_reach || it.cannot_roll()).map(|(id, _)| *id);
         let successors_reach = slots.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
-        let awaiting_proof = slots.own.iter().filter(|(_, it)| it.awaits_proof());
+        let awaiting_proof = slots.own.iter().filter(|(_, it)| it.awaits_proof);
         let own_reach = awaiting_proof.filter_map(|(&id, it)| Some((id, it.reach?)));
         HostReport {
             host: self.name.clone(),

@@ -36,6 +36,7 @@ use tokio::sync::{Notify, SetOnce, watch};
 
 use self::failed_puts::FailedPuts;
 use self::receipts::Receipts;
+use crate::first_start::CLUSTER_FOLDER_PREFIX;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
 const BADGES: &str = "badges/";
@@ -74,7 +75,7 @@ impl Badged {
             volumes: places.iter().map(|_| Mutex::default()).collect(),
             swaps: watch::Sender::default(),
             storage,
-            folder: format!("cluster-{cluster}/"),
+            folder: format!("{CLUSTER_FOLDER_PREFIX}{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
             has_grown: Notify::new(),
             has_passed: AtomicBool::new(false),

@@ -83,7 +83,8 @@ impl Lookout {
             Ok::<_, Error>(Peers::new(&self.env, settings))
         };
         let ask = async move {
-            let log = self.registry.get::<LogRecord>(&LogId::Controller).await?;
+            let log =
+                self.registry.get::<LogRecord>(&LogId::Controller).await?.filter(|it| it.value.has_owner());
             let leader = log.ok_or_else(|| Error::Unavailable("no controller leads yet".into()))?.value.owner;
             let peer = self.peers.get_or_try_init(connect).await?.get(&leader.address);
             let reply = peer.expect_boot(leader.boot).call(&request);

@@ -57,6 +57,9 @@ pub struct Summary {
 }
 
 impl Manifest {
+    /// In place of the cluster, until the server has one. No cluster has this id.
+    pub const NO_CLUSTER: ClusterId = ClusterId(0);
+
     pub fn empty(cluster: ClusterId, server: NodeName, geometry: Geometry) -> Self {
         let (lineage, lineage_from, boots, files) = Default::default();
         Self {
@@ -102,14 +105,20 @@ impl Manifest {
         }
     }
 
-    pub fn require_owner(&self, cluster: ClusterId, server: &NodeName) -> Result<()> {
-        if self.cluster != cluster {
+    /// Fails if the folder is another cluster's.
+    pub fn assign_to(&mut self, cluster: ClusterId) -> Result<()> {
+        if ![cluster, Self::NO_CLUSTER].contains(&self.cluster) {
             return Err(Error::WrongCluster {
                 what: "the data folder".into(),
                 found: self.cluster,
                 expected: cluster,
             });
         }
+        self.cluster = cluster;
+        Ok(())
+    }
+
+    pub fn require_server(&self, server: &NodeName) -> Result<()> {
         if self.server != *server {
             let found = &self.server;
             return Err(Error::Invalid(format!(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_log_server::{LogServer, Settings};
-use anabranch_model::{BootId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
+use anabranch_model::{BootId, ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord, Owner};
 use anabranch_registry::{Location, Registry, embedded};
 use anabranch_wire::calls::log_server::{
@@ -82,7 +82,10 @@ pub fn with_server<T>(seed: u64, test: impl AsyncFnOnce(&mut Rig) -> T) -> T {
 }
 
 pub fn start_registry(node: &Node) {
-    let address = node.address(PORT);
+    let (address, location) = (node.address(PORT), Location::Embedded(node.address(PORT)));
+    node.start(|env| async move {
+        location.connect(&env).create_cluster(ClusterId(env.secret()), None).await.unwrap();
+    });
     node.start(|env| async move {
         let listener = env.listen(&address).await.unwrap();
         let Err(error) = embedded::serve(&env, embedded::MemoryStore::default().open(&env), listener).await;

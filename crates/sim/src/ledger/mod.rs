@@ -93,7 +93,8 @@ async fn run(world: World) {
     let (settings, storm) = (draw_settings(&cluster.shape, &mut rng), Storm::draw(&mut rng));
     tracing::info!(?settings, ?storm);
     let hosts = (0..rng.usize(2..=3)).map(|number| add_host(&cluster, number, &settings, &mut rng)).collect();
-    let logs = [LogId::Container(ContainerId(0)), LogId::Controller, LogId::Container(ContainerId(1))];
+    // The controller's log exists from the start, so it always needs an owner.
+    let logs = [LogId::Controller, LogId::Container(ContainerId(0)), LogId::Container(ContainerId(1))];
     let contests = logs[..rng.pick(&[1, 1, 2, 3])]
         .iter()
         .map(|&log| Contest::draw(&cluster, log, &settings, &mut rng))

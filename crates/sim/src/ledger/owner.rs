@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{Entry, Log, LogClient, Parts, Preload, Stopped};
+use anabranch_ledger::{Entry, IfMissing, Log, LogClient, Parts, Preload, Stopped};
 use anabranch_model::{Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use fastrand::Rng;
@@ -43,7 +43,9 @@ impl Owner {
             Some(successor) => successor.stop().await,
             None => Preload::default(),
         };
-        let stopped = match Log::take_over(&client, id, epoch, &|what| self.wait_for(what)).await {
+        let stopped = match Log::take_over(&client, id, epoch, IfMissing::Create, &|what| self.wait_for(what))
+            .await
+        {
             Ok(log) => {
                 tracing::info!("owner {epoch} of {id} begins at {}", log.acknowledged());
                 let Err(stopped) = if self.contest.has_machine {
@@ -62,10 +64,10 @@ impl Owner {
         assert!(matches!(stopped, Stopped::Superseded(_)), "owner {epoch} of {id} failed: {stopped}");
     }
 
-    pub fn wait_for(&self, what: String) {
+    pub fn wait_for(&self, what: impl std::fmt::Display) {
         tracing::debug!("owner {} of {} waits for {what}", self.epoch, self.contest.log);
         if let Some(waits_for) = &mut *self.waits_for.lock() {
-            *waits_for = what;
+            *waits_for = what.to_string();
         }
     }
 

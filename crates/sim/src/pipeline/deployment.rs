@@ -42,8 +42,13 @@ pub struct Deployment {
 
 impl Deployment {
     pub async fn start(world: &World, tuning: Tuning) -> Arc<Self> {
+        Self::on(Cluster::start(world, tuning.shape.clone()).await, tuning)
+    }
+
+    /// Adds the other roles to a cluster, which may still be waiting for [`Cluster::init`].
+    pub fn on(cluster: Arc<Cluster>, tuning: Tuning) -> Arc<Self> {
         tracing::info!(?tuning);
-        let cluster = Cluster::start(world, tuning.shape.clone()).await;
+        let world = cluster.world.clone();
         let (backend, storage_conditions) = (MemoryBackend::default(), Arc::default());
         let add = |number| add_file_store(&cluster, number, &backend, &storage_conditions);
         let file_stores: Vec<_> = (0..tuning.file_stores).map(add).collect();

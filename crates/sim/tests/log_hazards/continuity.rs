@@ -37,8 +37,8 @@ async fn require_unbroken_since(rig: &Rig, expected: u64) {
     }
 }
 
-async fn leaders_epoch(rig: &Rig) -> u64 {
-    rig.leader().await;
+pub async fn leaders_epoch(rig: &Rig) -> u64 {
+    rig.deployment.finish("a leader", rig.client.status()).await;
     let record = registry_on(&rig.world, "registry").get_patiently::<LogRecord>(&LogId::Controller).await;
     record.unwrap().unwrap().value.owner.epoch.0
 }

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use anabranch_ledger::{BodyPlace, Log, LogSettings, Replicated, SpaceClass, StateMachine};
+use anabranch_ledger::{BodyPlace, IfMissing, Log, LogSettings, Replicated, SpaceClass, StateMachine};
 use anabranch_model::{ContainerId, LogId, OwnerEpoch};
 use anabranch_registry::Location;
 use anabranch_registry::records::Salvage;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
+use crate::scene::{Moment, Scene, append, contents, with_early_backups};
 use crate::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 
 /// Three servers are added because the disks of the first three hang. Those are then restarted on the backup.
@@ -55,8 +55,14 @@ fn an_owner_that_has_slept_through_a_takeover_does_not_say_that_its_ledger_is_st
             let log = scene.own(&client, 1).await;
             append(&log, "before the backup").await;
             world.sleep(SECOND / 2).await;
-            let _other =
-                Log::take_over(&client, LogId::Container(ContainerId(0)), OwnerEpoch(1), &|_| {}).await;
+            let _other = Log::take_over(
+                &client,
+                LogId::Container(ContainerId(0)),
+                OwnerEpoch(1),
+                IfMissing::Create,
+                &|_| {},
+            )
+            .await;
             let rival = scene.client_with("rival", "log-3", LogSettings::default()).await;
             let (members, _) = members_and_others(&scene).await;
             let slow = Impairment { delay: SECOND / 4, ..Impairment::default() };
@@ -272,9 +278,9 @@ fn a_takeover_allows_for_servers_that_joined_while_the_log_had_more_copies() {
 /// The backup names two servers, on which the log then begins. It is run with three new ones, and five copies.
 #[test]
 fn a_log_does_not_begin_again_with_five_copies_if_it_began_with_three() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 2).await;
-        let backup = scene.cluster.registry_store.copy();
+    with_early_backups(0, 2, async |scene, backup, _| {
+        let world = &scene.world;
+        scene.init().await;
         append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
         world.sleep(10 * SECOND).await;
         restore(&scene, &backup, &[]);
@@ -345,10 +351,10 @@ fn a_log_that_had_three_copies_is_salvaged_whole_with_five() {
 /// If those cannot join meanwhile, the named ones get the registry back for just that long.
 #[test]
 fn a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 3).await;
+    with_early_backups(0, 3, async |scene, backup, _| {
+        let world = &scene.world;
         let owner = scene.client_with("owner", "log-3", LogSettings::default()).await;
-        let (backup, named) = (scene.cluster.registry_store.copy(), &scene.cluster.log_servers);
+        let named = &scene.cluster.log_servers;
         let cut_off = || named.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
         cut_off();
         ["log-3", "log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
@@ -359,6 +365,7 @@ fn a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones()
             cut_off();
             world.sleep(5 * SECOND).await;
         }
+        scene.init().await;
         append(&scene.own(&owner, 1).await, "since the backup").await;
         let (_, unused) = members_and_others(&scene).await;
         assert_eq!(unused.len(), named.len(), "the log began on a named server");
@@ -370,16 +377,14 @@ fn a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones()
     });
 }
 
-/// The backup names three or four servers, and no ledger. Some of them go away, and three more come. After the restore,
+/// The backup names three or four servers. Some of them go away, and three more come. After the restore,
 /// those that were away run, beside any other named ones and up to three new ones.
 #[test]
 fn a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run() {
     for seed in 0..60 {
-        World::run(seed, async |world| {
-            let mut rng = world.rng();
-            let scene = Scene::start(&world, rng.usize(3..=4)).await;
+        with_early_backups(seed, 3 + seed as usize % 2, async |scene, backup, _| {
+            let (world, mut rng) = (&scene.world, scene.world.rng());
             let owner = scene.client_with("owner", "log-4", LogSettings::default()).await;
-            let backup = scene.cluster.registry_store.copy();
             let (away, others): (Vec<_>, Vec<_>) =
                 scene.cluster.log_servers.iter().cloned().partition(|_| rng.bool());
             for server in &away {
@@ -390,6 +395,7 @@ fn a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run
             }
             ["log-4", "log-5", "log-6"].iter().for_each(|name| drop(scene.add_server(name, name)));
             world.sleep(5 * SECOND).await;
+            scene.init().await;
             let Ok(log) = scene.take_over(&owner, 1, 10 * SECOND).await else {
                 return assert!(away.len() >= 2, "seed {seed}: the log waits for one server");
             };
@@ -409,14 +415,13 @@ fn a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run
 
 /// The backup names two servers. One goes away, and the log begins on the other and two more. The first then returns.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_names() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 2).await;
-        let backup = scene.cluster.registry_store.copy();
+    with_early_backups(0, 2, async |scene, backup, moment| {
+        let world = &scene.world;
         scene.server(1).crash();
         ["log-2", "log-3"].iter().for_each(|name| drop(scene.add_server(name, name)));
-        scene.await_joined(4).await;
+        scene.init().await;
+        scene.await_joined(if moment == Moment::JustAfterInit { 4 } else { 3 }).await;
         append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
         world.sleep(10 * SECOND).await;
         restore(&scene, &backup, &[]);
@@ -429,17 +434,18 @@ fn a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_
 
 /// The backup names three servers. Two are declared lost, and the log begins on the third and two more. The two then return.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_log_does_not_begin_again_with_two_servers_that_were_declared_lost_before_it_began() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 3).await;
-        let (backup, lost) = (scene.cluster.registry_store.copy(), [scene.server(1), scene.server(2)]);
+    with_early_backups(0, 3, async |scene, backup, moment| {
+        let world = &scene.world;
+        let lost = [scene.server(1), scene.server(2)];
         for server in lost {
             server.crash();
-            scene.cluster.declare_lost(server).await.unwrap();
+            // A server that no `init` has called is unknown, and nothing waits for it.
+            assert_eq!(scene.cluster.declare_lost(server).await.is_ok(), moment != Moment::BeforeInit);
         }
         ["log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
-        scene.await_joined(5).await;
+        scene.init().await;
+        scene.await_joined(if moment == Moment::JustAfterInit { 5 } else { 3 }).await;
         append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
         world.sleep(10 * SECOND).await;
         restore(&scene, &backup, &[]);

@@ -10,7 +10,7 @@ use crate::rig::SECOND;
 use crate::scene::{Scene, append, contents, restart};
 
 /// Starts a registry on the backup, and a process that can own logs by it.
-async fn start_copy(Scene { world, cluster }: &Scene, name: &str, backup: MemoryStore) -> LogClient {
+async fn start_copy(Scene { world, cluster, .. }: &Scene, name: &str, backup: MemoryStore) -> LogClient {
     let (node, address) = (world.node(name), world.node(name).address(1));
     let (env, listener) = (node.env(), node.env().listen(&address).await.unwrap());
     let registry = Location::Embedded(address.clone()).connect(&env);
@@ -51,7 +51,7 @@ fn a_takeover_in_a_copy_of_a_running_cluster_does_not_fence_the_original() {
     take_over_in_a_copy(false);
 }
 
-async fn cut_log_servers_from_the_registry(Scene { world, cluster }: &Scene) {
+async fn cut_log_servers_from_the_registry(Scene { world, cluster, .. }: &Scene) {
     cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
     world.sleep(10 * SECOND).await;
 }

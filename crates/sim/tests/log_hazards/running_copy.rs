@@ -1,5 +1,7 @@
 //! A whole cluster is copied from snapshots while it runs, and the copy is started where it can reach the original.
 
+mod strays;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -10,8 +12,8 @@ use anabranch_platform::Env;
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::records::StorageClaim;
 use anabranch_registry::{Location, Registry, Tokens};
-use anabranch_sim::Credential;
-use anabranch_sim::pipeline::Deployment;
+use anabranch_sim::pipeline::{Deployment, Tuning};
+use anabranch_sim::{Cluster, Credential};
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryBackend};
 use anabranch_wire::calls::events::GetRoutes;
 use anabranch_wire::calls::orders::ObjectCheck;
@@ -691,15 +693,15 @@ fn a_running_copy_changes_nothing_once_the_original_has_added_to_the_storage() {
     });
 }
 
-/// Bug 73. The backup has the hosts' badge, and neither a log server nor a ledger. Nothing is tiered before the restore.
+/// Bug 73. The backup is from before `init`. Nothing is tiered before the restore.
 #[test]
-fn hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiered() {
+fn nodes_wait_for_init_and_serve_nothing_on_a_backup_from_before_it() {
     for seed in 0..4 {
         World::run(seed, async |world| {
             let mut tuning = tiering_soon();
             tuning.host.tier_after = 3600 * SECOND;
-            let deployment = Deployment::start(&world, tuning).await;
-            let cluster = deployment.cluster.clone();
+            let cluster = Cluster::start_without_init(&world, tuning.shape.clone());
+            let deployment = Deployment::on(cluster.clone(), tuning);
             cluster.log_servers.iter().for_each(|it| it.crash());
             world.sleep(20 * SECOND).await;
             let backup = Snapshots {
@@ -708,11 +710,13 @@ fn hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiere
                 objects: BTreeMap::new(),
             };
             cluster.log_servers.iter().for_each(|it| it.start());
+            cluster.init().await;
             let rig = Rig::on(&world, deployment, 3).await;
             write(&rig).await;
             world.sleep(2 * SECOND).await;
             assert_eq!(world.count("object_tiered"), 0);
 
+            let waited = world.count("waited_for_init");
             let host = Copy::start_registry(&rig, backup).take_the_originals_place().await;
             world.sleep(60 * SECOND).await;
             let env = world.env();
@@ -724,18 +728,23 @@ fn hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiere
                 !matches!(answer, Some(Err(Error::UnknownStream(_)))),
                 "the cluster has begun again, empty"
             );
-            assert_eq!(world.count("copy_found_storage_ahead"), 1);
+            assert!(!matches!(answer, Some(Ok(()))));
+            assert_eq!(
+                world.count("waited_for_init") - waited,
+                5,
+                "a host, a controller and three log servers"
+            );
         });
     }
 }
 
-/// As above, but a host serves without the storage, and so without having seen the receipt.
+/// As above, but the storage is out, and so can show the hosts nothing.
 #[test]
-#[should_panic(expected = "the cluster has begun again, empty")] // Known bug 73
 fn a_cluster_does_not_begin_again_on_a_backup_from_before_any_log_began_while_its_storage_is_out() {
     World::run(0, async |world| {
-        let deployment = Deployment::start(&world, Default::default()).await;
-        let cluster = deployment.cluster.clone();
+        let tuning = Tuning::default();
+        let cluster = Cluster::start_without_init(&world, tuning.shape.clone());
+        let deployment = Deployment::on(cluster.clone(), tuning);
         cluster.log_servers.iter().for_each(|it| it.crash());
         world.sleep(20 * SECOND).await;
         let backup = Snapshots {
@@ -744,10 +753,10 @@ fn a_cluster_does_not_begin_again_on_a_backup_from_before_any_log_began_while_it
             objects: BTreeMap::new(),
         };
         cluster.log_servers.iter().for_each(|it| it.start());
+        cluster.init().await;
         let rig = Rig::on(&world, deployment, 3).await;
         write(&rig).await;
         world.sleep(2 * SECOND).await;
-        assert!(rig.deployment.backend.objects().keys().any(|name| name.contains("receipt")));
 
         rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
         let host = Copy::start_registry(&rig, backup).take_the_originals_place().await;

@@ -12,7 +12,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, World};
 
 use crate::rig::{AGES, Rig, SECOND};
-use crate::scene::{LOG, Scene, append, contents};
+use crate::scene::{LOG, Moment, Scene, append, contents, with_early_backups};
 
 /// The runbook's cure must work, though some servers have run on the stale registry.
 async fn put_back(scene: &Scene, newest: &MemoryStore) {
@@ -487,7 +487,10 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_re
         append(&log, "before the backup").await;
         let (members, others) = members_and_others(&scene).await;
         others[0].crash();
-        scene.cluster.declare_lost(others[0]).await.unwrap();
+        // Its last mark may still be on its way. The command then refuses, and says to run it again.
+        if scene.cluster.declare_lost(others[0]).await.is_err() {
+            scene.cluster.declare_lost(others[0]).await.unwrap();
+        }
         world.sleep(3 * SECOND).await;
         let backup = scene.cluster.registry_store.copy();
         members.iter().for_each(|server| server.crash());
@@ -504,11 +507,15 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_re
 /// Three of the six servers go down before the log's first ledger, and are the first to start after the restore.
 #[test]
 fn a_log_does_not_begin_again_on_a_registry_from_before_its_first_ledger() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 6).await;
-        let (backup, absent) = (scene.cluster.registry_store.copy(), &scene.cluster.log_servers[..3]);
+    with_early_backups(0, 6, async |scene, backup, moment| {
+        let world = &scene.world;
+        let absent = &scene.cluster.log_servers[..3];
+        // If `init` has put the first ledger on them, the log cannot begin without them.
+        absent.iter().filter(|_| moment != Moment::JustAfterInit).for_each(|server| server.crash());
+        scene.init().await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
         absent.iter().for_each(|server| server.crash());
-        append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
+        append(&log, "since the backup").await;
         world.sleep(10 * SECOND).await;
         restore(&scene, &backup, &[]);
         absent.iter().for_each(|server| server.start());
@@ -614,10 +621,10 @@ fn an_entry_of_a_roll_that_the_registry_never_took_is_kept_or_dropped_for_good()
 
 /// The registry is sound. Three of six servers are lost before the log's first ledger.
 #[test]
-fn a_log_begins_without_absent_servers_unless_the_others_have_restarted() {
+fn a_log_begins_without_absent_servers_but_never_without_init() {
     for restarts in [false, true] {
         World::run(0, async |world| {
-            let scene = Scene::start(&world, 6).await;
+            let scene = Scene::start_without_init(&world, 6).await;
             let (absent, present) = scene.cluster.log_servers.split_at(3);
             absent.iter().for_each(|server| server.crash());
             for server in present.iter().filter(|_| restarts) {
@@ -626,7 +633,10 @@ fn a_log_begins_without_absent_servers_unless_the_others_have_restarted() {
             }
             world.sleep(30 * SECOND).await;
             let owner = scene.client("owner").await;
-            assert_eq!(scene.take_over(&owner, 1, 5 * SECOND).await.is_ok(), !restarts);
+            let why = scene.take_over(&owner, 1, 60 * SECOND).await.err().expect("it began without init");
+            assert!(why.contains("`anabranch init`"), "{why}");
+            scene.init().await;
+            assert_eq!(scene.take_over(&owner, 1, 5 * SECOND).await.err(), None);
             absent[..2].iter().for_each(|server| server.start());
             append(&scene.own(&owner, 2).await, "entry").await;
         });
@@ -663,13 +673,13 @@ fn an_entry_of_a_lost_roll_is_kept_on_a_quorum_though_members_know_the_earlier_l
 
 /// The backup is from before any log server started, and is run with three new ones.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own() {
     World::run(0, async |world| {
-        let scene = Scene::start(&world, 0).await;
+        let scene = Scene::start_without_init(&world, 0).await;
         let backup = scene.cluster.registry_store.copy();
         let first = ["log-0", "log-1", "log-2"].map(|name| scene.add_server(name, name));
         world.sleep(5 * SECOND).await;
+        scene.init().await;
         append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
         world.sleep(10 * SECOND).await;
         first.iter().for_each(|server| server.crash());

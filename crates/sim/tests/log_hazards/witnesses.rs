@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use anabranch_model::Result;
+use anabranch_ledger::{IfMissing, Log};
+use anabranch_model::{ContainerId, LogId, OwnerEpoch, Result};
 use anabranch_registry::records::{LogRecord, LogServerRecord, Salvage};
 use anabranch_registry::{
     Backend, Incarnation, Listing, Location, Marks, Registry, Revision, Swap, Versioned,
@@ -15,7 +16,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 
 use crate::rig::SECOND;
-use crate::scene::{LOG, Scene, append, contents, restart};
+use crate::scene::{LOG, Scene, append, contents, restart, with_early_backups};
 use crate::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 
 fn location(world: &World) -> Location {
@@ -67,9 +68,10 @@ fn add_server_with_own_incarnations(scene: &Scene, name: &str) -> Arc<Process> {
 fn members_are_witnesses_by_their_own_connections_unless_the_registry_restarts_after_the_owners_last_word() {
     for (restarts_before, restarts_after) in [(false, false), (true, false), (false, true)] {
         World::run(0, async |world| {
-            let scene = Scene::start(&world, 0).await;
+            let scene = Scene::start_without_init(&world, 0).await;
             let servers =
                 [0, 1, 2, 3, 4, 5].map(|it| add_server_with_own_incarnations(&scene, &format!("log-{it}")));
+            scene.init().await;
             let restart_if = async |restarts| {
                 if restarts {
                     restart(&scene.cluster.processes()[0]);
@@ -127,9 +129,9 @@ fn members_whose_clocks_stood_still_are_no_witnesses_beside_a_server_that_starte
 
 #[test]
 fn a_log_does_not_begin_again_with_new_servers_on_a_registry_that_names_those_that_it_began_on() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 3).await;
-        let backup = scene.cluster.registry_store.copy();
+    with_early_backups(0, 3, async |scene, backup, _| {
+        let world = &scene.world;
+        scene.init().await;
         append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
         world.sleep(10 * SECOND).await;
         restore(&scene, &backup, &[]);
@@ -225,9 +227,10 @@ fn the_entries_of_an_unfinished_roll_are_read_from_another_server_if_large_repli
 #[test]
 fn a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty() {
     World::run(0, async |world| {
-        let scene = Scene::start(&world, 6).await;
+        let scene = Scene { log: LogId::Container(ContainerId(0)), ..Scene::start(&world, 6).await };
         let backup = scene.cluster.registry_store.copy();
-        let log = scene.own(&scene.client("owner").await, 1).await;
+        let owner = scene.client("owner").await;
+        let log = Log::take_over(&owner, scene.log, OwnerEpoch(1), IfMissing::Create, &drop).await.unwrap();
         append(&log, "first").await;
         let (members, others) = members_and_others(&scene).await;
         members.iter().for_each(|server| server.crash());

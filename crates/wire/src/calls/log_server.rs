@@ -172,13 +172,6 @@ pub struct Identity {
     pub lineage: Lineage,
 }
 
-impl Identity {
-    /// A server's first lineage is named after its first boot. Later ones are random.
-    pub fn is_first_boot(self) -> bool {
-        self.lineage.0 == self.boot.0
-    }
-}
-
 /// Counts the marks that a server has put in the registry, through all its boots and disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MarkNumber(pub u64);
@@ -342,8 +335,6 @@ pub struct Recency {
     pub incarnations: Vec<Incarnation>,
     /// The registry's, as the server began to start.
     pub incarnations_at_boot: Vec<Incarnation>,
-    /// How many servers had made a mark there by then.
-    pub servers_at_boot: usize,
 }
 
 impl GetReplicaStatus {

@@ -79,6 +79,8 @@ pub struct Assign {
     pub version: u64,
     /// The hosts that are up, but for those that are drained, in the order of their names.
     pub hosts: Vec<Assignment>,
+    /// Only these may be given a first ledger. Clients are not told of them, and they get no orders, until they have begun.
+    pub new_containers: BTreeSet<ContainerId>,
     /// Logs use these only for want of others.
     pub sick_log_servers: BTreeSet<NodeName>,
     pub voucher_key: VoucherKey,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, LogClient, LogSettings, Node, Replicated, SpaceClass};
+use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings, Node, Replicated, SpaceClass};
 use anabranch_model::{
     ContainerId, KeyRange, LogId, Lsn, OwnerEpoch, Participant, Segment, SegmentId, ShadowId, ShadowPart,
     StreamId, TxnId,
@@ -40,7 +40,9 @@ async fn start(world: &World) -> (Arc<Cluster>, Core) {
     });
     let (client, env) = (clients.recv().await.unwrap(), world.env());
     let log =
-        Log::take_over(&client, LogId::Container(SEGMENT.container), OwnerEpoch(1), &drop).await.unwrap();
+        Log::take_over(&client, LogId::Container(SEGMENT.container), OwnerEpoch(1), IfMissing::Create, &drop)
+            .await
+            .unwrap();
     let machine = Replicated::recover(log, &drop).await.unwrap();
     (
         cluster,

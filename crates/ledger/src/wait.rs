@@ -1,0 +1,65 @@
+//! What a takeover is waiting for. Its owner decides by the variant, and shows an operator the text.
+
+use std::fmt;
+
+use anabranch_model::{Error, NodeName};
+use anabranch_registry::first_start::AWAITING_INIT;
+use anabranch_registry::records::LostDisk;
+
+/// Its text reads well after "waiting for".
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// The open ledger's members cannot show where it ends. This says how each of them stands.
+    Proof(String),
+    /// The log may have gone on with these servers, in a time that the registry has lost.
+    Witness(Vec<NodeName>),
+    /// The entries that may lack a quorum cannot be read.
+    UnreadableTail(Error),
+    /// Too few servers took copies of those entries.
+    TailCopies,
+    /// Too few servers answer for the next ledger.
+    Servers { needed: usize, answered: usize },
+    /// The registry has gone back to before the cluster was created.
+    Init,
+    /// Earlier entries cannot be read.
+    Unreadable(Error),
+    /// In a read-only cluster, the log is being rebuilt from its servers, and this is lacking.
+    Salvage(String),
+}
+
+impl Wait {
+    /// Whether the takeover would wait as long on any node that reaches the same members.
+    ///
+    /// That is not so for a witness, which any log server may be, nor for a read, whose fault may be in the way to this node.
+    pub fn is_for_proof(&self) -> bool {
+        matches!(self, Self::Proof(_))
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let details = match self {
+            Self::Proof(members) => members.clone(),
+            Self::Witness(silent) => format!(
+                "its servers have restarted or been out of touch, and it may have gone on with {}, which have not answered",
+                Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ")
+            ),
+            Self::UnreadableTail(error) => format!("its last entries cannot be read ({error})"),
+            Self::TailCopies => {
+                return f.write_str("a quorum for the log's last entries: too few log servers took copies");
+            }
+            Self::Servers { needed, answered } => {
+                return write!(f, "log servers on {needed} machines; {answered} have answered");
+            }
+            Self::Init => return write!(f, "an operator: {AWAITING_INIT}"),
+            Self::Unreadable(error) => return error.fmt(f),
+            Self::Salvage(lacking) => return f.write_str(lacking),
+        };
+        write!(
+            f,
+            "proof of where the log ends: {details}. Bring each log server back with its disk, or run `{}` for one that \
+             is gone for good",
+            LostDisk::COMMAND
+        )
+    }
+}

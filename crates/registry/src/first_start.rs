@@ -1,0 +1,183 @@
+//! What nodes do until `anabranch init` has created their cluster.
+//!
+//! An empty registry and an old backup look alike, so no node ever creates a cluster. It waits, and answers the *roll
+//! calls* by which `init` finds out who is there. Those go through the registry, so `init` needs to reach nothing else.
+//!
+//! The cluster's id and the controller's first ledger are one record. So every backup that has the id has a ledger, whose
+//! takeover needs witnesses, and any earlier backup starts nothing.
+
+use anabranch_model::formats::STORED;
+use anabranch_model::{BootId, ClusterId, LogId, NodeName, OwnerEpoch, Result};
+use anabranch_platform::HealthReport;
+use serde::{Deserialize, Serialize};
+
+use crate::records::{Cluster, Founding, LogRecord, LogServerRecord, Owner};
+use crate::tuning::REQUEST_TIMEOUT;
+use crate::{Record, Registry, Swap, Watched};
+
+/// `init` makes one after another, so that it counts only nodes that have answered lately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// The id that the cluster will have.
+    pub cluster: ClusterId,
+    pub round: u64,
+}
+
+impl RollCall {
+    pub const KEY: &str = "roll-call";
+}
+
+impl Record for RollCall {
+    const FOLDER: &str = "init/";
+    type Key = str;
+}
+
+/// A node that waits for `init`, with its last answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Waiting<Answer>(pub Option<(RollCall, Answer)>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogServerAnswer {
+    /// Its disk and its mark have this identity, so a ledger can be bound to it.
+    Unused(LogServerRecord),
+    BelongsTo(ClusterId),
+}
+
+impl Record for Waiting<LogServerAnswer> {
+    const FOLDER: &str = "waiting-log-servers/";
+    type Key = NodeName;
+}
+
+/// What a host has found in long-term storage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostAnswer {
+    Unused,
+    /// With that cluster's folder.
+    HoldsCluster(String),
+    CannotList(String),
+}
+
+impl Record for Waiting<HostAnswer> {
+    const FOLDER: &str = "waiting-hosts/";
+    type Key = NodeName;
+}
+
+/// What a waiting node says in its log and at `/readyz`.
+pub const AWAITING_INIT: &str = "the registry holds no cluster. If the cluster is new, run `anabranch init` once. If it \
+                                 has run before, do not: check --registry, or restore the registry";
+
+impl Registry {
+    /// The cluster's id. Waits for the registry, and for `anabranch init`, for as long as it takes.
+    pub async fn cluster(&self) -> Result<ClusterId> {
+        let mut record = None;
+        loop {
+            if let Some(cluster) = self.find_cluster().await? {
+                return Ok(cluster);
+            }
+            record
+                .get_or_insert_with(|| self.follow_one::<Cluster>(Cluster::KEY))
+                .next_or_outage(REQUEST_TIMEOUT)
+                .await;
+        }
+    }
+
+    /// Gives `None` before `anabranch init`. Waits for the registry for as long as it takes.
+    ///
+    /// Every node asks this first, so it fails if the cluster's data is in any format that this build cannot read.
+    pub async fn find_cluster(&self) -> Result<Option<ClusterId>> {
+        let (cluster, log) = futures::join!(
+            self.get_patiently::<Cluster>(Cluster::KEY),
+            self.get_patiently::<LogRecord>(&LogId::Controller)
+        );
+        let Some(Cluster { id, founding, versions }) = cluster?.map(|it| it.value) else { return Ok(None) };
+        crate::upgrade::require_current(versions)?;
+        // `init` makes only one write, so whoever comes next puts the first ledger where ledgers are looked for.
+        if let (Some(founding), None) = (founding, log?) {
+            self.swap(&LogId::Controller, None, &founding.into_log_record()).await?;
+        }
+        Ok(Some(id))
+    }
+
+    /// Creates the cluster in one write, unless there is one. Gives the id of the one that there then is.
+    ///
+    /// Without a `founding` no controller can ever lead, which suits only a log server that is tried by itself.
+    pub async fn create_cluster(&self, id: ClusterId, founding: Option<Founding>) -> Result<ClusterId> {
+        let cluster = Cluster { id, founding, versions: STORED.map(|format| format.version) };
+        Ok(match self.swap(Cluster::KEY, None, &cluster).await? {
+            Swap::Conflict(Some(existing)) => existing.value.id,
+            Swap::Written(_) | Swap::Conflict(None) => id,
+        })
+    }
+
+    /// The log servers that `init` named, and that have yet to register. They belong to the cluster all the same.
+    pub async fn unregistered_founders(&self) -> Result<Vec<LogServerRecord>> {
+        let (cluster, registered) = futures::try_join!(
+            self.get_patiently::<Cluster>(Cluster::KEY),
+            self.ever_registered::<LogServerRecord>()
+        )?;
+        let founders = cluster.and_then(|it| it.value.founding).into_iter().flat_map(|it| it.servers);
+        Ok(founders.filter(|it| !registered.contains(&it.name)).collect())
+    }
+
+    /// Says why the node waits, in its log and at `/readyz`.
+    pub fn report_no_cluster(&self, obstacle: String) {
+        tracing::warn!("waiting: {obstacle}");
+        self.env.count("waited_for_init");
+        let report = move || HealthReport { obstacles: vec![obstacle.clone()], ..Default::default() };
+        self.env.metrics().examine_with(move || Some(report()));
+    }
+
+    /// Gives the cluster once there is one, or `None` as soon as `init` calls the roll.
+    pub async fn await_cluster_or_roll_call(&self) -> Result<Option<ClusterId>> {
+        let mut calls = self.follow_one::<RollCall>(RollCall::KEY);
+        tokio::select! {
+            biased;
+            cluster = self.cluster() => cluster.map(Some),
+            _ = next_roll_call(&mut calls, None) => Ok(None),
+        }
+    }
+
+    /// Answers each roll call, and returns once there is a cluster.
+    pub async fn answer_roll_calls<Answer, F>(
+        &self,
+        name: &NodeName,
+        answer: impl Fn() -> F,
+    ) -> Result<ClusterId>
+    where
+        F: Future<Output = Answer>,
+        Waiting<Answer>: Record<Key = NodeName>,
+    {
+        let keep_answering = async {
+            let (mut calls, mut last) = (self.follow_one::<RollCall>(RollCall::KEY), None);
+            loop {
+                let call = *last.insert(next_roll_call(&mut calls, last).await);
+                if let Err(error) = self.put(name, &Waiting(Some((call, answer().await)))).await {
+                    return error;
+                }
+            }
+        };
+        // An answer may take any time, and `init` need not have waited for it.
+        tokio::select! {
+            biased;
+            cluster = self.cluster() => cluster,
+            error = keep_answering => Err(error),
+        }
+    }
+}
+
+async fn next_roll_call(calls: &mut Watched<RollCall>, last: Option<RollCall>) -> RollCall {
+    loop {
+        if let Some(call) = calls.next().await.only().map(|it| it.value).filter(|it| Some(*it) != last) {
+            return call;
+        }
+    }
+}
+
+impl Founding {
+    fn into_log_record(self) -> LogRecord {
+        let (node, address) = ("init".parse().expect("it is valid"), "init:0".parse().expect("it is valid"));
+        let no_one = Owner { epoch: OwnerEpoch(0), claim: BootId(0), node, address, boot: BootId(0) };
+        LogRecord { ledgers: vec![self.first_ledger], ..LogRecord::new(no_one) }
+    }
+}
