@@ -5,12 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, Preload, Replicated, Stopped, is_wait_for_proof};
+use anabranch_ledger::{IfMissing, Log, Preload, Replicated, Stopped, Wait};
 use anabranch_model::{Address, BootId, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::health::Reach;
@@ -22,7 +21,7 @@ use super::successor::{Readiness, Successor};
 use super::takeover_buffer::TakeoverBuffer;
 use crate::container::Container;
 use crate::server::Host;
-use crate::tuning::TIMER_GRAIN;
+use crate::tuning::{BLOCKED_TAKEOVER_AWAITED_FOR, TIMER_GRAIN};
 
 #[derive(Default)]
 pub(crate) struct ContainerSlots {
@@ -53,6 +52,7 @@ struct ContainerSlot {
     tenant: Tenant,
     takeover_buffer: TakeoverBuffer,
     is_out_of_reach: bool,
+    awaits_proof: bool,
     /// As it was last measured, which is only while the takeover waits for proof.
     reach: Option<Reach>,
     _task: Task,
@@ -73,8 +73,8 @@ impl ContainerSlot {
         container.silent_holders.lock().iter().map(|&holder| (container.id, holder)).collect()
     }
 
-    fn awaits_proof(&self) -> bool {
-        matches!(&self.tenant, Tenant::Absent(Phase::TakingOver(Some(what))) if is_wait_for_proof(what))
+    fn is_blocked(&self) -> bool {
+        self.is_out_of_reach || matches!(self.tenant, Tenant::Absent(Phase::TakingOver(Some(_))))
     }
 }
 
@@ -167,6 +167,7 @@ impl Host {
         let is_assigned = |id| assign.hosts.iter().flat_map(|host| &host.containers).any(|it| it.0 == id);
         slots.own.retain(|&id, slot| own.get(&id) == Some(&slot.epoch) || !is_assigned(id));
         self.context.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
+        self.probes.gauge.set_containers(own.len());
         self.logs.avoid(assign.sick_log_servers.clone());
         self.probes.follow_ring(&self.name, &assign.hosts);
         let is_wanted = is_sick || !assign.sick_log_servers.is_empty();
@@ -176,13 +177,19 @@ impl Host {
         }
         for (id, epoch) in own {
             let successor = slots.successors.remove(&id);
+            let if_missing = if assign.new_containers.contains(&id) {
+                IfMissing::Create
+            } else {
+                IfMissing::RegistryIsStale
+            };
             slots.own.entry(id).or_insert_with(|| ContainerSlot {
                 epoch,
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
                 takeover_buffer: TakeoverBuffer::default(),
                 is_out_of_reach: false,
+                awaits_proof: false,
                 reach: None,
-                _task: self.env.spawn(self.clone().hold(id, epoch, successor)),
+                _task: self.env.spawn(self.clone().hold(id, epoch, if_missing, successor)),
             });
         }
         slots.successors.retain(|id, _| successor_for.contains(id));
@@ -196,13 +203,16 @@ impl Host {
             self.probes.probe_storage_now();
         }
         (slots.routes, slots.is_listed) = (routes, is_listed);
-        let is_down = |former: &Address| assign.hosts.iter().all(|host| host.address != *former);
+        let up = BTreeSet::from_iter(assign.hosts.iter().map(|host| &host.address));
+        let listed =
+            BTreeSet::from_iter(assign.hosts.iter().filter(|it| it.is_listed()).map(|it| &it.address));
+        let is_down = |former: &Address| !up.contains(former);
         for former in slots.assigned.hosts.iter().filter(|it| it.host != self.name && is_down(&it.address)) {
             self.take_for_silent(&former.address);
         }
         assign.hosts.iter().for_each(|host| self.note_host_up(&host.address));
         for former in slots.assigned.hosts.iter().filter(|host| host.is_listed()) {
-            if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
+            if !listed.contains(&former.address) {
                 self.relay.abandon(&former.address);
             }
         }
@@ -210,27 +220,32 @@ impl Host {
         self.context.report_due.notify_waiters();
     }
 
-    async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch, successor: Option<Successor>) {
+    async fn hold(
+        self: Arc<Self>,
+        id: ContainerId,
+        epoch: OwnerEpoch,
+        if_missing: IfMissing,
+        successor: Option<Successor>,
+    ) {
         let began = self.env.now();
-        let waiting = |what| self.set_tenant(id, epoch, Tenant::Absent(Phase::TakingOver(Some(what))));
+        let waiting = |what: Wait| {
+            // It can go out with the next regular report.
+            if let Some(slot) = self.slots.lock().at_epoch(id, epoch) {
+                slot.tenant = Tenant::Absent(Phase::TakingOver(Some(what.to_string())));
+                slot.awaits_proof = what.is_for_proof();
+            }
+        };
         let take_over = async {
             let preload = match successor {
                 Some(successor) => successor.stop().await,
                 None => Preload::default(),
             };
-            let log = Log::take_over(&self.logs, LogId::Container(id), epoch, &waiting).await?;
+            let log = Log::take_over(&self.logs, LogId::Container(id), epoch, if_missing, &waiting).await?;
             let fenced_in = self.env.now() - began;
             Ok((Replicated::recover_from(preload, log, &waiting).await?, fenced_in))
         };
-        let mut take_over = pin!(take_over);
         let watchdog = self.env.spawn(self.clone().check_reach(id, epoch));
-        let taken = match self.env.timeout(self.settings.rpc_timeout, &mut take_over).await {
-            Some(taken) => taken,
-            None => {
-                self.empty_takeover_buffer(id, epoch);
-                take_over.await
-            }
-        };
+        let taken = take_over.await;
         drop(watchdog);
         self.set_reach(id, epoch, true);
         let stopped = match taken {
@@ -270,13 +285,28 @@ impl Host {
             biased;
             never = self.logs.watch_reach(LogId::Container(id), |it| self.set_reach(id, epoch, it)) => never,
             never = self.measure_reach(id, epoch) => never,
+            never = self.close_buffer_if_blocked(id, epoch) => never,
         }
+    }
+
+    /// Under pressure it is the clients that hold the takeover up, and turning them away would only bring them back.
+    async fn close_buffer_if_blocked(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
+        let mut advanced = self.env.now();
+        while self.env.now() < advanced + BLOCKED_TAKEOVER_AWAITED_FOR {
+            self.env.sleep(self.settings.rpc_timeout).await;
+            let is_blocked = self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.is_blocked());
+            if !is_blocked || self.probes.gauge.pressure().is_some() {
+                advanced = self.env.now();
+            }
+        }
+        self.empty_takeover_buffer(id, epoch);
+        std::future::pending().await
     }
 
     async fn measure_reach(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
         loop {
             self.env.sleep(self.settings.rpc_timeout).await;
-            if self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof()) {
+            if self.slots.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof) {
                 let reach = self.logs.reach(LogId::Container(id)).await;
                 self.slots.lock().at_epoch(id, epoch).into_iter().for_each(|it| it.reach = Some(reach));
             }
@@ -297,7 +327,7 @@ impl Host {
             if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
                 self.context.report_due.notify_waiters();
             }
-            slot.tenant = tenant;
+            (slot.tenant, slot.awaits_proof) = (tenant, false);
         }
     }
 
@@ -341,7 +371,7 @@ impl Host {
         let out_of_reach =
             slots.own.iter().filter(|(_, it)| it.is_out_of_reach || it.cannot_roll()).map(|(id, _)| *id);
         let successors_reach = slots.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
-        let awaiting_proof = slots.own.iter().filter(|(_, it)| it.awaits_proof());
+        let awaiting_proof = slots.own.iter().filter(|(_, it)| it.awaits_proof);
         let own_reach = awaiting_proof.filter_map(|(&id, it)| Some((id, it.reach?)));
         HostReport {
             host: self.name.clone(),
