@@ -107,7 +107,15 @@ fn an_answer_is_accepted_once_and_only_unchanged_even_if_the_ticket_has_been_ren
 fn the_answer_to_a_probe_is_no_larger_than_the_probe_even_in_an_old_cluster() {
     let (id, cluster, routes_version) = (DatagramId(0), ClusterId(u64::MAX), 1 << 32);
     let written = Written { outcomes: Vec::new(), stamp: Timestamp(1 << 55), later_stamps: Vec::new() };
-    let answer = Answer { id, cluster, held_ms: 100, routes_version, route_changes: None, written };
+    let answer = Answer {
+        id,
+        cluster,
+        held_ms: 100,
+        refusing_for_ms: 0,
+        routes_version,
+        route_changes: None,
+        written,
+    };
     let [probe, answer] = [Datagram::Probe(id), Datagram::Answer(answer)].map(|it| it.encode(&[]).unwrap());
     let (nonces, buffer) =
         (AnswerNonces::starting_at(0, 0), &mut vec![0; probe.len() + REQUEST_OVERHEAD_BYTES]);
