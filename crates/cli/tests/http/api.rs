@@ -98,7 +98,7 @@ fn a_repeat_is_not_counted_as_stored_because_its_own_answer_was_lost() {
 }
 
 #[test]
-fn a_number_at_or_below_one_that_is_saved_is_skipped_whatever_its_key_and_its_host() {
+fn a_number_that_is_saved_is_skipped_whatever_its_key_and_its_host() {
     let site = site();
     let hosts = [0, 1, 2].map(|host| Api::at(&site, host));
     hosts[0].succeeds("POST", r#"{"name": "s", "segments": 16}"#);
@@ -108,7 +108,8 @@ fn a_number_at_or_below_one_that_is_saved_is_skipped_whatever_its_key_and_its_ho
         hosts[host % 3].succeeds(&format!("POST /s/events?key={key}&{till}&sequence={number}"), "")["stored"]
             == 1
     };
-    assert_eq!([5, 5, 5, 4, 1].map(|number| stored(0, number)), [true, false, false, false, false]);
+    assert_eq!([5, 5, 5, 4, 1].map(|number| stored(0, number)), [true, false, false, true, true]);
+    assert_eq!([5, 4, 1].map(|number| stored(1, number)), [false; 3]);
     // Each host has the writer open from before the number was used.
     for number in 6..20 {
         assert_eq!([number + 1, number + 2].map(|host| stored(host, number)), [true, false]);

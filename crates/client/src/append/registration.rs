@@ -199,12 +199,8 @@ impl Named {
         }
     }
 
-    /// The highest number that any opening has flushed.
-    pub async fn highest_flushed(&self) -> Result<Sequence> {
-        let found = self.name.query(|| self.name.registration(self.name.primary)).await?;
-        (found.generation == Some(self.generation))
-            .then(|| found.used.acknowledged())
-            .ok_or(Error::WriterForgotten)
+    pub async fn require_current(&self) -> Result<()> {
+        self.name.query(|| self.name.require_current(self.generation)).await
     }
 
     /// What it has stored in these segments. That is final unless the segment is `current`.

@@ -31,7 +31,6 @@ pub struct Stored {
     /// The containers that have left out old numbers, each with the highest of those.
     evicted: Vec<(Place, Sequence)>,
     pub highest: Option<Sequence>,
-    pub highest_flushed: Sequence,
     /// The number of the highest term, if an opening needs one of its own to store anything.
     pub term_to_outbid: Option<u64>,
     pub next_counters: BTreeMap<ContainerId, u64>,
@@ -59,7 +58,6 @@ impl Stored {
             long_series,
             evicted: evicted.filter(|(_, through)| *through > Sequence(0)).collect(),
             highest,
-            highest_flushed: all().map(|it| it.used.acknowledged()).max().unwrap_or_default(),
             term_to_outbid,
             next_counters: registrations
                 .iter()

@@ -50,13 +50,10 @@ impl NamedWriter {
         Ok(Self { writer, named, highest_stored, recorded: Sequence(0) })
     }
 
-    /// Asks the store for the highest number that any process has flushed under this name, and from now on skips every
-    /// event up to it. This is for callers who never go on to a higher number before all lower ones are saved.
-    pub async fn skip_through_highest_flushed(&mut self) -> Result<()> {
-        // With one segment, an append below what another process has saved since is fenced, and this one then finds out.
-        let highest = if self.is_undivided() { Sequence(0) } else { self.named.highest_flushed().await? };
-        self.writer.outlet.append_sender.change(|writers, _| writers.skip_through(highest));
-        Ok(())
+    /// For a gateway, which keeps writers open between requests: fails if the name has been forgotten since. In a stream
+    /// of one segment it asks nothing, since any append goes to the very container that keeps the name.
+    pub async fn require_not_forgotten(&self) -> Result<()> {
+        if self.is_undivided() { Ok(()) } else { self.named.require_current().await }
     }
 
     /// The highest number that was stored under this name when the writer was opened. After a crash, lower numbers with

@@ -57,15 +57,10 @@ pub struct WriterSegments {
     pub term: u64,
     /// While it needs another: the number of the highest that it has heard of.
     pub outbid: Option<u64>,
-    /// For one that skips every event up to the highest number flushed: that number.
-    pub skip_through: Option<Sequence>,
 }
 
 impl WriterSegments {
     fn judge(&self, pending: &Pending) -> Number {
-        if Some(pending.sequence) <= self.skip_through {
-            return Number::Used;
-        }
         match (self.layout.named.judge(pending.sequence), &pending.looked_up) {
             (Number::Old, Some((Number::Used, _))) => Number::Used,
             (Number::Old, Some((number, searched))) if searched.term == self.term => *number,

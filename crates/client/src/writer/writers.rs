@@ -57,7 +57,7 @@ impl Writers {
         let tally = opening.map(|id| Tally::new(id, layout.named.next_counters.clone()));
         let (outbid, (sealed, passes, numbers)) = (layout.named.term_to_outbid, Default::default());
         let writer_segments =
-            WriterSegments { layout, sealed, passes, tally, numbers, term: 0, outbid, skip_through: None };
+            WriterSegments { layout, sealed, passes, tally, numbers, term: 0, outbid };
         Self {
             queues: FxHashMap::default(),
             writer_segments,
@@ -96,12 +96,6 @@ impl Writers {
         if self.lingering_bytes >= MAX_APPEND_BYTES {
             self.send_windows.hurry(now);
         }
-    }
-
-    /// Has a named writer skip every event up to this one that it has not yet sent, and any that it later finds flushed.
-    pub fn skip_through(&mut self, sequence: Sequence) {
-        let sequence = sequence.max(self.writer_segments.layout.named.highest_flushed);
-        self.writer_segments.skip_through = self.writer_segments.skip_through.max(Some(sequence));
     }
 
     pub fn used_numbers_bytes(&self) -> usize {
@@ -268,8 +262,6 @@ impl Appender for Writers {
     fn adopt(&mut self, now: Instant, layout: Layout) {
         let writer_segments = &mut self.writer_segments;
         writer_segments.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
-        writer_segments.skip_through =
-            writer_segments.skip_through.map(|known| known.max(layout.named.highest_flushed));
         if writer_segments.term > 0 {
             // No one else has stored anything since the term began, or else an append will be told so.
             writer_segments.layout.map = layout.map;
@@ -289,8 +281,6 @@ impl Appender for Writers {
     fn begin_term(&mut self, now: Instant, term: Term, stored: Stored) {
         let writer_segments = &mut self.writer_segments;
         writer_segments.tally.iter_mut().for_each(|tally| tally.note_term(&stored.counters));
-        writer_segments.skip_through =
-            writer_segments.skip_through.map(|known| known.max(stored.highest_flushed));
         (writer_segments.term, writer_segments.outbid, writer_segments.layout.named) =
             (term.number, None, stored);
         self.place_all_waiting(now);

@@ -139,8 +139,6 @@ impl Batch {
         let skipped = if let Some((name, generation)) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
             let mut writer = target.take_writer(stream, name, generation.within(stream)?, first).await?;
-            // Earlier requests may have gone through other hosts, and with other keys.
-            writer.skip_through_highest_flushed().await.map_err(Failure::harmless)?;
             let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);

@@ -154,7 +154,9 @@ impl Target {
         let id = WriterId::Named(WriterName::of(name), generation);
         let idle = self.caller.writers.lock().pop(&(stream.id(), id));
         match idle {
-            Some((writer, last)) if last < first => Ok(writer),
+            Some((writer, last)) if last < first => {
+                writer.require_not_forgotten().await.map(|()| writer).map_err(Failure::harmless)
+            }
             _ => stream.resume_writer(name, generation).await.map_err(Failure::harmless),
         }
     }

@@ -320,7 +320,6 @@ fn a_name_whose_openings_each_make_one_append_stays_small_in_a_divided_stream() 
         }
         assert!(world.count("numbers_paged_out") > 10, "all its numbers are kept in memory");
         let mut writer = rig.stream.named_writer("till").await.unwrap();
-        writer.skip_through_highest_flushed().await.unwrap();
         writer.write(Sequence(1), "key", "").await.unwrap();
         writer.flush().await.unwrap();
         assert_eq!(writer.counts().stored, 1, "numbers that were never flushed count as flushed");
