@@ -98,6 +98,9 @@ pub enum Error {
          it times out; do its work again"
     )]
     GivenUp { txn: TxnId, reason: AbortReason },
+    /// What was asked for exists, but its bytes are missing or archived until an operator restores them.
+    #[error("unreadable data: {0}")]
+    Unreadable(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -147,6 +150,7 @@ impl Error {
             Self::Invalid(_)
             | Self::Malformed(_)
             | Self::Damaged(_)
+            | Self::Unreadable(_)
             | Self::TooLarge { .. }
             | Self::WrongVersion { .. }
             | Self::WrongCluster { .. }

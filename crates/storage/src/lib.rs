@@ -2,13 +2,13 @@
 //!
 //! A [`Location`] names one of three kinds of [`LongTerm`]: a directory, S3, or the [`file_store`].
 
-mod bucket;
+mod directory;
 pub mod file_store;
 mod location;
 mod long_term;
 mod open_folder;
 mod partial_files;
-mod put_timeouts;
+mod s3;
 
 pub use anabranch_wire::calls::file_store::VolumeId;
 pub use location::Location;

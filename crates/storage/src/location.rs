@@ -8,7 +8,8 @@ use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 
 use crate::LongTerm;
-use crate::bucket::Bucket;
+use crate::directory::Directory;
+use crate::s3::Bucket;
 use crate::file_store::FileStore;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,8 +26,8 @@ impl Location {
     /// Nothing is dialled until the storage is used.
     pub fn connect(&self, env: &Env) -> Result<Arc<dyn LongTerm>> {
         Ok(match self {
-            Self::Directory(path) => Arc::new(Bucket::directory(path)?),
-            Self::S3 { bucket, prefix } => Arc::new(Bucket::s3(env, bucket, prefix)?),
+            Self::Directory(path) => Arc::new(Directory::open(path)?),
+            Self::S3 { bucket, prefix } => Arc::new(Bucket::open(env, bucket, prefix)?),
             Self::FileStore(instances) => Arc::new(FileStore::new(env, instances)),
         })
     }

@@ -1,6 +1,7 @@
 //! What a host may ask of long-term storage.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::ops::Range;
 
 use anabranch_model::{Checksum, Error, Result};
@@ -42,12 +43,18 @@ pub trait LongTerm: Send + Sync + 'static {
         parts: Vec<Bytes>,
         checksums: &[Checksum],
     ) -> Result<()> {
-        self.get(witness, 0..1).await?;
+        self.require(witness).await?;
         self.put_with_checksums(name, parts, checksums).await
     }
 
-    /// A range past the object's end is cut short. A missing object is `Error::NotFound`.
+    /// A range past the object's end is cut short. A missing object is `Error::NotFound`, and one that the
+    /// storage has archived is `Error::Unreadable`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// Succeeds if the object exists, even if it cannot be read. A missing object is `Error::NotFound`.
+    async fn require(&self, name: &str) -> Result<()> {
+        self.get(name, 0..1).await.map(drop)
+    }
 
     /// Every object whose name starts with `prefix`, or else an error. It includes what a killed process left
     /// half-written, if that takes room.
@@ -63,7 +70,7 @@ pub trait LongTerm: Send + Sync + 'static {
     ///
     /// This is what shows whether objects are whole, so what is half-written is named but adds nothing to a size.
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
-        self.get(witness, 0..1).await?;
+        self.require(witness).await?;
         self.list_place(self.place_of(witness), prefix).await
     }
 
@@ -103,3 +110,25 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
 pub(crate) fn missing(name: &str) -> Error {
     Error::NotFound(format!("the long-term object {name}"))
 }
+
+pub(crate) fn unavailable(error: impl Display) -> Error {
+    Error::Unavailable(format!("long-term storage failed ({error})"))
+}
+
+pub(crate) fn interrupted(error: impl Display) -> Error {
+    Error::Interrupted(format!("long-term storage failed ({error})"))
+}
+
+/// Only whole folders can be listed.
+pub(crate) fn folder_of(prefix: &str) -> Option<&str> {
+    prefix.rsplit_once('/').map(|(folder, _)| folder)
+}
+
+pub(crate) fn sizes(files: impl IntoIterator<Item = (String, u64)>, prefix: &str) -> Listing {
+    let mut listing = Listing::new();
+    for (name, bytes) in files.into_iter().filter(|(name, _)| name.starts_with(prefix)) {
+        *listing.entry(name).or_default() += bytes;
+    }
+    listing
+}
+

@@ -114,12 +114,13 @@ fn state(report: &ContainerReport) -> String {
     };
     let tiering = report.tiering_error.as_ref().map(|error| format!(", CANNOT TIER: {error}"));
     let deleting = report.collection_error.as_ref().map(|error| format!(", CANNOT DELETE: {error}"));
+    let reading = report.read_error.as_ref().map(|error| format!(", CANNOT READ: {error}"));
     let missing = match &report.object_check {
         ObjectCheck::Missing(what) => format!(", OBJECTS MISSING: {what}"),
         ObjectCheck::Failing(why) => format!(", OBJECTS NOT CHECKED: {why}"),
         ObjectCheck::UnderWay | ObjectCheck::NoneKnownMissing => String::new(),
     };
-    phase + &missing + &tiering.unwrap_or_default() + &deleting.unwrap_or_default()
+    phase + &missing + &tiering.unwrap_or_default() + &deleting.unwrap_or_default() + &reading.unwrap_or_default()
 }
 
 fn log_servers(status: &Status) -> String {

@@ -114,6 +114,7 @@ pub(crate) struct Container {
     tiering_error: Mutex<Option<String>>,
     /// Of the latest round of collection.
     collection_error: Mutex<Option<String>>,
+    read_failures: read::failures::ReadFailures,
     object_check: Mutex<ObjectCheck>,
     /// Whether long-term storage has shown that it has the container's objects.
     may_put: watch::Sender<bool>,
@@ -173,6 +174,7 @@ impl Container {
             inventory: Mutex::default(),
             tiering_error: Mutex::default(),
             collection_error: Mutex::default(),
+            read_failures: Default::default(),
             object_check: Mutex::new(object_check),
             may_put: watch::Sender::new(false),
             verdict: watch::Sender::new(None),
@@ -329,6 +331,7 @@ impl Container {
             stored_bytes,
             tiering_error: self.tiering_error.lock().clone(),
             collection_error: self.collection_error.lock().clone(),
+            read_error: self.read_failures.reason(self.env.now()),
             object_check: self.object_check.lock().clone(),
             unreadable,
         }

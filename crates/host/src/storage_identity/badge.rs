@@ -144,9 +144,9 @@ impl Badged {
     /// With neither, it is `Error::NotFound`.
     async fn badge_in(&self, place: usize) -> Result<Badge> {
         let latest = self.latest();
-        let missing = match self.storage.get(&self.object_of(latest, place), 0..1).await {
+        let missing = match self.storage.require(&self.object_of(latest, place)).await {
             Err(missing @ Error::NotFound(_)) => missing,
-            read => return read.map(|_| latest),
+            found => return found.map(|()| latest),
         };
         let names = self.storage.list_place(place, &self.full_name(BADGES)).await?.into_keys();
         let own = names.filter_map(|name| self.parse(&name).filter(|it| self.object_of(*it, place) == name));
@@ -179,6 +179,22 @@ impl Badged {
             if !self.find_another(place, &mut badge).await? {
                 return Err(self.unavailable_if_missing(missing));
             }
+        }
+    }
+
+    /// Believes that the object is missing only if it is so beside the badge.
+    async fn look_up<T, F: Future<Output = Result<T>>>(&self, name: &str, ask: impl Fn() -> F) -> Result<T> {
+        let place = self.storage.place_of(name);
+        self.require_found(place)?;
+        match ask().await {
+            Err(missing @ Error::NotFound(_)) => {
+                if self.list_beside_badge(place, name).await?.get(name).is_none_or(|bytes| *bytes == 0) {
+                    return Err(missing);
+                }
+                // The storage has come back only just now, and may have gone again.
+                ask().await.map_err(|error| self.unavailable_if_missing(error))
+            }
+            answer => answer,
         }
     }
 
@@ -313,18 +329,12 @@ impl LongTerm for Badged {
     /// What is found needs no badge, since every block's checksum covers its object's name.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let name = &self.full_name(name);
-        let place = self.storage.place_of(name);
-        self.require_found(place)?;
-        match self.storage.get(name, range.clone()).await {
-            Err(missing @ Error::NotFound(_)) => {
-                if self.list_beside_badge(place, name).await?.get(name).is_none_or(|bytes| *bytes == 0) {
-                    return Err(missing);
-                }
-                // The storage has come back only just now, and may have gone again.
-                self.storage.get(name, range).await.map_err(|error| self.unavailable_if_missing(error))
-            }
-            read => read,
-        }
+        self.look_up(name, || self.storage.get(name, range.clone())).await
+    }
+
+    async fn require(&self, name: &str) -> Result<()> {
+        let name = &self.full_name(name);
+        self.look_up(name, || self.storage.require(name)).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {

@@ -161,6 +161,8 @@ pub struct ContainerReport {
     pub tiering_error: Option<String>,
     /// Why objects that nothing needs are not being deleted.
     pub collection_error: Option<String>,
+    /// Why a read from long-term storage has lately failed.
+    pub read_error: Option<String>,
     pub object_check: ObjectCheck,
     /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
     pub unreadable: Vec<UnreadablePiece>,

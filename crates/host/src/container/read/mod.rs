@@ -3,6 +3,7 @@
 //! The bytes are located under the lock and fetched outside it. If they have moved meanwhile, and the old place is
 //! gone, they are located again.
 
+pub(super) mod failures;
 pub mod cache;
 pub mod fetch;
 pub mod reader_lines;
@@ -114,7 +115,11 @@ impl Container {
                 if error.is_refusal() {
                     self.durably(SpaceClass::Control, |_| Ok(())).await?;
                 }
-                return Err(error);
+                // The segment or shadow has just been located, and `NotFound` would say that it is gone.
+                return Err(match error {
+                    Error::NotFound(what) => Error::Unreadable(format!("{what} is missing; restore it")),
+                    error => error,
+                });
             }
             self.env.count("read_located_again");
             located = moved;
@@ -285,7 +290,9 @@ impl Container {
         if let Err(Error::NotFound(_)) = block {
             self.note_missing(vec![(stream, object)]);
         }
-        name.open(index, &block?).inspect_err(|error| tracing::error!(%error))
+        let block = block.and_then(|block| name.open(index, &block));
+        self.read_failures.record((stream, object, index), block.as_ref().err(), self.env.now());
+        block
     }
 
     pub(super) fn object_name(

@@ -112,7 +112,7 @@ async fn confirm_late_puts(container: &Container, listed: &BTreeSet<ObjectId>) -
     late.retain(|object, began| listed.contains(object) && now - *began >= SWAP_GRACE && is_wanted(object.0));
     let look = async |(stream, number): ObjectId| {
         let name = ObjectName { container: container.id, stream, number, maker: container.epoch };
-        container.storage.get(&name.to_string(), 0..1).await.map(drop)
+        container.storage.require(&name.to_string()).await
     };
     let looks = Vec::from_iter(late.keys().copied().map(look));
     futures::stream::iter(looks).buffered(BLOCK_FETCHES).try_collect::<()>().await?;

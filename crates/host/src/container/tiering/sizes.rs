@@ -35,6 +35,10 @@ async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectN
         }
         let ends =
             try_join(read_start(storage, &part[0]), read_start(storage, &part[part.len() - 1])).await?;
+        // Storage archives objects by age, so those in between could not be read either.
+        if matches!(ends, (Start::Unreadable, Start::Unreadable)) {
+            continue;
+        }
         let listed_bytes: u64 = part.iter().map(|(_, bytes)| bytes).sum();
         if !matches!(ends, (Start::Header(first), Start::Header(last)) if first.bytes_before + listed_bytes == last.end())
         {
@@ -51,6 +55,8 @@ enum Start {
     Lacking,
     /// It is damaged, or an operator has put it in the place of a lost one. Readers get an error.
     Other,
+    /// It is archived.
+    Unreadable,
 }
 
 impl Start {
@@ -58,7 +64,7 @@ impl Start {
         match self {
             Self::Header(header) => listed_bytes < header.object_bytes,
             Self::Lacking => true,
-            Self::Other => false,
+            Self::Other | Self::Unreadable => false,
         }
     }
 }
@@ -67,6 +73,7 @@ async fn read_start(storage: &dyn LongTerm, (name, listed_bytes): &Listed) -> Re
     let read = async || storage.get(&name.to_string(), 0..HEADER_BYTES).await;
     let start = match read().await {
         Err(Error::NotFound(_)) => return Ok(Start::Lacking),
+        Err(Error::Unreadable(_)) => return Ok(Start::Unreadable),
         start => start?,
     };
     if let Some(header) = Header::decode(name, &start) {

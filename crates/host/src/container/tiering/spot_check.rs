@@ -110,11 +110,11 @@ impl Container {
         self.may_put.borrow().then_some(()).ok_or_else(|| Error::Unavailable(reason.into()))
     }
 
-    /// Reads a byte of each, unless its stream is gone.
+    /// Asks whether each exists, unless its stream is gone. It reads none, since an old one may be archived.
     pub(crate) async fn failures_to_find(&self, objects: &[ObjectId]) -> Vec<(ObjectId, Error)> {
         let look = async |(stream, number): ObjectId| {
             let name = self.inspect(|state| self.object_name(state, stream, number)).ok()?;
-            Some(((stream, number), self.storage.get(&name.to_string(), 0..1).await.err()?))
+            Some(((stream, number), self.storage.require(&name.to_string()).await.err()?))
         };
         let looks = futures::stream::iter(objects.to_vec()).map(look).buffered(BLOCK_FETCHES);
         looks.filter_map(std::future::ready).collect().await

@@ -1,0 +1,212 @@
+use anabranch_model::{Error, ErrorKind};
+use anabranch_platform::Env;
+use md5::{Digest, Md5};
+use object_store::aws::{AmazonS3Builder, Checksum};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::digests::{CRC64_HEADER, crc64};
+use super::fake::{FakeS3, Request, error};
+use super::{Bucket, S3};
+use crate::long_term::missing;
+use crate::{LongTerm, VolumeId};
+
+const WITNESS: &str = "c/witnesses/1";
+
+fn start() -> (FakeS3, Bucket) {
+    start_with(AmazonS3Builder::new())
+}
+
+fn start_with(settings: AmazonS3Builder) -> (FakeS3, Bucket) {
+    let fake = FakeS3::start();
+    let settings = settings.with_endpoint(&fake.url).with_allow_http(true).with_bucket_name("bucket");
+    let settings = settings.with_access_key_id("dummy").with_secret_access_key("dummy");
+    (fake, Bucket::new(S3::new(&Env::real(), settings, "p").unwrap()))
+}
+
+fn md5_tag(request: &Request) -> String {
+    format!("etag: \"{}\"\r\n", hex::encode(Md5::digest(&request.body)))
+}
+
+/// As AWS answers for an object that is encrypted with a managed key.
+fn crc64_and_other_tag(request: &Request) -> String {
+    format!("etag: \"{:032}\"\r\n{CRC64_HEADER}: {}\r\n", 7, crc64(&request.body.clone().into()))
+}
+
+fn echo(request: &Request) -> String {
+    format!("etag: \"0\"\r\n{CRC64_HEADER}: {}\r\n", request.headers[CRC64_HEADER])
+}
+
+#[tokio::test]
+async fn a_put_that_is_damaged_on_its_way_fails_though_the_store_ignores_every_digest() {
+    let (plain, with_crc64) = (AmazonS3Builder::new, AmazonS3Builder::new().with_checksum_algorithm(Checksum::CRC64NVME));
+    let stores = [
+        (plain(), md5_tag as fn(&Request) -> String, vec!["PUT"]),
+        (plain(), crc64_and_other_tag, vec!["PUT"]),
+        (plain(), |request| request.digests.clone(), vec!["PUT", "GET"]),
+        (with_crc64, echo, vec!["PUT", "GET"]),
+    ];
+    for (settings, digests, requests) in stores {
+        let ((fake, bucket), mut flip) = (start_with(settings), 1);
+        fake.hook(move |request| {
+            if request.verb == "PUT" {
+                request.body[5] ^= std::mem::take(&mut flip);
+                request.digests = digests(request);
+            }
+            None
+        });
+        let put = || bucket.put("a", vec!["1234".into(), "56789".into()]);
+        assert!(put().await.unwrap_err().to_string().contains("S3 holds other bytes than were sent for a"));
+        fake.take_verbs();
+        put().await.unwrap();
+        assert_eq!(fake.take_verbs(), requests);
+        assert_eq!(bucket.get("a", 0..100).await.unwrap(), "123456789");
+        assert_eq!(fake.keys(), ["p/a"]);
+    }
+}
+
+/// These are the published check values of the two algorithms.
+#[tokio::test]
+async fn a_put_carries_a_digest_that_the_store_can_check() {
+    const SHA256: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+    assert_eq!(crc64(&"123456789".into()), "rosUhgp5mIg=");
+    let (fake, bucket) = start();
+    fake.hook(|it| (it.verb == "PUT" && it.headers["x-amz-content-sha256"] != SHA256).then(|| error(403, "No")));
+    bucket.put("a", vec!["a".into(), "bc".into()]).await.unwrap();
+}
+
+/// What each kind of call gives for the object `a`.
+async fn call(bucket: &Bucket, verb: &str) -> Result<(), Error> {
+    match verb {
+        "PUT" => bucket.put("a", vec!["events".into()]).await,
+        "GET" => bucket.get("a", 0..6).await.map(|bytes| assert_eq!(bytes, "events")),
+        "HEAD" => bucket.require("a").await,
+        "LIST" => bucket.list("").await.map(|listing| assert_eq!(listing["a"], 6)),
+        _ => bucket.delete("a").await,
+    }
+}
+
+const VERBS: [&str; 5] = ["PUT", "GET", "HEAD", "LIST", "DELETE"];
+
+#[tokio::test]
+async fn a_request_is_repeated_after_a_transient_error() {
+    let (fake, bucket) = start();
+    let transient = [
+        (400, "RequestTimeout"),
+        (400, "BadDigest"),
+        (400, "XAmzContentSHA256Mismatch"),
+        (400, "IncompleteBody"),
+        (409, "OperationAborted"),
+        (429, "TooManyRequests"),
+        (500, "InternalError"),
+        (503, "SlowDown"),
+    ];
+    for (status, code) in transient {
+        for verb in VERBS {
+            let mut once = Some(error(status, code));
+            fake.hook(move |_| once.take());
+            assert_eq!(call(&bucket, verb).await, Ok(()), "{verb} after {code}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_final_error_is_named_at_once_and_is_never_taken_for_a_missing_object() {
+    let (fake, bucket) = start();
+    let lasting = [
+        (301, "PermanentRedirect"),
+        (400, "ExpiredToken"),
+        (400, "AuthorizationHeaderMalformed"),
+        (400, "KMS.DisabledException"),
+        (403, "AccessDenied"),
+        (403, "RequestTimeTooSkewed"),
+        (404, "NoSuchBucket"),
+        (501, "NotImplemented"),
+        (507, "StorageFull"),
+    ];
+    for (status, code) in lasting {
+        fake.hook(move |_| Some(error(status, code)));
+        for verb in VERBS {
+            let failure = call(&bucket, verb).await.unwrap_err();
+            assert!(failure.to_string().contains(&format!("(S3 answered {status} {code}: Its words)")), "{failure}");
+            assert!(!failure.is_refusal(), "{failure}");
+            assert_eq!(fake.take_verbs().iter().filter(|it| *it == verb).count(), 1, "{verb} after {code}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_proxys_page_or_an_error_under_a_200_is_not_taken_for_absence_or_for_success() {
+    let (fake, bucket) = start();
+    call(&bucket, "PUT").await.unwrap();
+    let page = |status| (status, "<html>\n<p>No such site</p></html>".to_owned());
+    for (answer, verbs) in [(page(404), &VERBS[..]), (page(200), &["LIST"]), (error(200, "AccessDenied"), &VERBS[3..])] {
+        fake.hook(move |_| Some(answer.clone()));
+        for verb in verbs {
+            let failure = call(&bucket, verb).await.unwrap_err();
+            assert!(!failure.is_refusal() && !failure.to_string().contains('\n'), "{verb}: {failure}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_object_that_cannot_be_read_still_exists_and_serves_as_a_witness() {
+    for (code, refused, kind) in [
+        ("InvalidObjectState", &["GET"][..], ErrorKind::Refused),
+        ("AccessDenied", &["GET", "HEAD"], ErrorKind::NotApplied),
+    ] {
+        let (fake, bucket) = start();
+        bucket.put(WITNESS, vec!["badge".into()]).await.unwrap();
+        let volume = bucket.volume_of(WITNESS).await.unwrap().unwrap();
+        assert_eq!(volume, VolumeId(xxh3_64(b"2002-01-01T00:00:00+00:00")));
+        bucket.keep_to(0, volume);
+        let old = fake.keys();
+        fake.hook(move |it| (refused.contains(&&*it.verb) && old.contains(&it.key)).then(|| error(403, code)));
+        let failure = bucket.get(WITNESS, 0..1).await.unwrap_err();
+        assert!(failure.kind() == kind && failure.to_string().contains(code), "{failure}");
+        bucket.put_beside(WITNESS, "c/new", vec!["events".into()], &[]).await.unwrap();
+        assert_eq!(bucket.require("c/ne").await, Err(missing("c/ne")));
+    }
+}
+
+#[tokio::test]
+async fn a_range_past_the_end_is_cut_short_unless_the_object_is_missing() {
+    let (_, bucket) = start();
+    call(&bucket, "PUT").await.unwrap();
+    for (range, bytes) in [(4..9, "ts"), (6..9, ""), (2..2, "")] {
+        assert_eq!(bucket.get("a", range.clone()).await.unwrap(), bytes);
+        assert_eq!(bucket.get("b", range).await, Err(missing("b")));
+    }
+}
+
+/// As a tool does that copies a bucket, under the name that the host uses.
+async fn swap_for_a_copy(bucket: &Bucket) {
+    for name in bucket.list("").await.unwrap().into_keys() {
+        let contents = bucket.get(&name, 0..100).await.unwrap();
+        bucket.put(&name, vec![contents]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_witness_in_a_copy_of_a_bucket_does_not_count_once_a_volume_is_kept_to() {
+    let (_, bucket) = start();
+    let put = |name| bucket.put_beside(WITNESS, name, vec!["events".into()], &[]);
+    let follow = async || bucket.volume_of(WITNESS).await.unwrap().inspect(|it| bucket.keep_to(0, *it));
+    assert_eq!(bucket.volume_of(WITNESS).await, Err(missing(WITNESS)));
+    bucket.put(WITNESS, vec!["badge".into()]).await.unwrap();
+    let first = follow().await;
+    put("c/first").await.unwrap();
+    assert_eq!(follow().await, first);
+
+    swap_for_a_copy(&bucket).await;
+    assert_eq!(put("c/second").await, Err(missing(WITNESS)));
+    assert_eq!(bucket.list_beside(WITNESS, "c/").await, Err(missing(WITNESS)));
+    assert!(bucket.list("c/second").await.unwrap().is_empty());
+    assert_ne!(follow().await, first);
+    put("c/second").await.unwrap();
+
+    let swapped_meanwhile = async {
+        swap_for_a_copy(&bucket).await;
+        Ok(())
+    };
+    assert_eq!(bucket.beside(WITNESS, swapped_meanwhile).await, Err(missing(WITNESS)));
+}
