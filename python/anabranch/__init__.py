@@ -27,6 +27,7 @@ from .errors import (
     UnfinishedBatchError,
     UnknownStreamError,
 )
+from .positions import divide_position, join_positions
 from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts
 
 __all__ = [
@@ -57,6 +58,8 @@ __all__ = [
     "WriteCounts",
     "Writer",
     "connect",
+    "divide_position",
+    "join_positions",
 ]
 
 os.register_at_fork(after_in_child=_native.forked)

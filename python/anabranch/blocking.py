@@ -130,7 +130,8 @@ class Client:
         Args:
             start: "head" for the oldest events, "tail" for new ones only, or a position or a cut.
             until: "tail" for all that has been acknowledged by now, or a position or a cut. None is for ever.
-            share: `(i, n)` reads only the `i`th of `n` equal shares of the keys, counting from 0.
+            share: `(i, n)` reads only the `i`th of `n` equal shares of the keys, counting from 0. A
+                position that lacks some of those keys is refused. To change `n`, see `join_positions`.
         """
         return Reader(Call.wait(self._open(stream).reader(start, until, share)))
 

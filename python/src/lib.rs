@@ -7,6 +7,7 @@ mod client;
 mod error;
 mod event;
 mod log;
+mod position;
 mod process;
 mod reader;
 mod stream;
@@ -27,6 +28,7 @@ mod _native {
         client::{Client, connect},
         event::Event,
         log::log_descriptor,
+        position::{divide_position, join_positions},
         process::forked,
         reader::Reader,
         stream::Stream,

@@ -1,7 +1,7 @@
 //! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
 
 use anabranch_client::{
-    Autoscale, CommitMode, Error, KeyRange, Position, ReadOptions, Result, Retention, ScalePlan, Start,
+    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, Start,
     StreamSettings, WorkerOptions,
 };
 use anabranch_model::Token;
@@ -119,7 +119,7 @@ impl Stream {
         let mut options = ReadOptions {
             from: self.start(start)?,
             until: until.filter(|_| !to_tail).map(|token| self.position(token)).transpose()?,
-            keys: keys(share).map_err(exception)?,
+            keys: KeyShare::new(share.0, share.1).map_err(exception)?.keys(),
             ..ReadOptions::default()
         };
         Ok(Call::new(async move {
@@ -154,9 +154,4 @@ impl Stream {
         let stream = self.get()?;
         Ok(Call::new(async move { stream.worker(&group, options).await.map(Worker::new) }))
     }
-}
-
-fn keys((index, count): (u32, u32)) -> Result<KeyRange> {
-    let keys = (index < count).then(|| KeyRange::ALL.divide(count).nth(index as usize)).flatten();
-    keys.ok_or_else(|| Error::Invalid(format!("there is no share {index} of {count}; they count from 0")))
 }

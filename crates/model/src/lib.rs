@@ -1,5 +1,6 @@
 //! The words that every part of Anabranch shares. Nothing here does I/O.
 
+mod shares;
 mod access;
 mod checksum;
 pub mod codec;
@@ -24,6 +25,7 @@ pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;
 pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, StreamName};
 pub use quota::{AtQuota, QuotaTable, Quotas, Resource, ResourceInfo, Scope, Usage};
+pub use shares::KeyShare;
 pub use stream::{Autoscale, Cut, Place, Position, Retention, Segment, StreamMap, StreamSettings};
 pub use time::Timestamp;
 pub use token::Token;

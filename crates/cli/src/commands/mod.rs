@@ -10,6 +10,7 @@ mod host;
 mod init;
 mod log_server;
 mod node;
+mod position;
 mod read;
 mod registry;
 mod salvage;
@@ -42,6 +43,8 @@ pub enum Command {
     Read(read::Settings),
     /// Prints a cut: the present end of some streams, to read from or until
     Cut(cut::Settings),
+    /// Joins and divides readers' positions, to go on with another number of shares
+    Position(position::Settings),
     /// Begins, commits and aborts transactions
     Txn(txn::Settings),
     /// Shows and deletes reader groups
@@ -85,6 +88,7 @@ impl Command {
             Self::Write(settings) => write::run(&settings),
             Self::Read(settings) => read::run(&settings),
             Self::Cut(settings) => cut::run(&settings),
+            Self::Position(settings) => position::run(&settings),
             Self::Txn(settings) => txn::run(&settings),
             Self::Group(settings) => group::run(&settings),
             Self::Status(client) => status::run(&client),

@@ -5,14 +5,14 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
-use anabranch_model::{StreamName, Token};
-use anyhow::{Context, Result, anyhow};
+use anabranch_model::{KeyShare, StreamName, Token};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures::FutureExt;
 
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
-use crate::output::print;
+use crate::output::{note, print};
 
 const MAX_COUNTED_BATCH: u64 = 1024;
 
@@ -30,9 +30,9 @@ pub struct Settings {
     /// The stream to read
     stream: StreamName,
 
-    /// Where to start: head (the oldest events), tail (only new ones), or a cut
-    #[arg(long, value_parser = place, default_value = "head", value_name = "PLACE")]
-    from: Place,
+    /// Where to start: head (the oldest events, and the default), tail (only new ones), a cut or a position
+    #[arg(long, value_parser = place, value_name = "PLACE")]
+    from: Option<Place>,
 
     /// Stop at this cut, rather than at one that is taken now
     #[arg(long, value_name = "CUT")]
@@ -41,6 +41,10 @@ pub struct Settings {
     /// Do not stop, but wait for new events
     #[arg(short, long, conflicts_with = "until")]
     follow: bool,
+
+    /// Read only one of N equal shares of the keys, counting from 0. To change N, see `anabranch position`
+    #[arg(long, default_value = "0/1", value_name = "I/N")]
+    share: KeyShare,
 
     /// Stop after this many events
     #[arg(short = 'n', long, value_name = "EVENTS")]
@@ -107,7 +111,19 @@ async fn next(reader: &mut Reader, left: &mut Option<u64>) -> Result<Option<Vec<
 
 impl Settings {
     async fn options(&self, stream: &Stream) -> Result<ReadOptions> {
-        let from = match self.noted_position()?.map_or_else(|| self.from.clone(), Place::At) {
+        let (keys, noted) = (self.share.keys(), self.noted_position()?);
+        if let Some(noted) = &noted {
+            let places = noted.position_in(stream.id(), stream.name())?.places;
+            ensure!(
+                places.iter().all(|place| keys.covers(place.range)),
+                "the position file has keys of other shares, whose progress would be overwritten. Give each share a \
+                 file of its own, from `anabranch position divide`"
+            );
+            if self.from.is_some() {
+                note("going on from the position file. Delete it to start at --from again");
+            }
+        }
+        let from = match noted.map(Place::At).or_else(|| self.from.clone()).unwrap_or(Place::Head) {
             Place::Head => Start::Head,
             Place::Tail => Start::At(stream.tail().await?),
             Place::At(token) => Start::At(token.position_in(stream.id(), stream.name())?),
@@ -117,7 +133,7 @@ impl Settings {
             None if self.follow => None,
             None => Some(stream.tail().await?),
         };
-        Ok(ReadOptions { from, until, ..ReadOptions::default() })
+        Ok(ReadOptions { from, until, keys, ..ReadOptions::default() })
     }
 
     fn noted_position(&self) -> Result<Option<Token>> {

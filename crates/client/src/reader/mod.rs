@@ -38,7 +38,8 @@ pub struct ReadOptions {
     pub from: Start,
     /// Where to stop, such as [`Stream::tail`] or one of a cut's positions. `None` follows the stream for ever.
     pub until: Option<Position>,
-    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers.
+    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers. `from` and `until` must cover all of these keys.
+    /// To change `n`, [join](Position::join) the old readers' positions, and start each new one from that.
     pub keys: KeyRange,
     /// How long hosts may hold new events back, to send fewer and larger batches.
     pub linger: Duration,
@@ -139,7 +140,10 @@ impl Reader {
             Start::Tail => stream.tail().await?,
             Start::At(position) => position.clone(),
         };
-        options.until.iter().chain([&position]).try_for_each(|it| position::require_usable(it, stream))?;
+        for given in options.until.iter().chain([&position]) {
+            position::require_usable(given, stream)?;
+            given.require_covers(options.keys)?;
+        }
         let mut reader = Self::within(stream, position, options, None, allowance);
         reader.objection.take().map_or(Ok(reader), Err)
     }

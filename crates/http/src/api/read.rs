@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Start};
-use anabranch_model::{Error, Position, Resource, Result, Right, Token};
+use anabranch_model::{Error, KeyShare, Position, Resource, Result, Right, Token};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -27,6 +27,7 @@ const GATHER: Duration = Duration::from_millis(10);
 pub struct Options {
     from: Option<String>,
     until: Option<String>,
+    share: Option<String>,
     limit: Option<std::num::NonZeroUsize>,
 }
 
@@ -94,18 +95,27 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         None | Some("head") => Start::Head,
         Some("tail") => Start::Tail,
         Some(text) => {
-            Start::At(position(text.parse().map_err(|error| invalid(format!("{error}, nor head or tail")))?)?)
+            Start::At(position(joined(text).map_err(|error| invalid(format!("{error}, nor head or tail")))?)?)
         }
     };
     let until = match options.until {
-        Some(text) => Some(position(text.parse().map_err(invalid)?)?),
+        Some(text) => Some(position(joined(&text).map_err(invalid)?)?),
         None if follows => None,
         None => Some(stream.tail().await.map_err(Failure::harmless)?),
     };
+    let keys = options.share.as_deref().unwrap_or("0/1").parse::<KeyShare>()?.keys();
     let wanted =
-        ReadOptions { from, until, buffer_bytes: read_ahead::OWN_BYTES as u32, ..ReadOptions::default() };
+        ReadOptions { from, until, keys, buffer_bytes: read_ahead::OWN_BYTES as u32, ..ReadOptions::default() };
     let allowance = gateway.read_ahead.allowance(&target.admitted);
     let reader = stream.reader_within(wanted, allowance).await.map_err(Failure::harmless)?;
     let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
     Ok(Pages::new(&gateway.env, &target.admitted, reader, limit, if follows { GATHER } else { DEADLINE }))
+}
+
+/// The positions of several shares may be given together, with commas between them.
+fn joined(text: &str) -> Result<Token> {
+    match text.contains(',') {
+        true => Token::join(&text.split(',').map(str::parse).collect::<Result<Vec<_>>>()?),
+        false => text.parse(),
+    }
 }

@@ -1,0 +1,45 @@
+//! `anabranch position`. It needs no cluster.
+
+use anabranch_model::Token;
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(Args)]
+#[command(after_help = r#"Stop the old readers first. For example, to go from two shares to three:
+  anabranch position divide "$(anabranch position join "$(cat old-0)" "$(cat old-1)")" 3 | split -l 1 -d -a 1 - new-
+  anabranch read payments --share 2/3 --position-file new-2"#)]
+pub struct Settings {
+    #[command(subcommand)]
+    action: Action,
+
+    /// Use JSON, with one value on each line
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Prints one position with the keys of all these
+    Join {
+        #[arg(required = true)]
+        positions: Vec<Token>,
+    },
+    /// Prints a position for each of so many equal shares, one on each line, from share 0 upwards
+    Divide {
+        /// A cut, or a position that covers every key
+        position: Token,
+        shares: u32,
+    },
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let positions = match &settings.action {
+        Action::Join { positions } => vec![Token::join(positions)?],
+        Action::Divide { position, shares } => position.divide(*shares)?,
+    };
+    let output = Output { json: settings.json };
+    positions.iter().try_for_each(|position| output.show(&json!({ "position": position.to_string() }), position))
+}
