@@ -23,7 +23,7 @@ pub const DEFAULT_HOSTS: &str = "localhost:7400,localhost:7410,localhost:7420";
 #[command(next_help_heading = "Common options")]
 pub struct ClientArgs {
     /// Any of the cluster's hosts
-    #[arg(long, global = true, value_delimiter = ',', default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
+    #[arg(long, global = true, value_delimiter = ',', value_parser = units::item::<Address>, default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
     connect: Vec<Address>,
 
     /// How long to wait for a cluster that is there, but cannot answer or take a write yet

@@ -2,14 +2,9 @@
 
 use anabranch_client::StoredEvent;
 use anabranch_http::json::{self, Given};
-use anabranch_model::{MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
-
-/// Room for the largest event, even if JSON escapes every byte of it.
-const MAX_RECORD_BYTES: usize = 7 * (MAX_PAYLOAD_BYTES + MAX_KEY_BYTES);
 
 #[derive(Args)]
 pub struct FormatArgs {
@@ -17,11 +12,11 @@ pub struct FormatArgs {
     #[arg(long, value_parser = NonEmptyStringValueParser::new(), conflicts_with = "json", value_name = "TEXT")]
     key_separator: Option<String>,
 
-    /// Events end in a zero byte, not a newline
+    /// Events end in a zero byte, not a newline, and all other bytes are kept as they are
     #[arg(short = 'z', long, conflicts_with = "json")]
     zero: bool,
 
-    /// Nothing comes between events, so all of an input is one event. For binary payloads
+    /// Nothing comes between events, so all of an input is one event, even if it is empty. For binary payloads
     #[arg(long, conflicts_with_all = ["json", "zero", "key_separator"])]
     raw: bool,
 }
@@ -29,7 +24,7 @@ pub struct FormatArgs {
 pub struct Format<'a> {
     json: bool,
     key_separator: Option<&'a [u8]>,
-    terminator: Option<u8>,
+    pub terminator: Option<u8>,
 }
 
 impl FormatArgs {
@@ -40,20 +35,13 @@ impl FormatArgs {
 }
 
 impl Format<'_> {
-    /// Replaces `record` with the next one, without its terminator. Gives `false` at the end of the input.
-    pub async fn next_record(&self, input: impl AsyncBufRead + Unpin, record: &mut Vec<u8>) -> Result<bool> {
-        record.clear();
-        let mut input = input.take(MAX_RECORD_BYTES as u64);
-        let bytes = match self.terminator {
-            Some(terminator) => input.read_until(terminator, record).await?,
-            None => input.read_to_end(record).await?,
-        };
-        ensure!(
-            bytes < MAX_RECORD_BYTES,
-            "it is far over the limit of {MAX_PAYLOAD_BYTES} bytes for a payload"
-        );
-        record.pop_if(|last| Some(*last) == self.terminator);
-        Ok(bytes > 0)
+    pub fn is_text(&self) -> bool {
+        self.terminator == Some(b'\n')
+    }
+
+    /// Whether this is a line with nothing but white space, in a format in which that cannot be an event.
+    pub fn is_filler(&self, record: &[u8]) -> bool {
+        self.is_text() && record.trim_ascii().is_empty() && self.parse(record).is_err()
     }
 
     pub fn parse<'r>(&self, record: &'r [u8]) -> Result<Given<'r>> {

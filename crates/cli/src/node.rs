@@ -32,7 +32,7 @@ pub struct NodeArgs {
 
     /// More names by which HTTP clients reach this node, such as a load balancer's. Without --certs it answers only
     /// to these, to those in --http, --listen and --advertise, to localhost and to IP addresses
-    #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
+    #[arg(long, value_delimiter = ',', value_parser = crate::units::item::<String>, value_name = "NAME,...")]
     http_name: Vec<String>,
 
     /// This machine's folder from `anabranch certs`. With it, all traffic is TLS, and clients need tokens

@@ -7,9 +7,11 @@
 
 use std::path::{Path, PathBuf};
 
+use anabranch_platform::text::read_file;
 use anabranch_tls::TOKEN_VARIABLE;
 use anyhow::{Context, Result, bail};
-use clap::{Arg, Command, Parser, value_parser};
+use clap::error::ContextKind;
+use clap::{Arg, ArgMatches, Command, Parser, value_parser};
 use toml::{Table, Value};
 
 const VARIABLE_PREFIX: &str = "ANABRANCH_";
@@ -19,17 +21,31 @@ const CONFIG: &str = "config";
 pub fn parse<T: Parser>() -> Result<T> {
     let config =
         Arg::new(CONFIG).long(CONFIG).global(true).value_name("FILE").help("A TOML file of settings");
-    let mut command = with_variables(
+    let command = with_variables(
         T::command().arg(config.value_parser(value_parser!(PathBuf)).help_heading("Common options")),
     );
     check_variables(&command)?;
     let early = command.clone().ignore_errors(true).try_get_matches().ok();
-    if let Some(path) = early.as_ref().and_then(|matches| matches.get_one::<PathBuf>(CONFIG)) {
-        let file =
-            read(path, &command).with_context(|| format!("cannot use the settings in {}", path.display()))?;
-        command = with_defaults(command, &file);
+    let matches = match early.as_ref().and_then(|matches| matches.get_one::<PathBuf>(CONFIG)) {
+        Some(path) => {
+            match_with_file(command, path).with_context(|| format!("cannot use the settings in {}", path.display()))?
+        }
+        None => command.get_matches(),
+    };
+    Ok(T::from_arg_matches(&matches)?)
+}
+
+fn match_with_file(command: Command, path: &Path) -> Result<ArgMatches> {
+    let error = match with_defaults(command.clone(), &read(path, &command)?).try_get_matches() {
+        Ok(matches) => return Ok(matches),
+        Err(error) => error,
+    };
+    // Flags and variables are checked before defaults, so a bad value that they do not give is the file's.
+    let bad_value = |error: &clap::Error| error.get(ContextKind::InvalidValue).cloned();
+    if bad_value(&error).is_none() || command.try_get_matches().is_err_and(|it| bad_value(&it) == bad_value(&error)) {
+        error.exit();
     }
-    Ok(T::from_arg_matches(&command.get_matches())?)
+    bail!("{}", error.to_string().trim_start_matches("error: ").trim_end())
 }
 
 fn variable(flag: &str) -> String {
@@ -64,7 +80,7 @@ fn check_variables(command: &Command) -> Result<()> {
 }
 
 fn read(path: &Path, command: &Command) -> Result<Table> {
-    let file = std::fs::read_to_string(path)?.parse()?;
+    let file = read_file(path)?.parse()?;
     check_keys(command, &file)?;
     Ok(file)
 }

@@ -1,5 +1,6 @@
 //! Parsers for flags that have units. Use one as a field's `value_parser`.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -13,6 +14,11 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 /// `4096`, `64MiB`, `4GB`. A GB is 10^9 bytes, and a GiB is 2^30.
 pub fn bytes(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size like 4096, 64MiB or 4GB".into())
+}
+
+/// One item of a list such as `a:1, b:2`.
+pub fn item<T: FromStr>(text: &str) -> Result<T, T::Err> {
+    text.trim().parse()
 }
 
 #[cfg(test)]

@@ -141,14 +141,21 @@ async fn accept_if_told(is_current: Result<()>, registry: &Registry, settings: &
 /// Gives the size of each manifest, and how many journal files fit beside them.
 fn divide_budget(settings: &Settings, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
     let (&Settings { budget_bytes, least_files, .. }, file_bytes) = (settings, manifest.geometry.file_bytes);
-    let manifest_bytes =
-        Manifest::capacity_bytes(manifest.geometry, budget_bytes / file_bytes).max(present_bytes);
-    match budget_bytes.saturating_sub(2 * manifest_bytes + manifest.geometry.block_bytes) / file_bytes {
-        files if files < least_files => Err(Error::Invalid(format!(
-            "a budget of {budget_bytes} bytes is too small for {least_files} journal files of {file_bytes}; raise it"
-        ))),
-        files => Ok((manifest_bytes, files as usize)),
+    let manifest_bytes = |files| Manifest::capacity_bytes(manifest.geometry, files).max(present_bytes);
+    let overhead_bytes = |budget_bytes| 2 * manifest_bytes(budget_bytes / file_bytes) + manifest.geometry.block_bytes;
+    let files_in = |budget_bytes: u64| budget_bytes.saturating_sub(overhead_bytes(budget_bytes)) / file_bytes;
+    // A larger budget may need larger manifests.
+    let mut enough_bytes = budget_bytes;
+    while files_in(enough_bytes) < least_files {
+        enough_bytes = least_files * file_bytes + overhead_bytes(enough_bytes);
     }
+    if enough_bytes > budget_bytes {
+        return Err(Error::Invalid(format!(
+            "a budget of {budget_bytes} bytes is too small for {least_files} journal files of {file_bytes} and their \
+             manifests; raise it to at least {enough_bytes}"
+        )));
+    }
+    Ok((manifest_bytes(budget_bytes / file_bytes), files_in(budget_bytes) as usize))
 }
 
 async fn settle_lineage(

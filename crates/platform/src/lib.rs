@@ -7,6 +7,7 @@
 //! Three habits keep a simulated run repeatable: `tokio::select!` is always `biased`, hash maps have a fixed
 //! hasher, and of tokio only `sync`, `select!`, `yield_now` and the I/O traits are used directly.
 
+pub mod text;
 mod accepted;
 mod alarm;
 mod backoff;

@@ -54,7 +54,7 @@ impl FromStr for Location {
             )));
         }
         Ok(Self::Etcd {
-            members: members.split(',').map(str::parse).collect::<Result<_>>()?,
+            members: members.split(',').map(|it| it.trim().parse()).collect::<Result<_>>()?,
             prefix: prefix.unwrap_or(DEFAULT_ETCD_PREFIX).into(),
         })
     }

@@ -44,7 +44,7 @@ impl FromStr for Location {
                 Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })
             }
             Some(("file-store", list)) => {
-                list.split(',').map(str::parse).collect::<Result<_>>().map(Self::FileStore)
+                list.split(',').map(|it| it.trim().parse()).collect::<Result<_>>().map(Self::FileStore)
             }
             _ => Err(Error::Invalid(format!(
                 "{text:?} is not a folder, s3://bucket/prefix or file-store://host:port,host:port"

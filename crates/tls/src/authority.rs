@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anabranch_model::{Error, Result};
+use anabranch_platform::text;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use time::{Duration, OffsetDateTime};
@@ -35,7 +36,7 @@ impl Authority {
             let certificate = params.self_signed(&key).map_err(unusable(&ca_path))?;
             fs::write(&ca_path, certificate.pem()).map_err(unusable(&ca_path))?;
         }
-        let key = fs::read_to_string(&key_path).map_err(unusable(&key_path))?;
+        let key = text::read_file(&key_path).map_err(unusable(&key_path))?;
         let key = KeyPair::from_pem(&key).map_err(|_| unusable(&key_path)("it holds no key"))?;
         Ok(Self { folder: folder.into(), issuer: Issuer::new(params, key) })
     }

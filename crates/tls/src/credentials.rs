@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{env, fmt, fs, io};
+use std::{env, fmt, io};
 
 use anabranch_model::{Address, Error, Result, Secret};
-use anabranch_platform::{Caller, Socket, TlsLayer};
+use anabranch_platform::{Caller, Socket, TlsLayer, text};
 use async_trait::async_trait;
 use rustls::client::{WantsClientCert, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
@@ -64,7 +64,7 @@ impl Credentials {
     pub fn read_token(path: &Path) -> Result<Secret> {
         // The path is left out, in case it is a token given by mistake.
         let unread = |error| Error::Invalid(format!("cannot read the token's file: {error}"));
-        fs::read_to_string(path).map_err(unread)?.parse()
+        text::read_file(path).map_err(unread)?.parse()
     }
 }
 
@@ -114,7 +114,8 @@ pub(crate) fn roots(path: &Path) -> Result<Arc<RootCertStore>> {
 }
 
 pub(crate) fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let pem = text::read_file(path).map_err(unusable(path))?;
+    let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
     Some(found.map_err(unusable(path))?)
         .filter(|found| !found.is_empty())
         .ok_or_else(|| unusable(path)("it holds no certificate"))

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anabranch_model::{Address, Result, Secret};
-use anabranch_platform::{Caller, Socket, TlsLayer};
+use anabranch_platform::{Caller, Socket, TlsLayer, text};
 use async_trait::async_trait;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -42,8 +42,8 @@ impl NodeCerts {
         let (roots, chain) = (roots(&folder.join(CA_FILE))?, certificates(&folder.join(CERTIFICATE_FILE))?);
         let key_path = folder.join(KEY_FILE);
         // The parser's own words might quote the file.
-        let key = PrivateKeyDer::from_pem_file(&key_path);
-        let key = key.map_err(|_| unusable(&key_path)("it cannot be read, or holds no key"))?;
+        let key = text::read_file(&key_path).ok().and_then(|pem| PrivateKeyDer::from_pem_slice(pem.as_bytes()).ok());
+        let key = key.ok_or_else(|| unusable(&key_path)("it cannot be read, or holds no key"))?;
         let acceptor = |verifier: Arc<dyn ClientCertVerifier>| {
             let builder =
                 ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;

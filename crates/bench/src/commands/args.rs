@@ -1,6 +1,5 @@
 //! Flags that several commands take.
 
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -33,7 +32,7 @@ pub struct WorkloadArgs {
 impl WorkloadArgs {
     pub fn read(&self) -> Result<Arc<Workload>> {
         let read = || {
-            let toml = fs::read_to_string(&self.workload)?;
+            let toml = anabranch_platform::text::read_file(&self.workload)?;
             Workload::new(Source { toml, load_factor: self.load_factor, seed: self.seed })
         };
         read().map(Arc::new).with_context(|| format!("cannot use {}", self.workload.display()))

@@ -34,7 +34,7 @@ enum Change {
     /// Changes how a running store behaves. What is not given goes back to normal
     Set {
         /// The store's instances, which share the cap equally
-        #[arg(required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+        #[arg(required = true, value_delimiter = ',', value_parser = units::item::<Address>, value_name = "HOST:PORT")]
         instances: Vec<Address>,
 
         #[command(flatten)]

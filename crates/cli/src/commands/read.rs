@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
 use anabranch_model::{KeyShare, StreamName, Token};
+use anabranch_platform::text;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures::FutureExt;
@@ -138,7 +139,7 @@ impl Settings {
 
     fn noted_position(&self) -> Result<Option<Token>> {
         let Some(path) = self.position_file.as_ref().filter(|path| path.exists()) else { return Ok(None) };
-        let token = fs::read_to_string(path).map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?));
+        let token = text::read_file(path).map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?));
         token.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
     }
 

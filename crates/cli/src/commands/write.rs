@@ -10,19 +10,20 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
 use clap::Args;
 use serde_json::json;
-use tokio::io::{BufReader, stdin};
 
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
 use crate::exit::PartlyDone;
+use crate::input::Input;
 use crate::output::Output;
 use crate::units;
 
-const INPUT_BUFFER_BYTES: usize = 256 << 10;
-
 #[derive(Args)]
 #[command(
-    after_help = r#"With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
+    after_help = r#"Lines may end in LF or CRLF. A byte order mark is dropped, and UTF-16 that has one is stored as UTF-8. Empty lines
+at the end are ignored, and so are all blank lines with --json or --key-separator. --zero and --raw keep every byte.
+
+With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
 null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
 
 Examples:
@@ -142,11 +143,10 @@ fn require_unused(writer: &NamedWriter, sequence: Sequence) -> Result<()> {
 
 async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64) -> Result<()> {
     let format = settings.format.format(settings.client.json);
-    let mut input = BufReader::with_capacity(INPUT_BUFFER_BYTES, stdin());
-    let (mut record, mut buffer) = (Vec::new(), BytesMut::new());
+    let (mut input, mut buffer) = (Input::stdin(&format), BytesMut::new());
     let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
-    while format.next_record(&mut input, &mut record).await? {
-        let given = format.parse(&record)?;
+    while let Some((record, line)) = input.next().await? {
+        let given = format.parse(record).with_context(|| format!("line {line}"))?;
         ensure!(given.sequence.is_none() || settings.writer.is_some(), "`sequence` needs --writer");
         last = given
             .sequence

@@ -13,6 +13,9 @@ mod limits;
 mod monitoring;
 mod openapi;
 mod page;
+mod ordinary_bodies;
+#[path = "../commands/saved_text.rs"]
+mod saved_text;
 mod security;
 mod uncounted;
 

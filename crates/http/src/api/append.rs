@@ -1,10 +1,12 @@
 //! Appends. A request is checked whole before any of it is written, and answered once all of it is saved.
 
+use std::io::{BufRead, BufReader};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use anabranch_client::{Ack, Stream};
 use anabranch_model::{Error, ErrorKind, Event, Resource, Result, Right, Sequence};
+use anabranch_platform::text;
 use axum::Json;
 use axum::extract::State;
 use bytes::BytesMut;
@@ -59,7 +61,7 @@ pub async fn event(
     batch.store(&target).await
 }
 
-/// Each line of the body is an event.
+/// Each line of the body is an event, unless it is blank.
 pub async fn batch(
     State(gateway): State<Arc<Gateway>>,
     target: Target,
@@ -68,8 +70,11 @@ pub async fn batch(
 ) -> Answer {
     let bytes = body.receive_events(target.require(Right::Write)).await?;
     let mut batch = Batch::new(options)?;
-    for (number, line) in (1..).zip(bytes.trim_ascii_end().split(|&byte| byte == b'\n')) {
-        let pushed = json::parse_event(line).and_then(|given| batch.push(&gateway, &target.admitted, given));
+    for (number, line) in (1..).zip(BufReader::new(text::decode(&bytes[..])).split(b'\n')) {
+        let pushed = line.map_err(invalid).and_then(|line| match line.trim_ascii() {
+            [] => Ok(()),
+            _ => batch.push(&gateway, &target.admitted, json::parse_event(&line)?),
+        });
         pushed.map_err(|error| match error {
             Error::Invalid(reason) => invalid(format!("line {number}: {reason}")),
             error => error,
@@ -78,6 +83,9 @@ pub async fn batch(
         tokio::task::consume_budget().await;
     }
     drop(bytes);
+    if batch.events.is_empty() {
+        return Err(invalid("the batch has no events").into());
+    }
     batch.store(&target).await
 }
 

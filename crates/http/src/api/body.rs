@@ -3,10 +3,11 @@
 //! Room is taken as bytes arrive, so a client holds only as much as it has really sent, and not for long. It is kept
 //! until the answer, since it stands for the events that are made of the bytes as well.
 
+use std::io::BufReader;
 use std::sync::Arc;
 
 use anabranch_model::{Error, Resource, Result};
-use anabranch_platform::Env;
+use anabranch_platform::{Env, text};
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
 use futures::StreamExt;
@@ -89,6 +90,6 @@ impl FromRequest<Arc<Gateway>> for Received {
 impl Received {
     /// Whatever its `Content-Type`, so that `curl -d` is enough.
     pub fn json<T: DeserializeOwned>(self) -> Result<T> {
-        serde_json::from_slice(&self.bytes).map_err(invalid)
+        serde_json::from_reader(BufReader::new(text::decode(&self.bytes[..]))).map_err(invalid)
     }
 }

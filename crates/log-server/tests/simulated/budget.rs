@@ -288,3 +288,18 @@ fn a_server_that_loses_power_while_it_deletes_surplus_files_keeps_its_entries_an
     }
     assert!(partly > 0, "the power never failed between two deletions");
 }
+
+#[test]
+fn a_budget_that_is_too_small_is_refused_with_the_least_that_would_do() {
+    with_server(0, async |rig| {
+        let refusal_of = async |rig: &mut Rig, budget_bytes| {
+            rig.settings.budget_bytes = budget_bytes;
+            rig.launch().await.unwrap().unwrap_err().to_string()
+        };
+        let refusal = refusal_of(rig, 3 * FILE_BYTES).await;
+        let least: u64 = refusal.split_once("at least ").expect("it names a budget").1.parse().unwrap();
+        assert!(refusal_of(rig, least - 1).await.ends_with(&format!("at least {least}")));
+        rig.settings.budget_bytes = least;
+        assert!(rig.power_cycle().await);
+    });
+}

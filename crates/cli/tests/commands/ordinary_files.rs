@@ -1,0 +1,87 @@
+//! Files as editors, shells and spreadsheets save them.
+
+use std::fs;
+
+use anabranch_processes::Plan;
+
+use crate::saved_text::forms_of;
+use crate::shell::Shell;
+
+/// The keys and payloads that `write` makes of this input, each ended by a zero byte.
+fn stored(shell: &Shell, input: impl AsRef<[u8]>, flags: &str) -> Vec<u8> {
+    shell.run("stream create s --segments 1");
+    shell.pipe(input, &format!("write s{flags}"));
+    let events = shell.pipe("", "read s -z --key-separator =");
+    shell.run("stream delete s");
+    events
+}
+
+#[test]
+fn lines_give_the_same_events_however_they_were_saved() {
+    let shell = Shell::with_streams(&[]);
+    for (flags, clean, events) in [
+        ("", "é\n\n \nb\rc\n", "=é\0=\0= \0=b\rc\0"),
+        (" --key-separator ,", "é,10\n\n \nb,\n", "é=10\0b=\0"),
+        (" --json", "{\"key\": \"é\", \"data\": 10}\n\n{\"data\": \"\"}\n", "é=10\0=\0"),
+    ] {
+        for input in forms_of(clean) {
+            assert_eq!(String::from_utf8_lossy(&stored(&shell, &input, flags)), events, "{input:?}");
+        }
+    }
+    assert_eq!(stored(&shell, b"caf\xe9\r\n", ""), b"=caf\xe9\0");
+    assert_eq!(stored(&shell, "\u{feff}", ""), b"");
+    shell.run("stream create s");
+    shell.fails_with(&[4], "a,1\n\nbad\n", "write s --key-separator ,", "line 3: it has no key separator");
+}
+
+#[test]
+fn raw_and_zero_keep_every_byte_and_an_empty_raw_input_is_an_event() {
+    let shell = Shell::with_streams(&[]);
+    assert_eq!(stored(&shell, "", " --raw --key k"), b"k=\0");
+    for input in [&b"\xef\xbb\xbfa\r\n\n"[..], b"\xff\xfeab\r"] {
+        assert_eq!(stored(&shell, input, " --raw"), [b"=", input, b"\0"].concat());
+        assert_eq!(stored(&shell, [input, b"\0\0"].concat(), " -z"), [b"=", input, b"\0=\0"].concat());
+    }
+}
+
+#[test]
+fn settings_tokens_certificates_and_positions_are_read_however_they_were_saved() {
+    let shell = Shell::with_plan(&[], |plan| Plan { secure: true, ..plan });
+    let path = |name: &str| shell.folder.path().join(name);
+    let node = "--certs cluster/certs/localhost";
+    shell.run("certs cluster/certs localhost");
+    shell.run(&format!("stream create s {node}"));
+    shell.pipe("1\n2\n", &format!("write s {node}"));
+    shell.run(&format!("read s -n 1 --position-file position {node}"));
+    let token = shell.run(&format!("token create reader --read s {node}"));
+    let text = |name: &str| fs::read_to_string(path(name)).unwrap();
+    let settings = format!("ca = 'ca.pem'\ntoken-file = 'token'\nconnect = '{}'\n", shell.hosts.replace(',', ", "));
+    let files = [
+        ("settings.toml", settings),
+        ("token", format!("{token}\n")),
+        ("position", text("position")),
+        ("ca.pem", text("cluster/certs/ca.pem")),
+        ("ca.key", text("cluster/certs/ca.key")),
+        ("node.pem", text("cluster/certs/localhost/node.pem")),
+        ("node.key", text("cluster/certs/localhost/node.key")),
+    ];
+    for form in 0..forms_of("").len() {
+        files.iter().for_each(|(name, clean)| fs::write(path(name), &forms_of(clean)[form]).unwrap());
+        let mut read = shell.command("read s --config settings.toml --position-file position");
+        let output = read.env_remove("ANABRANCH_CONNECT").output().unwrap();
+        assert_eq!(output.stdout, b"2\n", "{form}: {}", String::from_utf8_lossy(&output.stderr));
+        shell.run("certs . renewed");
+        for certs in [".", "renewed"] {
+            assert_eq!(shell.run(&format!("read s --certs {certs}")), "1\n2");
+        }
+    }
+}
+
+#[test]
+fn a_bad_value_is_blamed_on_the_settings_file_only_if_it_is_there() {
+    let shell = Shell::at("127.0.0.1:1");
+    fs::write(shell.folder.path().join("bad.toml"), "wait = 'soon'").unwrap();
+    shell.fails_with(&[2], "", "status --config bad.toml", "the settings in bad.toml: invalid value 'soon'");
+    let said = String::from_utf8(shell.output(b"", "status --config bad.toml --wait later").stderr).unwrap();
+    assert!(said.contains("invalid value 'later'") && !said.contains("bad.toml"), "{said}");
+}
