@@ -182,7 +182,7 @@ class Client:
         commit_every: float = 10,
         name: str | None = None,
         mode: Literal["worker", "aligned", "stage"] = "worker",
-        start: str = "head",
+        start: str | None = None,
         max_batch_events: int = 500,
         transaction_timeout: float = 60,
         member_timeout: float = 10,
@@ -192,7 +192,9 @@ class Client:
         Args:
             name: A worker of the same name is replaced at once. None draws a name.
             mode: Workers commit each at its own time, all at the same time, or all in one transaction.
-            start: Where the group starts, if it is new: "head", "tail", or a position or a cut.
+            start: Where the group starts, if it is new: "head" (the default), "tail", or a position or a
+                cut. One that exists goes on from its last commit, with a warning if this is "head" or the
+                start that the group was made with. Any other is refused.
             max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
             transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
             member_timeout: A worker whose process is silent for this long loses its keys.

@@ -306,7 +306,7 @@ impl<'a> Scene<'a> {
                 let start = (!caller.dice.one_in(2)).then(|| caller.dice.pick(&self.positions));
                 let member = name(caller.dice.pick(&["a", "a", "b"]));
                 self.member =
-                    caller.call(JoinGroup { request_id, group, stream, member, start, timeout }).await?;
+                    caller.call(JoinGroup { request_id, group, stream, member, start, timeout, origin: None }).await?;
                 *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;
             }
         }

@@ -257,7 +257,7 @@ impl Scene {
                 group,
                 stream,
                 member: member().member,
-                start: None,
+                start: None, origin: None,
                 timeout: AN_HOUR,
             })
         };

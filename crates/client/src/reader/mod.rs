@@ -31,6 +31,8 @@ pub enum Start {
     /// Just after all that has been acknowledged.
     Tail,
     At(Position),
+    /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
+    Unspecified,
 }
 
 #[derive(Clone, Debug)]
@@ -136,7 +138,7 @@ impl Reader {
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
         let position = match &options.from {
-            Start::Head => stream.head().await?,
+            Start::Head | Start::Unspecified => stream.head().await?,
             Start::Tail => stream.tail().await?,
             Start::At(position) => position.clone(),
         };
@@ -172,7 +174,7 @@ impl Reader {
             linger_ms: options.linger.as_millis().try_into().unwrap_or(u32::MAX),
             clock,
             buffer_bytes: options.buffer_bytes,
-            head: if matches!(options.from, Start::Head) { Head::Following } else { Head::Left },
+            head: if matches!(options.from, Start::Head | Start::Unspecified) { Head::Following } else { Head::Left },
             finished: false,
             has_waiting_places: false,
             allowance,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Error, KeyRange, Result};
+use anabranch_model::{Error, KeyRange, Position, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{
     Attempt, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
@@ -46,6 +46,15 @@ impl Member {
 
     pub async fn changed(&mut self) {
         _ = self.shares.changed().await;
+    }
+
+    /// The committed position of the first keys that it is given, if it is ever given any.
+    pub fn first_position(&self) -> impl Future<Output = Option<Position>> + use<> {
+        let mut shares = self.shares.clone();
+        async move {
+            let share = shares.wait_for(|it| it.as_ref().is_ok_and(|it| !it.position.places.is_empty())).await;
+            Some(share.ok()?.as_ref().ok()?.position.clone())
+        }
     }
 
     /// The share as it is now.

@@ -11,6 +11,7 @@ mod options;
 mod output;
 mod renewal;
 mod slow_start;
+mod start;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -128,11 +129,7 @@ impl Worker {
         if options.mode == CommitMode::Worker {
             options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
         }
-        let start = match std::mem::take(&mut options.start) {
-            Start::Head => None,
-            Start::Tail => Some(source.tail().await?),
-            Start::At(position) => position::require_usable(&position, source).map(|()| Some(position))?,
-        };
+        let start = start::GroupStart::resolve(source, std::mem::take(&mut options.start)).await?;
         let member: MemberName =
             options.name.take().unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?;
         let request = |request_id| JoinGroup {
@@ -140,10 +137,12 @@ impl Worker {
             group: group.clone(),
             stream: source.id(),
             member: member.clone(),
-            start: start.clone(),
+            start: start.position(),
+            origin: Some(start.origin),
             timeout: options.member_timeout,
         };
         let (member, Share { version, position, wanted }) = Member::join(hosts, request).await?;
+        start.warn_unless_applied(&hosts.env, &member);
         let reading = ReadOptions {
             from: Start::At(position.clone()),
             linger: options.read_linger(),

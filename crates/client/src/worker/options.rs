@@ -28,7 +28,8 @@ pub struct WorkerOptions {
     /// Ticks fall at this time on the wall clock, plus multiples of `commit_every`. With `None`, a worker that has a
     /// phase of its own draws one, and those that tick together count from 1970.
     pub origin: Option<Timestamp>,
-    /// Where the group starts, if it is new.
+    /// Where the group starts, if it is new. One that exists goes on from its last commit, with a warning if this is the
+    /// head or the start that the group was made with. Any other is refused.
     pub start: Start,
     /// The most events in one batch. There are fewer if the stage would not get through them before its commit.
     pub max_batch_events: usize,
@@ -55,7 +56,7 @@ impl Default for WorkerOptions {
             commit_every: Duration::from_secs(10),
             mode: CommitMode::default(),
             origin: None,
-            start: Start::Head,
+            start: Start::Unspecified,
             max_batch_events: 500,
             transaction_timeout: Duration::from_secs(60),
             member_timeout: Duration::from_secs(10),

@@ -14,7 +14,7 @@ use anabranch_model::{
     StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
-    Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
+    Attempt, GroupDescription, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,8 @@ pub(super) struct Group {
     pub bill: Bill,
     /// Whether its owner administered the stream when it got the group.
     is_administrators: bool,
+    /// `None` if its first member did not say.
+    origin: Option<GroupOrigin>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -236,6 +238,19 @@ impl State {
             {
                 return invalid(format!("has {} members already", limits.members));
             }
+            (Some(&Group { origin: Some(origin), .. }), _)
+                if request.origin.is_some_and(|asked| asked != origin && asked != GroupOrigin::Head) =>
+            {
+                let place = match origin {
+                    GroupOrigin::Head => "the head",
+                    GroupOrigin::Tail => "the tail",
+                    GroupOrigin::At(_) => "another position",
+                };
+                return invalid(format!(
+                    "exists, and was started at {place}, so this start cannot take effect; leave it out to go on from \
+                     the last commit, or stop the group's workers and delete the group"
+                ));
+            }
             (None, Some(start)) => {
                 self.streams.require_position(request.stream, start)?;
                 let keys: u64 = start.places.iter().map(|place| place.range.width()).sum();
@@ -343,7 +358,7 @@ impl State {
     }
 
     pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner, is_administrators: bool) {
-        let JoinGroup { request_id, group: name, stream, member, start, timeout } = request;
+        let JoinGroup { request_id, group: name, stream, member, start, timeout, origin } = request;
         let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
             let start = start
                 .unwrap_or_else(|| self.streams.head(self.streams.get(stream).expect("it was admitted")));
@@ -360,6 +375,7 @@ impl State {
                 members_bytes: 0,
                 bill,
                 is_administrators,
+                origin,
             }
         });
         if group.bill.owner.is_none() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName};
+use anabranch_model::{Checksum, Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName};
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
@@ -18,6 +18,17 @@ pub struct JoinGroup {
     pub start: Option<Position>,
     /// A member that has not polled for this long is removed.
     pub timeout: Duration,
+    /// What `start` stands for. A new group remembers it, and one that exists refuses a tail or a position that is not its own.
+    pub origin: Option<GroupOrigin>,
+}
+
+/// Where a group was asked to start. Unlike the position of a head or a tail, it is the same whenever a program runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupOrigin {
+    Head,
+    Tail,
+    /// The checksum of a position's places.
+    At(Checksum),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

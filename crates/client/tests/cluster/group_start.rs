@@ -1,0 +1,34 @@
+//! A worker's start counts only for a new group.
+
+use anabranch_client::{Error, Start, WorkerOptions};
+
+use crate::cluster::run;
+use crate::events::write;
+
+#[test]
+fn a_group_takes_its_own_start_or_the_head_again_and_refuses_any_other() {
+    run(1, async |cluster| {
+        let (stream, client) = (cluster.stream("events", 2).await, cluster.client("operator").await);
+        let early = Start::At(stream.tail().await.unwrap());
+        write(&stream, 0..10).await;
+        let starts = [Start::Head, Start::Tail, early, Start::At(stream.tail().await.unwrap())];
+        for own in 0..starts.len() {
+            let group = format!("group-{own}");
+            let join = async |start: &Start| {
+                let options = WorkerOptions { start: start.clone(), ..WorkerOptions::default() };
+                stream.worker(&group, options).await?.leave().await
+            };
+            join(&starts[own]).await.unwrap();
+            let committed = client.group(&group).await.unwrap().position;
+            write(&stream, 0..10).await;
+            for (given, start) in starts.iter().enumerate() {
+                match join(start).await {
+                    joined if given == own || given == 0 => assert_eq!(joined, Ok(())),
+                    Err(Error::Invalid(why)) => assert!(why.contains("cannot take effect"), "{why}"),
+                    joined => panic!("start {given} after start {own}: {joined:?}"),
+                }
+            }
+            assert_eq!(client.group(&group).await.unwrap().position, committed);
+        }
+    });
+}
