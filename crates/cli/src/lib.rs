@@ -1,5 +1,6 @@
 //! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
 
+mod import;
 mod input;
 pub mod allocator;
 pub mod commands;

@@ -54,6 +54,7 @@ pub use anabranch_wire::calls::control::{
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;
+pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;

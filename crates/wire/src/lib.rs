@@ -9,5 +9,6 @@ pub mod links;
 pub mod pressure;
 pub mod routes;
 pub mod rpc;
+pub mod input_digest;
 pub mod used_numbers;
 pub mod voucher;

@@ -1,19 +1,22 @@
 //! `anabranch write`.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
-use anabranch_client::{Client, NamedWriter, Stream, Transaction, WriteCounts, Writer};
+use anabranch_client::{Client, Stream, Transaction, WriteCounts, Writer};
 use anabranch_model::{CommitNumber, Error, ErrorKind, Event, Sequence, StreamName, TxnId};
 use anabranch_platform::Env;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
 use clap::Args;
+use futures::FutureExt;
 use serde_json::json;
 
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
 use crate::exit::PartlyDone;
+use crate::import::{Import, InputChanged};
 use crate::input::Input;
 use crate::output::Output;
 use crate::units;
@@ -46,7 +49,7 @@ pub struct Settings {
     #[arg(long, group = "way", value_name = "NAME")]
     writer: Option<String>,
 
-    /// The input is the same as before, so skip what the writer has stored. Without this, used numbers are an error
+    /// Skip what the writer has stored. It is refused unless the input begins with all that the last run sent. Without this, used numbers are an error
     #[arg(long, requires = "writer")]
     resume: bool,
 
@@ -110,13 +113,16 @@ async fn write(
     let mut sink = Sink::open(client, stream, part, settings).await?;
     let mut events = 0;
     if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
+        if error.is::<InputChanged>() {
+            return Err(sink.explain(error));
+        }
         let stopped = format!("stopped at event {} ({})", events + 1, sink.give_up().await);
         return Err(match events > 0 && !matches!(sink, Sink::Transaction { .. }) {
             true => error.context(PartlyDone(stopped)),
             false => error.context(stopped),
         });
     }
-    let commit = sink.finish().await?;
+    let commit = sink.finish().await.map_err(|error| sink.explain(error))?;
     let WriteCounts { stored, skipped } = sink.counts(events);
     let mut text = format!("wrote {stored} event{}", if stored == 1 { "" } else { "s" });
     text.extend(commit.map(|commit| format!(", as commit {commit}")));
@@ -132,29 +138,17 @@ async fn write(
     output.confirm(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
 }
 
-/// A name that is used again by mistake would have new events skipped, and so lost.
-fn require_unused(writer: &NamedWriter, sequence: Sequence) -> Result<()> {
-    let Some(highest) = writer.highest_stored().filter(|&highest| sequence <= highest) else { return Ok(()) };
-    bail!(
-        "this writer has stored events up to number {highest} already. If the input is the same as then, add --resume \
-         to skip those. If it is new, use another name, or give it higher numbers with --first-sequence"
-    )
-}
-
 async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64) -> Result<()> {
     let format = settings.format.format(settings.client.json);
     let (mut input, mut buffer) = (Input::stdin(&format), BytesMut::new());
     let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
-    while let Some((record, line)) = input.next().await? {
+    while let Some((record, line)) = sink.wait_for(input.next()).await? {
         let given = format.parse(record).with_context(|| format!("line {line}"))?;
         ensure!(given.sequence.is_none() || settings.writer.is_some(), "`sequence` needs --writer");
         last = given
             .sequence
             .or(last.0.checked_add(1).map(Sequence))
             .context("sequence numbers have run out")?;
-        if let (Sink::Named(writer), false) = (&sink, settings.resume) {
-            require_unused(writer, last)?;
-        }
         let key = given.key.as_deref().unwrap_or(settings.key.as_bytes());
         let event =
             Event::encode(&mut buffer, key, &given.payload, given.time.unwrap_or_else(|| env.wall_clock()))?;
@@ -166,7 +160,7 @@ async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64)
 
 enum Sink {
     Plain(Writer),
-    Named(NamedWriter),
+    Named(Box<Import>),
     Transaction { transaction: Box<Transaction>, stream: Stream, ours: bool },
 }
 
@@ -178,7 +172,7 @@ impl Sink {
         settings: &Settings,
     ) -> Result<Self> {
         let transaction = match (&settings.writer, part) {
-            (Some(name), _) => return Ok(Self::Named(stream.named_writer(name).await?)),
+            (Some(name), _) => return Ok(Self::Named(Import::open(&stream, name, settings.resume).await?.into())),
             (_, Some(part)) => part,
             _ if settings.atomic => client.begin(settings.timeout).await?,
             _ => return Ok(Self::Plain(stream.writer())),
@@ -186,18 +180,40 @@ impl Sink {
         Ok(Self::Transaction { transaction: transaction.into(), stream, ours: settings.atomic })
     }
 
-    async fn write(&mut self, sequence: Sequence, event: Event) -> anabranch_model::Result<()> {
+    /// Sends what it has gathered, unless more `input` is at hand.
+    async fn wait_for<T>(&mut self, input: impl Future<Output = Result<T>>) -> Result<T> {
+        let Self::Named(import) = self else { return input.await };
+        let mut input = pin!(tokio::task::unconstrained(input));
+        if let Some(ready) = input.as_mut().now_or_never() {
+            return ready;
+        }
+        import.send_batch().await?;
+        input.await
+    }
+
+    async fn write(&mut self, sequence: Sequence, event: Event) -> Result<()> {
         match self {
-            Self::Plain(writer) => writer.write_event(event).await.map(drop),
-            Self::Named(writer) => writer.write_event(sequence, event).await.map(drop),
-            Self::Transaction { transaction, stream, .. } => transaction.write_event(stream, &event).await,
+            Self::Plain(writer) => drop(writer.write_event(event).await?),
+            Self::Named(import) => import.write(sequence, event).await?,
+            Self::Transaction { transaction, stream, .. } => transaction.write_event(stream, &event).await?,
+        }
+        Ok(())
+    }
+
+    /// An import's errors speak only of its latest batch.
+    fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        match self {
+            Self::Named(import) if import.may_have_stored() => {
+                error.context(PartlyDone("some of the events may be stored".into()))
+            }
+            _ => error,
         }
     }
 
     async fn finish(&mut self) -> Result<Option<CommitNumber>> {
         match self {
             Self::Plain(writer) => writer.flush().await?,
-            Self::Named(writer) => writer.flush().await?,
+            Self::Named(import) => import.finish().await?,
             Self::Transaction { transaction, ours: false, .. } => match transaction.hand_in().await {
                 Err(error) if error.kind() == ErrorKind::Unknown => {
                     let advice =
@@ -221,7 +237,7 @@ impl Sink {
     /// Of these `events`, once it has finished.
     fn counts(&self, events: u64) -> WriteCounts {
         match self {
-            Self::Named(writer) => writer.counts(),
+            Self::Named(import) => import.counts(),
             Self::Plain(_) | Self::Transaction { .. } => WriteCounts { stored: events, skipped: 0 },
         }
     }

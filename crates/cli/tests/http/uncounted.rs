@@ -6,7 +6,7 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 
-use anabranch_client::{Sequence, Stream};
+use anabranch_client::{InputDigest, Sequence, Stream};
 use anabranch_drills::Site;
 use anabranch_wire::calls::control::HostStatus;
 use anabranch_wire::calls::events::COUNTERS_PER_NAME;
@@ -67,6 +67,10 @@ fn a_request_whose_counts_cannot_be_known_is_answered_as_unknown_and_its_repeat_
 #[test]
 fn a_command_whose_counts_cannot_be_known_says_so_and_exits_with_4() {
     until_uncounted(|site, stream, name, owner| {
+        // With this digest in place, the command sends each event at once, and has nothing else for the frozen host.
+        let mut digest = InputDigest { saved: Sequence(2), ..InputDigest::default() };
+        (1..=2).for_each(|number| digest.add(Sequence(number), b"", b"own"));
+        site.run(async { stream.named_writer(name).await?.record_input(digest).await }).unwrap();
         let mut command = Command::new(BINARY);
         command.args(["write", "s", "--writer", name, "--resume", "--connect", &site.cluster.hosts()]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());

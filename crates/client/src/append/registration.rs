@@ -21,6 +21,7 @@ use anabranch_wire::calls::control::{GetSegments, History};
 use anabranch_wire::calls::events::{
     ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
 };
+use anabranch_wire::input_digest::{InputDigest, RecordedInputs};
 use anabranch_wire::used_numbers::Series;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
@@ -201,6 +202,29 @@ impl Named {
 
     pub async fn require_current(&self) -> Result<()> {
         self.name.query(|| self.name.require_current(self.generation)).await
+    }
+
+    pub async fn recorded_inputs(&self) -> Result<RecordedInputs> {
+        self.inputs_in(self.name.query(|| self.name.registration(self.name.primary)).await?)
+    }
+
+    /// Gives the version of the name's inputs, to be `seen` next time. It stores no event, so it is never in doubt.
+    pub async fn record_input(&self, input: InputDigest, mut seen: u64) -> Result<u64> {
+        let (name, generation) = (&self.name, self.generation);
+        let Hosts { env, settings, waits, .. } = &**name.hosts();
+        loop {
+            let change = WriterChange::RecordInput { generation, seen, input };
+            let record = retry_query(env, settings.write_deadline, || name.change(name.primary, change));
+            let found = self.inputs_in(waits.watch(Awaited::Writes, |_| true, record).await?)?;
+            if found.digests.contains(&input) {
+                return Ok(found.version);
+            }
+            seen = found.version;
+        }
+    }
+
+    fn inputs_in(&self, found: Registration) -> Result<RecordedInputs> {
+        (found.generation == Some(self.generation)).then_some(found.inputs).ok_or(Error::WriterForgotten)
     }
 
     /// What it has stored in these segments. That is final unless the segment is `current`.

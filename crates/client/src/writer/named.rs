@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_model::{Error, Event, Result, Sequence, StreamMap, WriterGeneration, WriterId};
+use anabranch_wire::input_digest::InputDigest;
 
 use super::queue::{Failure, Fates};
 use super::writers::Writers;
@@ -25,6 +26,8 @@ pub struct NamedWriter {
     highest_stored: Option<Sequence>,
     /// How far the store has been told of its flushes.
     recorded: Sequence,
+    /// That of the name's recorded inputs, when it last recorded one.
+    inputs_version: u64,
 }
 
 /// How many of a named writer's events are known to have been stored by it, and how many to have been skipped.
@@ -47,7 +50,7 @@ impl NamedWriter {
         let outlet = Outlet::new(map_cache, &beside.buffer, Some(named.clone()), layout);
         let writer =
             Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() };
-        Ok(Self { writer, named, highest_stored, recorded: Sequence(0) })
+        Ok(Self { writer, named, highest_stored, recorded: Sequence(0), inputs_version: 0 })
     }
 
     /// For a gateway, which keeps writers open between requests: fails if the name has been forgotten since. In a stream
@@ -120,6 +123,18 @@ impl NamedWriter {
             self.named.record_flush(flushed, !self.is_undivided(), crowded).await?;
             self.recorded = self.writer.last;
         }
+        Ok(())
+    }
+
+    /// The digests of the last four inputs that were recorded under this name.
+    pub async fn recorded_inputs(&self) -> Result<Vec<InputDigest>> {
+        Ok(self.named.recorded_inputs().await?.digests)
+    }
+
+    /// Has the store keep a digest of this writer's input, against which a replay can be checked. Call it before writing
+    /// the events that it covers. It replaces any digest that begins within it.
+    pub async fn record_input(&mut self, input: InputDigest) -> Result<()> {
+        self.inputs_version = self.named.record_input(input, self.inputs_version).await?;
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::calls::control::Identified;
 use crate::encryption::IssuedTicket;
 pub use crate::routes::Routes;
+use crate::input_digest::{InputDigest, RecordedInputs};
 use crate::used_numbers::{Gaps, Series, UsedNumbers};
 use crate::voucher::{Voucher, WritePermit};
 
@@ -320,6 +321,8 @@ pub struct Registration {
     pub enlisted: Vec<(ContainerId, SegmentId)>,
     /// In the answer to a fence, that of the term's opening.
     pub counter: Option<Counter>,
+    /// In the name's primary container, what its latest inputs have held.
+    pub inputs: RecordedInputs,
 }
 
 impl Registration {
@@ -356,6 +359,9 @@ pub enum WriterChange {
     /// Tells the primary that a term is about to write to another container. Nothing happens unless that term is the
     /// latest, so the next one learns of every container that it must fence.
     Enlist { generation: WriterGeneration, term: Term, container: ContainerId, segment: SegmentId },
+    /// Tells the primary what some numbers are about to mean. Nothing happens unless the name's inputs are still at the
+    /// version that the caller has `seen`, so a late copy does nothing.
+    RecordInput { generation: WriterGeneration, seen: u64, input: InputDigest },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

@@ -14,6 +14,7 @@ use anabranch_model::{
     WriterGeneration, WriterName, WritersRevision,
 };
 use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
+use anabranch_wire::input_digest::RecordedInputs;
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -67,6 +68,7 @@ struct Writer {
     streak: Streak,
     term: Term,
     enlisted: Vec<(ContainerId, SegmentId)>,
+    inputs: RecordedInputs,
 }
 
 impl NamedWriters {
@@ -99,6 +101,7 @@ impl NamedWriters {
             term: self.term(key),
             enlisted: writer.map(|it| it.enlisted.clone()).unwrap_or_default(),
             counter: None,
+            inputs: writer.map(|it| it.inputs.clone()).unwrap_or_default(),
         }
     }
 
@@ -242,6 +245,9 @@ impl NamedWriters {
                         || used.recent_after(opening, through) < used.recent_above(Sequence(0))
                 }));
             }
+            WriterChange::RecordInput { generation, seen, .. } => {
+                return Ok(current(generation).is_some_and(|writer| writer.inputs.version == seen));
+            }
             WriterChange::Fence { generation, term } => {
                 return Ok(current(generation).is_some_and(|writer| writer.term < term));
             }
@@ -281,6 +287,7 @@ impl NamedWriters {
                     streak,
                     term,
                     enlisted,
+                    inputs: RecordedInputs::default(),
                 };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
@@ -295,6 +302,7 @@ impl NamedWriters {
             WriterChange::Enlist { container, segment, .. } => {
                 return self.modify(key, |writer| writer.enlisted.push((container, segment)));
             }
+            WriterChange::RecordInput { input, .. } => return self.modify(key, |writer| writer.inputs.record(input)),
             WriterChange::Forget { before } => {
                 self.revision = self.revision.next();
                 self.forgotten_at.insert((client, key.1.0[0]), self.revision);

@@ -1,0 +1,186 @@
+//! `write --writer`: numbered events, which may be sent again only from an input that has not changed.
+//!
+//! No event is sent before the store has a digest of the input up to it. A later run works out the same digest as it reads.
+//! Events that were saved then go to the writer at once, which skips them. Those that may not have been are held until the
+//! digests have matched. So an input that has changed stores nothing under numbers that had another meaning.
+
+use std::cmp::Ordering;
+
+use anabranch_client::{InputDigest, NamedWriter, Stream, WriteCounts};
+use anabranch_model::{Event, MAX_EVENT_BYTES, Sequence};
+use anyhow::{Result, bail, ensure};
+
+use crate::output::note;
+
+/// Each batch waits for the last to be saved, and then for its digest.
+const BATCH_EVENTS: usize = 64 << 10;
+const BATCH_BYTES: usize = 16 << 20;
+/// No batch is larger, so no input that is unchanged has more to be held.
+const MAX_HELD_BYTES: usize = BATCH_BYTES + MAX_EVENT_BYTES;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the input has changed: its events {first} to {last} are not those that this writer was given before, so --resume \
+     would lose some and repeat others. Give it the earlier input, to which lines may be added at the end"
+)]
+pub struct InputChanged {
+    first: Sequence,
+    last: Sequence,
+}
+
+pub struct Import {
+    writer: NamedWriter,
+    resumes: bool,
+    input: InputDigest,
+    /// One for each earlier input whose end has not been reached.
+    checks: Vec<Check>,
+    /// New events, which wait for `batch_digest` to be recorded.
+    batch: Batch,
+    batch_digest: InputDigest,
+    /// Events that wait for a check. They follow any in `batch`.
+    held: Batch,
+    /// The last number that the writer was given.
+    written: Sequence,
+    /// Some of its numbers may have been used by an input that it cannot be compared with.
+    has_unchecked: bool,
+}
+
+#[derive(Default)]
+struct Batch {
+    events: Vec<(Sequence, Event)>,
+    bytes: usize,
+}
+
+struct Check {
+    earlier: InputDigest,
+    /// Of the present input's events with the same range of numbers.
+    now: InputDigest,
+}
+
+impl Import {
+    pub async fn open(stream: &Stream, name: &str, resumes: bool) -> Result<Self> {
+        let writer = stream.named_writer(name).await?;
+        let mut earlier = if resumes { writer.recorded_inputs().await? } else { Vec::new() };
+        // An input of which nothing was stored binds no one.
+        earlier.retain(|it| it.first <= it.saved || Some(it.first) <= writer.highest_stored());
+        let checks = earlier.into_iter().map(|earlier| Check { earlier, now: InputDigest::default() }).collect();
+        let (input, batch, batch_digest, held, written, has_unchecked) = Default::default();
+        Ok(Self { writer, resumes, input, checks, batch, batch_digest, held, written, has_unchecked })
+    }
+
+    pub async fn write(&mut self, sequence: Sequence, event: Event) -> Result<()> {
+        ensure!(sequence > self.input.last, "sequence number {sequence} must be higher than {}", self.input.last);
+        let highest = self.writer.highest_stored().unwrap_or_default();
+        // A name that is used again by mistake would have new events skipped, and so lost.
+        ensure!(
+            self.resumes || sequence > highest,
+            "this writer has stored events up to number {highest} already. If the input is the same as then, add \
+             --resume to skip those. If it is new, use another name, or give it higher numbers with --first-sequence"
+        );
+        self.input.add(sequence, event.key(), event.payload());
+        // An earlier input that began before this one cannot be compared with it.
+        self.checks.retain(|check| check.earlier.first >= self.input.first);
+        let mut is_covered = false;
+        for Check { earlier, now } in &mut self.checks {
+            if (earlier.first..=earlier.last).contains(&sequence) {
+                now.add(sequence, event.key(), event.payload());
+                is_covered = true;
+            }
+        }
+        for check in self.checks.iter().filter(|check| check.earlier.last <= sequence) {
+            self.has_unchecked |= !check.compare()?;
+        }
+        self.checks.retain(|check| check.earlier.last > sequence);
+
+        if is_covered {
+            self.held.push(sequence, event);
+            return self.release_held().await;
+        }
+        self.release_held().await?;
+        self.has_unchecked |= sequence <= highest;
+        self.batch.push(sequence, event);
+        self.batch_digest = self.input;
+        if self.batch.events.len() >= BATCH_EVENTS || self.batch.bytes >= BATCH_BYTES {
+            self.send_batch().await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the events that no longer wait for a check.
+    async fn release_held(&mut self) -> Result<()> {
+        if let Some(check) = self.checks.iter().find(|it| it.now.events > 0 && it.now.last > it.earlier.saved) {
+            ensure!(self.held.bytes <= MAX_HELD_BYTES, check.changed());
+        } else if !self.held.events.is_empty() {
+            self.send_batch().await?;
+            let held = std::mem::take(&mut self.held);
+            self.send(held).await?;
+        }
+        Ok(())
+    }
+
+    /// Call it whenever the input pauses, so that no event waits for the next.
+    pub async fn send_batch(&mut self) -> Result<()> {
+        if !self.batch.events.is_empty() {
+            self.writer.flush().await?;
+            self.writer.record_input(InputDigest { saved: self.written, ..self.batch_digest }).await?;
+            let batch = std::mem::take(&mut self.batch);
+            self.send(batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, batch: Batch) -> Result<()> {
+        for (sequence, event) in batch.events {
+            self.writer.write_event(sequence, event).await?;
+            self.written = sequence;
+        }
+        Ok(())
+    }
+
+    /// Waits until every event so far is saved.
+    pub async fn finish(&mut self) -> Result<()> {
+        if let Some(check) = self.checks.iter().find(|check| check.now.events > 0) {
+            bail!(check.changed());
+        }
+        self.send_batch().await?;
+        self.writer.flush().await?;
+        ensure!(self.written == self.input.last, "the writer has stopped");
+        if self.has_unchecked && self.counts().skipped > 0 {
+            note(
+                "warning: some skipped events could not be compared with what was stored under their numbers, since that \
+                 did not come from this command with the same numbers",
+            );
+        }
+        Ok(())
+    }
+
+    pub fn counts(&self) -> WriteCounts {
+        self.writer.counts()
+    }
+
+    pub fn may_have_stored(&self) -> bool {
+        self.counts().stored + self.writer.uncounted() > 0
+    }
+}
+
+impl Batch {
+    fn push(&mut self, sequence: Sequence, event: Event) {
+        self.bytes += event.encoded().len();
+        self.events.push((sequence, event));
+    }
+}
+
+impl Check {
+    /// Gives `false` if the two cannot be compared, since this input fills in numbers that the earlier one passed over.
+    fn compare(&self) -> Result<bool, InputChanged> {
+        match self.now.events.cmp(&self.earlier.events) {
+            Ordering::Greater => Ok(false),
+            Ordering::Equal if self.now.hash == self.earlier.hash => Ok(true),
+            Ordering::Equal | Ordering::Less => Err(self.changed()),
+        }
+    }
+
+    fn changed(&self) -> InputChanged {
+        InputChanged { first: self.earlier.first, last: self.earlier.last }
+    }
+}

@@ -1,0 +1,61 @@
+//! `write --resume` with an input that has changed.
+
+use anabranch_client::{Client, InputDigest, Sequence};
+use anabranch_platform::Env;
+use anabranch_processes::Role;
+
+use crate::shell::{Shell, numbers};
+
+const RESUME: &str = "write s --writer w --resume";
+
+#[test]
+fn an_input_that_has_changed_before_the_point_where_it_goes_on_is_refused() {
+    let mut shell = Shell::with_streams(&["s"]);
+    let resume = format!("{RESUME} --key-separator ,");
+    shell.fails_with(&[4], "a,1\na,2\nbad\na,4\n", "write s --writer w --key-separator ,", "stopped at event 3");
+    (0..3).for_each(|host| shell.node(Role::Host, host).restart().unwrap());
+    let inserted_removed_edited_swapped_rekeyed_and_cut =
+        ["a,0\na,1\na,2\na,3\n", "a,2\na,3\na,4\n", "a,1\na,9\na,3\n", "a,2\na,1\na,3\n", "b,1\na,2\na,3\n", "a,7\n"];
+    for input in inserted_removed_edited_swapped_rekeyed_and_cut {
+        shell.fails_with(&[1], input, &resume, "the input has changed: its events 1 to 2");
+    }
+    let mended = shell.output("\u{feff}a,1\r\na,2\r\na,3\r\na,4\r\n".as_bytes(), &resume);
+    assert_eq!(mended.stdout, b"wrote 2 events, and skipped 2 as stored already\n");
+    assert!(!String::from_utf8_lossy(&mended.stderr).contains("could not be compared"));
+    assert_eq!(shell.run("read s"), "1\n2\n3\n4");
+}
+
+#[test]
+fn each_of_several_long_inputs_under_one_name_is_checked() {
+    let shell = Shell::with_streams(&["s"]);
+    shell.pipe(numbers(0..150_000), "write s --writer w");
+    shell.pipe(numbers(150_000..150_010), "write s --writer w --first-sequence 150001");
+    for line in ["\n7\n", "\n149999\n", "\n150005\n"] {
+        shell.fails_with(&[1], numbers(0..150_020).replace(line, "\nx\n"), RESUME, "the input has changed");
+    }
+    shell.pipe(numbers(0..150_000), RESUME);
+    shell.pipe(numbers(0..150_020), RESUME);
+    let unchecked = shell.output(b"5\n", &format!("{RESUME} --first-sequence 6"));
+    assert!(String::from_utf8_lossy(&unchecked.stderr).contains("could not be compared"));
+    assert!(shell.run("read s") == numbers(0..150_020).trim_end());
+}
+
+/// The first run recorded three events, and was killed when it had stored one.
+#[tokio::test]
+async fn numbers_that_a_crash_left_unused_are_filled_only_from_the_same_input() {
+    let shell = Shell::with_streams(&["s"]);
+    let hosts = Vec::from_iter(shell.hosts.split(',').map(|it| it.parse().unwrap()));
+    let client = Client::connect_with(&Env::real(), &hosts, Default::default()).await.unwrap();
+    let mut writer = client.stream("s").await.unwrap().named_writer("w").await.unwrap();
+    let mut input = InputDigest::default();
+    (1..).zip([b"a", b"b", b"c"]).for_each(|(number, line)| input.add(Sequence(number), b"", line));
+    writer.record_input(input).await.unwrap();
+    writer.write(Sequence(1), "", "a").await.unwrap().await.unwrap();
+
+    for changed in ["new\na\nb\nc\n", "b\nc\n"] {
+        shell.fails_with(&[1], changed, RESUME, "the input has changed");
+    }
+    assert_eq!(shell.run("read s"), "a");
+    assert_eq!(shell.pipe("a\nb\nc\nd\n", RESUME), b"wrote 3 events, and skipped 1 as stored already\n");
+    assert_eq!(shell.run("read s"), "a\nb\nc\nd");
+}
