@@ -1,6 +1,7 @@
 //! `write --writer`: numbered events, which may be sent again only from an input that has not changed.
 //!
-//! No event is sent before the store has a digest of the input up to it. A later run works out the same digest as it reads.
+//! No event with a new highest number is sent before the store has a digest of the input up to it. A later run works out the
+//! same digest as it reads.
 //! Events that were saved then go to the writer at once, which skips them. Those that may not have been are held until the
 //! digests have matched. So an input that has changed stores nothing under numbers that had another meaning.
 
@@ -121,8 +122,11 @@ impl Import {
     /// Call it whenever the input pauses, so that no event waits for the next.
     pub async fn send_batch(&mut self) -> Result<()> {
         if !self.batch.events.is_empty() {
-            self.writer.flush().await?;
-            self.writer.record_input(InputDigest { saved: self.written, ..self.batch_digest }).await?;
+            // Unchecked events that may all be skipped must not bind the input that did store those numbers.
+            if Some(self.batch_digest.last) > self.writer.highest_stored() {
+                self.writer.flush().await?;
+                self.writer.record_input(InputDigest { saved: self.written, ..self.batch_digest }).await?;
+            }
             let batch = std::mem::take(&mut self.batch);
             self.send(batch).await?;
         }

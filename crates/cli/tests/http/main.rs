@@ -1,5 +1,6 @@
 //! All that is served over HTTP, as curl, Prometheus and a browser see it from real clusters.
 
+mod s3;
 mod shares;
 mod passed_over;
 mod api;
