@@ -1,8 +1,8 @@
 //! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
 
 use anabranch_client::{
-    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, Start,
-    StreamSettings, WorkerOptions,
+    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, Start, StreamSettings,
+    WorkerOptions,
 };
 use anabranch_model::Token;
 use pyo3::exceptions::PyValueError;

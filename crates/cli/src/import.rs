@@ -64,13 +64,18 @@ impl Import {
         let mut earlier = if resumes { writer.recorded_inputs().await? } else { Vec::new() };
         // An input of which nothing was stored binds no one.
         earlier.retain(|it| it.first <= it.saved || Some(it.first) <= writer.highest_stored());
-        let checks = earlier.into_iter().map(|earlier| Check { earlier, now: InputDigest::default() }).collect();
+        let checks =
+            earlier.into_iter().map(|earlier| Check { earlier, now: InputDigest::default() }).collect();
         let (input, batch, batch_digest, held, written, has_unchecked) = Default::default();
         Ok(Self { writer, resumes, input, checks, batch, batch_digest, held, written, has_unchecked })
     }
 
     pub async fn write(&mut self, sequence: Sequence, event: Event) -> Result<()> {
-        ensure!(sequence > self.input.last, "sequence number {sequence} must be higher than {}", self.input.last);
+        ensure!(
+            sequence > self.input.last,
+            "sequence number {sequence} must be higher than {}",
+            self.input.last
+        );
         let highest = self.writer.highest_stored().unwrap_or_default();
         // A name that is used again by mistake would have new events skipped, and so lost.
         ensure!(
@@ -109,7 +114,8 @@ impl Import {
 
     /// Sends the events that no longer wait for a check.
     async fn release_held(&mut self) -> Result<()> {
-        if let Some(check) = self.checks.iter().find(|it| it.now.events > 0 && it.now.last > it.earlier.saved) {
+        if let Some(check) = self.checks.iter().find(|it| it.now.events > 0 && it.now.last > it.earlier.saved)
+        {
             ensure!(self.held.bytes <= MAX_HELD_BYTES, check.changed());
         } else if !self.held.events.is_empty() {
             self.send_batch().await?;

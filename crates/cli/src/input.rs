@@ -70,7 +70,10 @@ impl<'a> Input<'a> {
             Some(terminator) => input.read_until(terminator, record).await?,
             None => input.read_to_end(record).await?,
         };
-        ensure!(bytes < MAX_RECORD_BYTES, "it is far over the limit of {MAX_PAYLOAD_BYTES} bytes for a payload");
+        ensure!(
+            bytes < MAX_RECORD_BYTES,
+            "it is far over the limit of {MAX_PAYLOAD_BYTES} bytes for a payload"
+        );
         if record.pop_if(|last| Some(*last) == terminator) == Some(b'\n') {
             record.pop_if(|last| *last == b'\r');
         }

@@ -1,7 +1,5 @@
 //! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
 
-mod import;
-mod input;
 pub mod allocator;
 pub mod commands;
 mod connection;
@@ -9,6 +7,8 @@ mod event_format;
 pub mod exit;
 #[cfg(target_os = "linux")]
 pub mod headroom;
+mod import;
+mod input;
 mod logs;
 mod nap;
 pub mod node;

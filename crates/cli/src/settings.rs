@@ -27,9 +27,8 @@ pub fn parse<T: Parser>() -> Result<T> {
     check_variables(&command)?;
     let early = command.clone().ignore_errors(true).try_get_matches().ok();
     let matches = match early.as_ref().and_then(|matches| matches.get_one::<PathBuf>(CONFIG)) {
-        Some(path) => {
-            match_with_file(command, path).with_context(|| format!("cannot use the settings in {}", path.display()))?
-        }
+        Some(path) => match_with_file(command, path)
+            .with_context(|| format!("cannot use the settings in {}", path.display()))?,
         None => command.get_matches(),
     };
     Ok(T::from_arg_matches(&matches)?)
@@ -42,7 +41,9 @@ fn match_with_file(command: Command, path: &Path) -> Result<ArgMatches> {
     };
     // Flags and variables are checked before defaults, so a bad value that they do not give is the file's.
     let bad_value = |error: &clap::Error| error.get(ContextKind::InvalidValue).cloned();
-    if bad_value(&error).is_none() || command.try_get_matches().is_err_and(|it| bad_value(&it) == bad_value(&error)) {
+    if bad_value(&error).is_none()
+        || command.try_get_matches().is_err_and(|it| bad_value(&it) == bad_value(&error))
+    {
         error.exit();
     }
     bail!("{}", error.to_string().trim_start_matches("error: ").trim_end())

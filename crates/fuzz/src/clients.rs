@@ -305,8 +305,9 @@ impl<'a> Scene<'a> {
                 let (stream, timeout) = (self.map.stream, 10 * SECOND);
                 let start = (!caller.dice.one_in(2)).then(|| caller.dice.pick(&self.positions));
                 let member = name(caller.dice.pick(&["a", "a", "b"]));
-                self.member =
-                    caller.call(JoinGroup { request_id, group, stream, member, start, timeout, origin: None }).await?;
+                self.member = caller
+                    .call(JoinGroup { request_id, group, stream, member, start, timeout, origin: None })
+                    .await?;
                 *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;
             }
         }

@@ -142,7 +142,8 @@ async fn accept_if_told(is_current: Result<()>, registry: &Registry, settings: &
 fn divide_budget(settings: &Settings, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
     let (&Settings { budget_bytes, least_files, .. }, file_bytes) = (settings, manifest.geometry.file_bytes);
     let manifest_bytes = |files| Manifest::capacity_bytes(manifest.geometry, files).max(present_bytes);
-    let overhead_bytes = |budget_bytes| 2 * manifest_bytes(budget_bytes / file_bytes) + manifest.geometry.block_bytes;
+    let overhead_bytes =
+        |budget_bytes| 2 * manifest_bytes(budget_bytes / file_bytes) + manifest.geometry.block_bytes;
     let files_in = |budget_bytes: u64| budget_bytes.saturating_sub(overhead_bytes(budget_bytes)) / file_bytes;
     // A larger budget may need larger manifests.
     let mut enough_bytes = budget_bytes;

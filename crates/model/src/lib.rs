@@ -1,6 +1,5 @@
 //! The words that every part of Anabranch shares. Nothing here does I/O.
 
-mod shares;
 mod access;
 mod checksum;
 pub mod codec;
@@ -12,6 +11,7 @@ mod keys;
 mod latencies;
 mod names;
 mod quota;
+mod shares;
 mod stream;
 mod time;
 mod token;

@@ -33,8 +33,10 @@ impl FromStr for KeyShare {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
-        let advice = || Error::Invalid(format!("{text:?} is not a share, such as 0/3 for the first of three"));
+        let numbers =
+            text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+        let advice =
+            || Error::Invalid(format!("{text:?} is not a share, such as 0/3 for the first of three"));
         numbers.ok_or_else(advice).and_then(|(index, count)| Self::new(index, count))
     }
 }

@@ -7,7 +7,6 @@
 //! Three habits keep a simulated run repeatable: `tokio::select!` is always `biased`, hash maps have a fixed
 //! hasher, and of tokio only `sync`, `select!`, `yield_now` and the I/O traits are used directly.
 
-pub mod text;
 mod accepted;
 mod alarm;
 mod backoff;
@@ -24,6 +23,7 @@ mod real;
 mod real_datagrams;
 mod real_disk;
 mod task;
+pub mod text;
 mod time_slices;
 mod tls_layer;
 mod token_bucket;

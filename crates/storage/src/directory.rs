@@ -42,7 +42,8 @@ impl Directory {
     /// `object_store` syncs only the folders that this very put created. One that another put, or a process that
     /// crashed, has just created may not be durable yet.
     async fn sync_path_to(&self, name: &str) -> io::Result<()> {
-        let folders: Vec<_> = Path::new(name).ancestors().skip(2).map(|folder| self.root.join(folder)).collect();
+        let folders: Vec<_> =
+            Path::new(name).ancestors().skip(2).map(|folder| self.root.join(folder)).collect();
         spawn_blocking(|| sync_folders(folders)).await?
     }
 
@@ -163,4 +164,3 @@ fn sync_folders(folders: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Resu
         synced => synced,
     })
 }
-

@@ -9,8 +9,8 @@ use anabranch_platform::Env;
 
 use crate::LongTerm;
 use crate::directory::Directory;
-use crate::s3::Bucket;
 use crate::file_store::FileStore;
+use crate::s3::Bucket;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {

@@ -131,4 +131,3 @@ pub(crate) fn sizes(files: impl IntoIterator<Item = (String, u64)>, prefix: &str
     }
     listing
 }
-

@@ -42,7 +42,9 @@ impl NodeCerts {
         let (roots, chain) = (roots(&folder.join(CA_FILE))?, certificates(&folder.join(CERTIFICATE_FILE))?);
         let key_path = folder.join(KEY_FILE);
         // The parser's own words might quote the file.
-        let key = text::read_file(&key_path).ok().and_then(|pem| PrivateKeyDer::from_pem_slice(pem.as_bytes()).ok());
+        let key = text::read_file(&key_path)
+            .ok()
+            .and_then(|pem| PrivateKeyDer::from_pem_slice(pem.as_bytes()).ok());
         let key = key.ok_or_else(|| unusable(&key_path)("it cannot be read, or holds no key"))?;
         let acceptor = |verifier: Arc<dyn ClientCertVerifier>| {
             let builder =

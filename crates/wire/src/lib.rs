@@ -5,10 +5,10 @@
 pub mod calls;
 pub mod datagram;
 pub mod encryption;
+pub mod input_digest;
 pub mod links;
 pub mod pressure;
 pub mod routes;
 pub mod rpc;
-pub mod input_digest;
 pub mod used_numbers;
 pub mod voucher;

@@ -24,7 +24,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     let authority = Authority::open(&settings.folder)?;
     let mut folders = String::new();
     for names in &settings.machines {
-        let issued = authority.issue(&names.split(',').map(str::trim).collect::<Vec<_>>()).map_err(Into::into);
+        let issued =
+            authority.issue(&names.split(',').map(str::trim).collect::<Vec<_>>()).map_err(Into::into);
         let folder = if folders.is_empty() { issued } else { after_change(issued) }?;
         folders += &format!("{}\n", folder.display());
     }

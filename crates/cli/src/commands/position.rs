@@ -41,5 +41,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         Action::Divide { position, shares } => position.divide(*shares)?,
     };
     let output = Output { json: settings.json };
-    positions.iter().try_for_each(|position| output.show(&json!({ "position": position.to_string() }), position))
+    positions
+        .iter()
+        .try_for_each(|position| output.show(&json!({ "position": position.to_string() }), position))
 }

@@ -120,7 +120,11 @@ fn state(report: &ContainerReport) -> String {
         ObjectCheck::Failing(why) => format!(", OBJECTS NOT CHECKED: {why}"),
         ObjectCheck::UnderWay | ObjectCheck::NoneKnownMissing => String::new(),
     };
-    phase + &missing + &tiering.unwrap_or_default() + &deleting.unwrap_or_default() + &reading.unwrap_or_default()
+    phase
+        + &missing
+        + &tiering.unwrap_or_default()
+        + &deleting.unwrap_or_default()
+        + &reading.unwrap_or_default()
 }
 
 fn log_servers(status: &Status) -> String {

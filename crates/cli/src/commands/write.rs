@@ -172,7 +172,9 @@ impl Sink {
         settings: &Settings,
     ) -> Result<Self> {
         let transaction = match (&settings.writer, part) {
-            (Some(name), _) => return Ok(Self::Named(Import::open(&stream, name, settings.resume).await?.into())),
+            (Some(name), _) => {
+                return Ok(Self::Named(Import::open(&stream, name, settings.resume).await?.into()));
+            }
             (_, Some(part)) => part,
             _ if settings.atomic => client.begin(settings.timeout).await?,
             _ => return Ok(Self::Plain(stream.writer())),

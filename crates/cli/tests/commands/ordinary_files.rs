@@ -55,7 +55,8 @@ fn settings_tokens_certificates_and_positions_are_read_however_they_were_saved()
     shell.run(&format!("read s -n 1 --position-file position {node}"));
     let token = shell.run(&format!("token create reader --read s {node}"));
     let text = |name: &str| fs::read_to_string(path(name)).unwrap();
-    let settings = format!("ca = 'ca.pem'\ntoken-file = 'token'\nconnect = '{}'\n", shell.hosts.replace(',', ", "));
+    let settings =
+        format!("ca = 'ca.pem'\ntoken-file = 'token'\nconnect = '{}'\n", shell.hosts.replace(',', ", "));
     let files = [
         ("settings.toml", settings),
         ("token", format!("{token}\n")),

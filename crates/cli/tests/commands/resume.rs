@@ -12,10 +12,21 @@ const RESUME: &str = "write s --writer w --resume";
 fn an_input_that_has_changed_before_the_point_where_it_goes_on_is_refused() {
     let mut shell = Shell::with_streams(&["s"]);
     let resume = format!("{RESUME} --key-separator ,");
-    shell.fails_with(&[4], "a,1\na,2\nbad\na,4\n", "write s --writer w --key-separator ,", "stopped at event 3");
+    shell.fails_with(
+        &[4],
+        "a,1\na,2\nbad\na,4\n",
+        "write s --writer w --key-separator ,",
+        "stopped at event 3",
+    );
     (0..3).for_each(|host| shell.node(Role::Host, host).restart().unwrap());
-    let inserted_removed_edited_swapped_rekeyed_and_cut =
-        ["a,0\na,1\na,2\na,3\n", "a,2\na,3\na,4\n", "a,1\na,9\na,3\n", "a,2\na,1\na,3\n", "b,1\na,2\na,3\n", "a,7\n"];
+    let inserted_removed_edited_swapped_rekeyed_and_cut = [
+        "a,0\na,1\na,2\na,3\n",
+        "a,2\na,3\na,4\n",
+        "a,1\na,9\na,3\n",
+        "a,2\na,1\na,3\n",
+        "b,1\na,2\na,3\n",
+        "a,7\n",
+    ];
     for input in inserted_removed_edited_swapped_rekeyed_and_cut {
         shell.fails_with(&[1], input, &resume, "the input has changed: its events 1 to 2");
     }

@@ -2,7 +2,8 @@
 
 pub fn forms_of(clean: &str) -> Vec<Vec<u8>> {
     let crlf = clean.replace('\n', "\r\n");
-    let utf16 = |bytes: fn(u16) -> [u8; 2]| format!("\u{feff}{crlf}").encode_utf16().flat_map(bytes).collect();
+    let utf16 =
+        |bytes: fn(u16) -> [u8; 2]| format!("\u{feff}{crlf}").encode_utf16().flat_map(bytes).collect();
     vec![
         format!("\u{feff}{clean}").into(),
         crlf.clone().into(),

@@ -8,7 +8,8 @@ use crate::shell::Shell;
 fn two_shares_go_on_as_three_only_from_positions_that_were_joined_and_divided() {
     let shell = Shell::with_streams(&["s"]);
     shell.pipe(String::from_iter((0..300).map(|n| format!("k{n},{n}\n"))), "write s --key-separator ,");
-    let mut read = Vec::from([0, 1].map(|i| shell.run(&format!("read s --share {i}/2 --position-file old-{i} -n 50"))));
+    let mut read =
+        Vec::from([0, 1].map(|i| shell.run(&format!("read s --share {i}/2 --position-file old-{i} -n 50"))));
     let old = [0, 1].map(|i| fs::read_to_string(shell.folder.path().join(format!("old-{i}"))).unwrap());
     shell.fails("", "read s --position-file old-0", "does not cover");
     shell.fails("", &format!("read s --share 1/3 --from {}", old[1]), "does not cover");
@@ -20,7 +21,8 @@ fn two_shares_go_on_as_three_only_from_positions_that_were_joined_and_divided() 
         fs::write(shell.folder.path().join("new"), position).unwrap();
         read.push(shell.run(&format!("read s --share {i}/3 --position-file new")));
     }
-    let mut numbers = Vec::from_iter(read.iter().flat_map(|text| text.lines()).map(|n| n.parse::<u32>().unwrap()));
+    let mut numbers =
+        Vec::from_iter(read.iter().flat_map(|text| text.lines()).map(|n| n.parse::<u32>().unwrap()));
     numbers.sort_unstable();
     assert_eq!(numbers, Vec::from_iter(0..300));
 }

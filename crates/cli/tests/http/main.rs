@@ -1,8 +1,5 @@
 //! All that is served over HTTP, as curl, Prometheus and a browser see it from real clusters.
 
-mod s3;
-mod shares;
-mod passed_over;
 mod api;
 mod browser;
 mod crowding;
@@ -13,11 +10,14 @@ mod late_calls;
 mod limits;
 mod monitoring;
 mod openapi;
-mod page;
 mod ordinary_bodies;
+mod page;
+mod passed_over;
+mod s3;
 #[path = "../commands/saved_text.rs"]
 mod saved_text;
 mod security;
+mod shares;
 mod uncounted;
 
 use anabranch_drills::Site;

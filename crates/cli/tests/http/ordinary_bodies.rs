@@ -18,7 +18,10 @@ fn json_and_batches_are_read_however_they_were_saved_and_a_lone_event_stays_exac
         api.succeeds("POST /s/events", "\u{feff}a\r\n\n");
         let page = api.succeeds("GET /s/events", "");
         let events = page["events"].as_array().unwrap().iter().map(|it| json!([it["key"], it["data"]]));
-        assert_eq!(Vec::from_iter(events), [json!(["é", "10"]), json!(["b", ""]), json!(["", "\u{feff}a\r\n\n"])]);
+        assert_eq!(
+            Vec::from_iter(events),
+            [json!(["é", "10"]), json!(["b", ""]), json!(["", "\u{feff}a\r\n\n"])]
+        );
         api.succeeds("DELETE /s", "");
     }
 }

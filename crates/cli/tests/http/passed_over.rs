@@ -33,7 +33,8 @@ fn a_number_that_any_interface_passed_over_is_stored_once_over_http() {
             assert_eq!(answer, json!({ "stored": stored, "skipped": numbers.len() - stored }), "{numbers:?}");
         }
         let page = hosts[2].succeeds("GET /s/events", "");
-        let mut read = Vec::from_iter(page["events"].as_array().unwrap().iter().map(|it| it["data"].as_str().unwrap()));
+        let mut read =
+            Vec::from_iter(page["events"].as_array().unwrap().iter().map(|it| it["data"].as_str().unwrap()));
         read.sort_unstable();
         assert_eq!(read, ["e1", "e2", "e3", "e4", "e5", "e6"]);
         hosts[0].succeeds("DELETE /s", "");

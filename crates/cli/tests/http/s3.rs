@@ -28,7 +28,8 @@ impl Rig {
     fn start() -> Self {
         // S3 is named by the environment, which a script gives to the nodes alone.
         let (s3, folder) = (FakeS3::start(), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-        let keys = "AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=dummy AWS_SECRET_ACCESS_KEY=dummy NO_PROXY=127.0.0.1";
+        let keys =
+            "AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=dummy AWS_SECRET_ACCESS_KEY=dummy NO_PROXY=127.0.0.1";
         let script = format!("#!/bin/sh\nAWS_ENDPOINT_URL={} {keys} exec '{BINARY}' \"$@\"\n", s3.url);
         let [draft, binary] = ["draft", "anabranch"].map(|name| folder.path().join(name));
         fs::write(&draft, script).unwrap();
@@ -36,7 +37,8 @@ impl Rig {
         assert!(Command::new("cp").args([&draft, &binary]).status().unwrap().success());
         fs::set_permissions(&binary, fs::Permissions::from_mode(0o700)).unwrap();
         let long_term = Some("s3://bucket/p".into());
-        let site = site_with(|plan| Plan { binary, long_term, ..plan }.flag(Role::Host, "--tier-after=100ms"));
+        let site =
+            site_with(|plan| Plan { binary, long_term, ..plan }.flag(Role::Host, "--tier-after=100ms"));
         Self { api: Api::at(&site, 0), site, s3, _folder: folder }
     }
 
@@ -58,12 +60,19 @@ impl Rig {
     }
 
     fn read(&self, stream: &str) -> Reply {
-        let read = || Ok(Some(self.api.call(&format!("GET /{stream}/events"), "")).filter(|it| ![0, 503].contains(&it.status)));
+        let read = || {
+            Ok(Some(self.api.call(&format!("GET /{stream}/events"), ""))
+                .filter(|it| ![0, 503].contains(&it.status)))
+        };
         anabranch_processes::wait_for("an answer", read).unwrap()
     }
 
     fn command(&self, words: &[&str]) -> String {
-        let output = Command::new(BINARY).args(words).args(["--connect", &self.site.cluster.hosts()]).output().unwrap();
+        let output = Command::new(BINARY)
+            .args(words)
+            .args(["--connect", &self.site.cluster.hosts()])
+            .output()
+            .unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     }
 
@@ -78,7 +87,9 @@ impl Rig {
     fn await_report(&self, heading: &str, reason: &str) {
         let has_it = |line: &str| line.split_once(heading).is_some_and(|(_, rest)| rest.contains(reason));
         wait_until(heading, || self.command(&["status"]).lines().any(has_it));
-        assert!(self.site.nodes(Role::Host).any(|host| fs::read_to_string(&host.log).unwrap().contains(reason)));
+        assert!(
+            self.site.nodes(Role::Host).any(|host| fs::read_to_string(&host.log).unwrap().contains(reason))
+        );
     }
 }
 

@@ -12,7 +12,8 @@ fn a_shares_position_is_refused_for_other_keys_and_all_together_give_exactly_the
     api.succeeds("POST", r#"{"name": "s"}"#);
     let line = |n: u32| format!("{}\n", json!({ "key": n.to_string(), "data": n }));
     api.succeeds("POST /s/batch", String::from_iter((0..300).map(line)));
-    let mut pages = Vec::from([0, 1].map(|i| api.succeeds(&format!("GET /s/events?share={i}/2&limit=50"), "")));
+    let mut pages =
+        Vec::from([0, 1].map(|i| api.succeeds(&format!("GET /s/events?share={i}/2&limit=50"), "")));
     let old = [0, 1].map(|i| pages[i]["position"].as_str().unwrap().to_owned());
     for query in ["from", "until", "share=1/3&from", "share=3/3&from"] {
         api.fails(&format!("GET /s/events?{query}={}", old[1]), "", 400, "refused");
@@ -26,7 +27,8 @@ fn a_shares_position_is_refused_for_other_keys_and_all_together_give_exactly_the
         }
     }
     let number = |event: &Value| event["data"].as_str().unwrap().parse::<u32>().unwrap();
-    let mut numbers = Vec::from_iter(pages.iter().flat_map(|page| page["events"].as_array().unwrap()).map(number));
+    let mut numbers =
+        Vec::from_iter(pages.iter().flat_map(|page| page["events"].as_array().unwrap()).map(number));
     numbers.sort_unstable();
     assert_eq!(numbers, Vec::from_iter(0..300));
 }

@@ -257,7 +257,8 @@ impl Scene {
                 group,
                 stream,
                 member: member().member,
-                start: None, origin: None,
+                start: None,
+                origin: None,
                 timeout: AN_HOUR,
             })
         };

@@ -174,7 +174,11 @@ impl Reader {
             linger_ms: options.linger.as_millis().try_into().unwrap_or(u32::MAX),
             clock,
             buffer_bytes: options.buffer_bytes,
-            head: if matches!(options.from, Start::Head | Start::Unspecified) { Head::Following } else { Head::Left },
+            head: if matches!(options.from, Start::Head | Start::Unspecified) {
+                Head::Following
+            } else {
+                Head::Left
+            },
             finished: false,
             has_waiting_places: false,
             allowance,

@@ -52,7 +52,8 @@ impl Member {
     pub fn first_position(&self) -> impl Future<Output = Option<Position>> + use<> {
         let mut shares = self.shares.clone();
         async move {
-            let share = shares.wait_for(|it| it.as_ref().is_ok_and(|it| !it.position.places.is_empty())).await;
+            let share =
+                shares.wait_for(|it| it.as_ref().is_ok_and(|it| !it.position.places.is_empty())).await;
             Some(share.ok()?.as_ref().ok()?.position.clone())
         }
     }

@@ -56,8 +56,7 @@ impl Writers {
     pub fn new(layout: Layout, opening: Option<OpeningId>, clock: StoreClock, linger: Duration) -> Self {
         let tally = opening.map(|id| Tally::new(id, layout.named.next_counters.clone()));
         let (outbid, (sealed, passes, numbers)) = (layout.named.term_to_outbid, Default::default());
-        let writer_segments =
-            WriterSegments { layout, sealed, passes, tally, numbers, term: 0, outbid };
+        let writer_segments = WriterSegments { layout, sealed, passes, tally, numbers, term: 0, outbid };
         Self {
             queues: FxHashMap::default(),
             writer_segments,

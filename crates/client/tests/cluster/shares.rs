@@ -18,12 +18,17 @@ fn a_position_that_lacks_some_of_a_readers_keys_is_refused() {
         let half = stream.reader(first_half).await.unwrap().position();
         let thirds = stream.head().await.unwrap().divide(3).unwrap();
         let with_a_gap = Position::join([thirds[2].clone(), thirds[0].clone()]).unwrap();
-        for (position, keys) in [(&half, KeyRange::ALL), (&half, share(1, 3)), (&half, share(1, 2)), (&with_a_gap, KeyRange::ALL)] {
+        for (position, keys) in
+            [(&half, KeyRange::ALL), (&half, share(1, 3)), (&half, share(1, 2)), (&with_a_gap, KeyRange::ALL)]
+        {
             let from = ReadOptions { from: Start::At(position.clone()), keys, ..ReadOptions::default() };
             let until = ReadOptions { until: Some(position.clone()), keys, ..ReadOptions::default() };
             for options in [from, until] {
                 let refusal = stream.reader(options).await.err();
-                assert!(matches!(&refusal, Some(Error::Invalid(why)) if why.contains("does not cover")), "{refusal:?}");
+                assert!(
+                    matches!(&refusal, Some(Error::Invalid(why)) if why.contains("does not cover")),
+                    "{refusal:?}"
+                );
             }
         }
     });
@@ -41,7 +46,8 @@ fn readers_that_change_their_number_midway_get_each_event_once_and_in_order() {
             let mut positions = Vec::new();
             for (index, position) in (0..).zip(whole.divide(count).unwrap()) {
                 let (from, keys) = (Start::At(position), share(index, count));
-                let mut reader = stream.reader(ReadOptions { from, keys, ..ReadOptions::default() }).await.unwrap();
+                let mut reader =
+                    stream.reader(ReadOptions { from, keys, ..ReadOptions::default() }).await.unwrap();
                 for _ in 0..(index * 67 + 90) % 120 {
                     events.extend(reader.next_event().await.unwrap());
                 }
@@ -50,7 +56,9 @@ fn readers_that_change_their_number_midway_get_each_event_once_and_in_order() {
             whole = Position::join(positions).unwrap();
         }
         let (from, until) = (Start::At(whole), Some(stream.tail().await.unwrap()));
-        events.extend(drain(stream.reader(ReadOptions { from, until, ..ReadOptions::default() }).await.unwrap()).await);
+        events.extend(
+            drain(stream.reader(ReadOptions { from, until, ..ReadOptions::default() }).await.unwrap()).await,
+        );
         require_exactly(&events, 0..written);
     });
 }

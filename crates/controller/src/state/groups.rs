@@ -14,7 +14,8 @@ use anabranch_model::{
     StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
-    Attempt, GroupDescription, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
+    Attempt, GroupDescription, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId,
+    Share,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};

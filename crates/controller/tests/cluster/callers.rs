@@ -67,6 +67,15 @@ impl Caller {
 
     pub async fn join(&self, stream: StreamId, group: &str, member: &str) -> Result<Membership> {
         let (request_id, group, member) = (self.request_id().await, group.parse()?, member.parse()?);
-        self.call(&JoinGroup { request_id, group, stream, member, start: None, origin: None, timeout: 600 * SECOND }).await
+        self.call(&JoinGroup {
+            request_id,
+            group,
+            stream,
+            member,
+            start: None,
+            origin: None,
+            timeout: 600 * SECOND,
+        })
+        .await
     }
 }

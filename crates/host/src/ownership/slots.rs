@@ -361,7 +361,7 @@ impl Host {
                     stored_bytes: None,
                     tiering_error: None,
                     collection_error: None,
-read_error: None,
+                    read_error: None,
                     object_check: Default::default(),
                     unreadable: Vec::new(),
                 },

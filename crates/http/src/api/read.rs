@@ -104,8 +104,13 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         None => Some(stream.tail().await.map_err(Failure::harmless)?),
     };
     let keys = options.share.as_deref().unwrap_or("0/1").parse::<KeyShare>()?.keys();
-    let wanted =
-        ReadOptions { from, until, keys, buffer_bytes: read_ahead::OWN_BYTES as u32, ..ReadOptions::default() };
+    let wanted = ReadOptions {
+        from,
+        until,
+        keys,
+        buffer_bytes: read_ahead::OWN_BYTES as u32,
+        ..ReadOptions::default()
+    };
     let allowance = gateway.read_ahead.allowance(&target.admitted);
     let reader = stream.reader_within(wanted, allowance).await.map_err(Failure::harmless)?;
     let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);

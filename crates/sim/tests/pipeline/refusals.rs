@@ -162,7 +162,8 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             group,
             stream: start.stream,
             member,
-            start: None, origin: None,
+            start: None,
+            origin: None,
             timeout: AGES,
         };
         let member = host.call(&join).await.unwrap();

@@ -49,7 +49,11 @@ impl Bucket {
     }
 
     /// No request to S3 can depend on another object. So one that reached another bucket is only found out afterwards.
-    pub(super) async fn beside<T>(&self, witness: &str, request: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(super) async fn beside<T>(
+        &self,
+        witness: &str,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let kept = *self.volume.lock();
         let require_kept = async || match kept {
             Some(kept) if self.marked_volume(witness).await?.unwrap_or(UNMARKED) != kept => {

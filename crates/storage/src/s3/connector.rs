@@ -4,7 +4,8 @@
 use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 
 use super::digests::{CRC64_HEADER, StoredCrc64};
@@ -44,7 +45,9 @@ impl HttpService for Inspector {
         let body = body.bytes().await?;
         match ErrorResponse::parse(head.status, &body) {
             // `object_store` repeats a request after the first kind, and never after the second.
-            Some(error) if error.meaning() == Meaning::Transient => Err(HttpError::new(HttpErrorKind::Request, error)),
+            Some(error) if error.meaning() == Meaning::Transient => {
+                Err(HttpError::new(HttpErrorKind::Request, error))
+            }
             Some(error) => Err(HttpError::new(HttpErrorKind::Unknown, error)),
             None if is_listing && head.status.is_success() && !has_root(&body, "ListBucketResult") => {
                 Err(HttpError::new(HttpErrorKind::Unknown, NotAListing))

@@ -66,7 +66,9 @@ pub fn has_root(body: &[u8], name: &str) -> bool {
     let mut reader = quick_xml::Reader::from_reader(body);
     loop {
         match reader.read_event() {
-            Ok(Event::Start(root) | Event::Empty(root)) => return root.local_name().as_ref() == name.as_bytes(),
+            Ok(Event::Start(root) | Event::Empty(root)) => {
+                return root.local_name().as_ref() == name.as_bytes();
+            }
             Ok(Event::Eof) | Err(_) => return false,
             Ok(_) => {}
         }
@@ -86,7 +88,8 @@ pub fn reason(error: &object_store::Error) -> String {
         (None, Some(root)) => format!("{root}, in: {error}"),
         (None, None) => error.to_string(),
     };
-    let printable = text.trim_end_matches([':', ' ']).chars().map(|it| if it.is_control() { ' ' } else { it });
+    let printable =
+        text.trim_end_matches([':', ' ']).chars().map(|it| if it.is_control() { ' ' } else { it });
     printable.take(MAX_REASON_CHARS).collect()
 }
 

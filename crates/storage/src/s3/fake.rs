@@ -21,7 +21,10 @@ pub type Refusal = (u16, String);
 type Hook = Box<dyn FnMut(&mut Request) -> Option<Refusal> + Send>;
 
 pub fn error(status: u16, code: &str) -> Refusal {
-    (status, format!("<?xml version=\"1.0\"?>\n<Error><Code>{code}</Code><Message>Its words</Message></Error>"))
+    (
+        status,
+        format!("<?xml version=\"1.0\"?>\n<Error><Code>{code}</Code><Message>Its words</Message></Error>"),
+    )
 }
 
 #[derive(Default)]
@@ -72,7 +75,8 @@ impl FakeS3 {
         while let Some(mut request) = read_request(&mut input)? {
             let (status, headers, body) = self.state.lock().unwrap().answer(&mut request);
             let head = format!("HTTP/1.1 {status} \r\n{headers}content-length: {}\r\n\r\n", body.len());
-            socket.write_all(&[head.as_bytes(), if request.verb == "HEAD" { &[] } else { &body }].concat())?;
+            socket
+                .write_all(&[head.as_bytes(), if request.verb == "HEAD" { &[] } else { &body }].concat())?;
         }
         Ok(())
     }
@@ -109,7 +113,8 @@ impl State {
                 let headers = format!("etag: \"0\"\r\nlast-modified: 01 Jan {year} 00:00:00 GMT\r\n");
                 let Some(range) = request.headers.get("range") else { return (200, headers, bytes.clone()) };
                 let (first, last) = range["bytes=".len()..].split_once('-').unwrap();
-                let (first, end) = (first.parse().unwrap(), bytes.len().min(last.parse::<usize>().unwrap() + 1));
+                let (first, end) =
+                    (first.parse().unwrap(), bytes.len().min(last.parse::<usize>().unwrap() + 1));
                 if first >= end {
                     return document(416, error(416, "InvalidRange").1);
                 }
@@ -127,7 +132,9 @@ fn read_request(input: &mut BufReader<&TcpStream>) -> io::Result<Option<Request>
     let headers: BTreeMap<String, String> = lines.filter_map(header).collect();
     let mut body = vec![0; headers.get("content-length").map_or(0, |bytes| bytes.parse().unwrap())];
     input.read_exact(&mut body)?;
-    let after = |text: &str, start| Some(text.split_once(start)?.1.split([' ', '&', '<']).next()?.replace("%2F", "/"));
+    let after = |text: &str, start| {
+        Some(text.split_once(start)?.1.split([' ', '&', '<']).next()?.replace("%2F", "/"))
+    };
     let (verb, key) = match first.split(' ').next().unwrap() {
         "POST" => ("DELETE", after(&String::from_utf8_lossy(&body), "<Key>")),
         _ if first.contains("list-type=") => ("LIST", after(&first, "prefix=")),

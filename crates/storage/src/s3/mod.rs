@@ -26,7 +26,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, PutResult, RetryConfig,
+    BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, PutResult,
+    RetryConfig,
 };
 use tokio::task::spawn_blocking;
 
@@ -64,7 +65,9 @@ impl S3 {
         let longest = format!("{}s", put_timeouts::LONGEST.as_secs());
         Ok(Self {
             client: settings.clone().build()?,
-            upload_client: settings.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest).build()?,
+            upload_client: settings
+                .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest)
+                .build()?,
             put_timeouts: PutTimeouts::new(env),
             prefix: prefix.into(),
         })
@@ -79,7 +82,8 @@ impl S3 {
         let put = async {
             let answer = self.send(&key, &payload).await.map_err(failed)?;
             let sent = payload.clone();
-            let is_proved = spawn_blocking(move || digests::prove(&answer, &sent)).await.map_err(interrupted)?;
+            let is_proved =
+                spawn_blocking(move || digests::prove(&answer, &sent)).await.map_err(interrupted)?;
             match is_proved || self.reads_back(&key, &payload).await.map_err(failed)? {
                 true => Ok(()),
                 false => Err(interrupted(format!("S3 holds other bytes than were sent for {name}"))),
@@ -138,7 +142,9 @@ impl S3 {
         let key = self.key(name);
         match self.client.head(&key).await {
             Ok(object) => return Ok(object),
-            Err(error) if meaning(&error) == Some(Meaning::Transient) => return Err(unavailable(reason(&error))),
+            Err(error) if meaning(&error) == Some(Meaning::Transient) => {
+                return Err(unavailable(reason(&error)));
+            }
             Err(_) => {}
         }
         let mut page_token = None;

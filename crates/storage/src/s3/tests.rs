@@ -38,7 +38,8 @@ fn echo(request: &Request) -> String {
 
 #[tokio::test]
 async fn a_put_that_is_damaged_on_its_way_fails_though_the_store_ignores_every_digest() {
-    let (plain, with_crc64) = (AmazonS3Builder::new, AmazonS3Builder::new().with_checksum_algorithm(Checksum::CRC64NVME));
+    let (plain, with_crc64) =
+        (AmazonS3Builder::new, AmazonS3Builder::new().with_checksum_algorithm(Checksum::CRC64NVME));
     let stores = [
         (plain(), md5_tag as fn(&Request) -> String, vec!["PUT"]),
         (plain(), crc64_and_other_tag, vec!["PUT"]),
@@ -70,7 +71,9 @@ async fn a_put_carries_a_digest_that_the_store_can_check() {
     const SHA256: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
     assert_eq!(crc64(&"123456789".into()), "rosUhgp5mIg=");
     let (fake, bucket) = start();
-    fake.hook(|it| (it.verb == "PUT" && it.headers["x-amz-content-sha256"] != SHA256).then(|| error(403, "No")));
+    fake.hook(|it| {
+        (it.verb == "PUT" && it.headers["x-amz-content-sha256"] != SHA256).then(|| error(403, "No"))
+    });
     bucket.put("a", vec!["a".into(), "bc".into()]).await.unwrap();
 }
 
@@ -127,7 +130,10 @@ async fn a_final_error_is_named_at_once_and_is_never_taken_for_a_missing_object(
         fake.hook(move |_| Some(error(status, code)));
         for verb in VERBS {
             let failure = call(&bucket, verb).await.unwrap_err();
-            assert!(failure.to_string().contains(&format!("(S3 answered {status} {code}: Its words)")), "{failure}");
+            assert!(
+                failure.to_string().contains(&format!("(S3 answered {status} {code}: Its words)")),
+                "{failure}"
+            );
             assert!(!failure.is_refusal(), "{failure}");
             assert_eq!(fake.take_verbs().iter().filter(|it| *it == verb).count(), 1, "{verb} after {code}");
         }
@@ -139,7 +145,9 @@ async fn a_proxys_page_or_an_error_under_a_200_is_not_taken_for_absence_or_for_s
     let (fake, bucket) = start();
     call(&bucket, "PUT").await.unwrap();
     let page = |status| (status, "<html>\n<p>No such site</p></html>".to_owned());
-    for (answer, verbs) in [(page(404), &VERBS[..]), (page(200), &["LIST"]), (error(200, "AccessDenied"), &VERBS[3..])] {
+    for (answer, verbs) in
+        [(page(404), &VERBS[..]), (page(200), &["LIST"]), (error(200, "AccessDenied"), &VERBS[3..])]
+    {
         fake.hook(move |_| Some(answer.clone()));
         for verb in verbs {
             let failure = call(&bucket, verb).await.unwrap_err();
@@ -160,7 +168,9 @@ async fn an_object_that_cannot_be_read_still_exists_and_serves_as_a_witness() {
         assert_eq!(volume, VolumeId(xxh3_64(b"2002-01-01T00:00:00+00:00")));
         bucket.keep_to(0, volume);
         let old = fake.keys();
-        fake.hook(move |it| (refused.contains(&&*it.verb) && old.contains(&it.key)).then(|| error(403, code)));
+        fake.hook(move |it| {
+            (refused.contains(&&*it.verb) && old.contains(&it.key)).then(|| error(403, code))
+        });
         let failure = bucket.get(WITNESS, 0..1).await.unwrap_err();
         assert!(failure.kind() == kind && failure.to_string().contains(code), "{failure}");
         bucket.put_beside(WITNESS, "c/new", vec!["events".into()], &[]).await.unwrap();

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::control::Identified;
 use crate::encryption::IssuedTicket;
-pub use crate::routes::Routes;
 use crate::input_digest::{InputDigest, RecordedInputs};
+pub use crate::routes::Routes;
 use crate::used_numbers::{Gaps, Series, UsedNumbers};
 use crate::voucher::{Voucher, WritePermit};
 

@@ -70,7 +70,7 @@ impl Hosts {
                 stored_bytes: None,
                 tiering_error: None,
                 collection_error: None,
-read_error: None,
+                read_error: None,
                 object_check: Default::default(),
                 unreadable: Vec::new(),
             }

@@ -29,7 +29,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             stored_bytes: None,
             tiering_error: None,
             collection_error: None,
-read_error: None,
+            read_error: None,
             object_check: Default::default(),
             unreadable: Vec::new(),
         });
@@ -60,7 +60,7 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
             tiering_error: None,
             collection_error: None,
-read_error: None,
+            read_error: None,
             object_check: Default::default(),
             unreadable: Vec::new(),
         });

@@ -295,7 +295,15 @@ impl Story {
 
     fn join_request(&mut self, stream: StreamId, member: &str) -> JoinGroup {
         let (group, member) = ("scoring".parse().unwrap(), member.parse().unwrap());
-        JoinGroup { request_id: self.request_id(), group, stream, member, start: None, origin: None, timeout: TIMEOUT }
+        JoinGroup {
+            request_id: self.request_id(),
+            group,
+            stream,
+            member,
+            start: None,
+            origin: None,
+            timeout: TIMEOUT,
+        }
     }
 
     fn send_join(&mut self, request: &JoinGroup) -> Result<Membership> {

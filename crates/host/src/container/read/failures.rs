@@ -30,11 +30,17 @@ impl ReadFailures {
             // Retention may have just deleted it. If not, the check of objects reports it.
             None | Some(Error::NotFound(_)) => drop(latest.take_if(|it| it.block == block)),
             Some(error) => {
-                let recent = latest.as_ref().map(|it| it.logged_at).filter(|at| now - *at < READ_FAILURE_LOG_INTERVAL);
+                let recent =
+                    latest.as_ref().map(|it| it.logged_at).filter(|at| now - *at < READ_FAILURE_LOG_INTERVAL);
                 if recent.is_none() {
                     tracing::error!(%error, "cannot read from long-term storage");
                 }
-                *latest = Some(Failure { block, reason: error.reason(), at: now, logged_at: recent.unwrap_or(now) });
+                *latest = Some(Failure {
+                    block,
+                    reason: error.reason(),
+                    at: now,
+                    logged_at: recent.unwrap_or(now),
+                });
             }
         }
     }

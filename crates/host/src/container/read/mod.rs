@@ -3,8 +3,8 @@
 //! The bytes are located under the lock and fetched outside it. If they have moved meanwhile, and the old place is
 //! gone, they are located again.
 
-pub(super) mod failures;
 pub mod cache;
+pub(super) mod failures;
 pub mod fetch;
 pub mod reader_lines;
 pub mod select;

@@ -302,7 +302,9 @@ impl NamedWriters {
             WriterChange::Enlist { container, segment, .. } => {
                 return self.modify(key, |writer| writer.enlisted.push((container, segment)));
             }
-            WriterChange::RecordInput { input, .. } => return self.modify(key, |writer| writer.inputs.record(input)),
+            WriterChange::RecordInput { input, .. } => {
+                return self.modify(key, |writer| writer.inputs.record(input));
+            }
             WriterChange::Forget { before } => {
                 self.revision = self.revision.next();
                 self.forgotten_at.insert((client, key.1.0[0]), self.revision);

@@ -73,11 +73,11 @@ impl FailedPuts {
         self.failure.borrow().as_ref().filter(|it| it.retries.strong_count() == 0).map(|it| it.bytes)
     }
 
-    /// Gives the failure, if it still counts once the next try has had `patience` to end.
-    pub async fn verdict(&self, patience: Duration) -> Result<()> {
+    /// Gives the failure, if it still counts once the next try has had `rpc_timeout` to end.
+    pub async fn verdict(&self, rpc_timeout: Duration) -> Result<()> {
         let mut failure = self.failure.subscribe();
         let has_failed = failure.borrow().is_some();
-        let is_new = has_failed && self.env.timeout(patience, failure.changed()).await.is_some();
+        let is_new = has_failed && self.env.timeout(rpc_timeout, failure.changed()).await.is_some();
         let failure = failure.borrow();
         let counting = failure.as_ref().filter(|it| is_new || self.env.now() < it.counts_until);
         counting.map_or(Ok(()), |it| Err(it.error.clone()))

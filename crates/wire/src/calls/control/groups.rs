@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Checksum, Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName};
+use anabranch_model::{
+    Checksum, Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName,
+};
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
