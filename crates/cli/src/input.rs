@@ -34,9 +34,13 @@ pub struct Input<'a> {
 impl<'a> Input<'a> {
     pub fn stdin(format: &'a Format<'a>) -> Self {
         let ((sender, mut chunks), is_text) = (mpsc::channel(CHUNKS_READ_AHEAD), format.is_text());
-        std::thread::spawn(move || match is_text {
-            true => send_chunks(text::decode(io::stdin()), &sender),
-            false => send_chunks(io::stdin(), &sender),
+        std::thread::spawn(move || {
+            let mut stdin = io::stdin().lock();
+            // The decoder waits for three bytes, which would hold back a first line of one letter. No mark begins so.
+            match is_text && !stdin.fill_buf().is_ok_and(|start| start.first().is_none_or(u8::is_ascii)) {
+                true => send_chunks(text::decode(stdin), &sender),
+                false => send_chunks(stdin, &sender),
+            }
         });
         let bytes = stream::poll_fn(move |context| chunks.poll_recv(context)).boxed().into_async_read();
         Self { format, bytes, record: Vec::new(), lines_read: 0, waiting: 0 }

@@ -41,7 +41,7 @@ pub struct Settings {
     data_dir: PathBuf,
 
     /// Where the first hosts listen for clients. All other nodes take free ports
-    #[arg(long, value_delimiter = ',', value_parser = units::item::<Address>, default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
+    #[arg(long, value_delimiter = ',', value_parser = crate::units::item::<Address>, default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
     listen: Vec<Address>,
 
     /// Use TLS and tokens. The certificates and an administrator's token are made in the data folder

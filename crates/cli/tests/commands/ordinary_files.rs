@@ -53,7 +53,7 @@ fn settings_tokens_certificates_and_positions_are_read_however_they_were_saved()
     shell.run(&format!("stream create s {node}"));
     shell.pipe("1\n2\n", &format!("write s {node}"));
     shell.run(&format!("read s -n 1 --position-file position {node}"));
-    let token = shell.run(&format!("token create reader --read s {node}"));
+    let token = shell.run(&format!("token create reader --read s* {node}"));
     let text = |name: &str| fs::read_to_string(path(name)).unwrap();
     let settings =
         format!("ca = 'ca.pem'\ntoken-file = 'token'\nconnect = '{}'\n", shell.hosts.replace(',', ", "));

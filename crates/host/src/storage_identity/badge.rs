@@ -183,7 +183,11 @@ impl Badged {
     }
 
     /// Believes that the object is missing only if it is so beside the badge.
-    async fn look_up<T, F: Future<Output = Result<T>>>(&self, name: &str, ask: impl Fn() -> F) -> Result<T> {
+    async fn ask_for_object<T, F: Future<Output = Result<T>>>(
+        &self,
+        name: &str,
+        ask: impl Fn() -> F,
+    ) -> Result<T> {
         let place = self.storage.place_of(name);
         self.require_found(place)?;
         match ask().await {
@@ -329,12 +333,12 @@ impl LongTerm for Badged {
     /// What is found needs no badge, since every block's checksum covers its object's name.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let name = &self.full_name(name);
-        self.look_up(name, || self.storage.get(name, range.clone())).await
+        self.ask_for_object(name, || self.storage.get(name, range.clone())).await
     }
 
     async fn require(&self, name: &str) -> Result<()> {
         let name = &self.full_name(name);
-        self.look_up(name, || self.storage.require(name)).await
+        self.ask_for_object(name, || self.storage.require(name)).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {

@@ -18,7 +18,7 @@ use super::caller::Target;
 use super::writers::Generation;
 use super::{Gateway, Parameters};
 use crate::admission::Admitted;
-use crate::failure::{Answer, Failure};
+use crate::failure::Answer;
 use crate::json::{self, Given, invalid};
 
 const MAX_BATCH_EVENTS: usize = 10_000;

@@ -292,7 +292,7 @@ fn a_server_that_loses_power_while_it_deletes_surplus_files_keeps_its_entries_an
 #[test]
 fn a_budget_that_is_too_small_is_refused_with_the_least_that_would_do() {
     with_server(0, async |rig| {
-        let refusal_of = async |rig: &mut Rig, budget_bytes| {
+        let refusal_of = async |rig: &mut crate::rig::Rig, budget_bytes| {
             rig.settings.budget_bytes = budget_bytes;
             rig.launch().await.unwrap().unwrap_err().to_string()
         };

@@ -32,6 +32,7 @@ struct NotAListing;
 impl HttpService for Inspector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let was_told_crc64 = request.headers().contains_key(CRC64_HEADER);
+        let is_head = request.method() == http::Method::HEAD;
         let query = request.uri().query().unwrap_or_default();
         let asks = |name| query.split('&').any(|pair| pair.split('=').next() == Some(name));
         let (is_listing, is_deletion) = (asks("list-type"), asks("delete"));
@@ -43,7 +44,9 @@ impl HttpService for Inspector {
             return Ok(HttpResponse::from_parts(head, body));
         }
         let body = body.bytes().await?;
-        match ErrorResponse::parse(head.status, &body) {
+        match ErrorResponse::parse(head.status, &body)
+            .or_else(|| is_head.then(|| ErrorResponse::of_status(head.status)))
+        {
             // `object_store` repeats a request after the first kind, and never after the second.
             Some(error) if error.meaning() == Meaning::Transient => {
                 Err(HttpError::new(HttpErrorKind::Request, error))

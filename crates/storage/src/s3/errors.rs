@@ -44,6 +44,11 @@ impl ErrorResponse {
         Some(Self { status, ..parsed })
     }
 
+    /// For a failed HEAD, whose answer has no body.
+    pub fn of_status(status: StatusCode) -> Self {
+        Self { status, code: status.canonical_reason().unwrap_or_default().into(), message: String::new() }
+    }
+
     pub fn meaning(&self) -> Meaning {
         match (self.code.as_str(), self.status.as_u16()) {
             ("NoSuchKey", _) => Meaning::Missing,
