@@ -3,7 +3,7 @@
 //! Lines are text, so a file gives the same records however it was saved: with or without a byte order mark, with LF or
 //! CRLF, and with or without empty lines at its end. With `--zero` or `--raw`, every byte is kept.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 
 use anabranch_model::{MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 use anabranch_platform::text;

@@ -47,8 +47,12 @@ impl Rig {
         self.api.succeeds("POST", format!(r#"{{"name": "{stream}", "segments": 3}}"#));
         let lines = (0..100).map(|number| format!("{{\"key\": \"{number}\", \"data\": {number}}}\n"));
         self.api.succeeds(&format!("POST /{stream}/batch"), String::from_iter(lines));
-        let folder = format!("/stream-{}/", self.site.run(self.site.client.stream(stream)).unwrap().id());
-        wait_until("its objects", || self.s3.keys().iter().filter(|key| key.contains(&folder)).count() >= 3);
+        let map = self.site.run(async { self.site.client.stream(stream).await?.map().await }).unwrap();
+        eprintln!("DEBUG {stream} {map:?}");
+        for segment in &map.segments {
+            let folder = format!("/container-{}/stream-{}/", segment.container, map.stream);
+            wait_until(&folder, || self.s3.keys().iter().any(|key| key.contains(&folder)));
+        }
         wait_until("no backlog", || {
             let hosts = self.site.run(self.site.client.status()).unwrap().hosts;
             hosts.iter().flat_map(|host| &host.containers).all(|it| it.backlog_bytes == 0)

@@ -20,6 +20,8 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
             fields!(|memory_bytes: u64| Record::RequestIdsIssued { count: 1, memory_bytes }),
         )
         .added("Placement", "begun")
+        .added("Group", "origin")
+        .added("JoinGroup", "origin")
         .build()
 });
 

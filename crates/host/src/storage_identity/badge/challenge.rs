@@ -109,7 +109,8 @@ impl Badged {
 
     pub(super) async fn read_slot(&self, slot: &str) -> Result<Option<u64>> {
         let contents = match self.storage.get(&self.slot(slot), 0..16).await {
-            Err(Error::NotFound(_)) => return Ok(None),
+            // One that is old enough to have been archived is from no host that is waiting now.
+            Err(Error::NotFound(_) | Error::Unreadable(_)) => return Ok(None),
             contents => contents?,
         };
         let number = contents.split_first_chunk().filter(|(first, second)| first == second);
