@@ -49,6 +49,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [python](python.md): waiting without the GIL, when a stage commits, and fork.
 - [http-and-metrics](http-and-metrics.md): why the HTTP API is a client, and how metrics are gathered.
 - [true-answers](true-answers.md): one rule for an error's kind, counting skipped events, and what a timeout promises.
+- [wrong-answers](wrong-answers.md): numbers over HTTP, shares, a stage's start, ordinary files, and resuming from a changed one.
+- [verified-uploads](verified-uploads.md): what proves that S3 has an object's bytes, and what its errors mean.
 - [stuck-without-a-word](stuck-without-a-word.md): batches for a slow stage, large events on a small log, saying why a client waits, and idle HTTP sockets.
 - [security](security.md): where rights are checked, and what TLS costs.
 - [quotas](quotas.md): where quotas are kept, sharing connections by client, and freeing a client safely.

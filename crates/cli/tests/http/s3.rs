@@ -48,7 +48,6 @@ impl Rig {
         let lines = (0..100).map(|number| format!("{{\"key\": \"{number}\", \"data\": {number}}}\n"));
         self.api.succeeds(&format!("POST /{stream}/batch"), String::from_iter(lines));
         let map = self.site.run(async { self.site.client.stream(stream).await?.map().await }).unwrap();
-        eprintln!("DEBUG {stream} {map:?}");
         for segment in &map.segments {
             let folder = format!("/container-{}/stream-{}/", segment.container, map.stream);
             wait_until(&folder, || self.s3.keys().iter().any(|key| key.contains(&folder)));
