@@ -49,6 +49,8 @@ pub(crate) struct NamedWriters {
     forgotten_at: BTreeMap<(ClientId, u8), WritersRevision>,
     /// The same, for all that are not in `forgotten_at`.
     all_forgotten_at: WritersRevision,
+    /// Apart from the writers, since few names have any.
+    inputs: BTreeMap<Key, RecordedInputs>,
     /// The names that have enough old numbers for a page.
     #[serde(skip)]
     due: BTreeSet<Key>,
@@ -68,7 +70,6 @@ struct Writer {
     streak: Streak,
     term: Term,
     enlisted: Vec<(ContainerId, SegmentId)>,
-    inputs: RecordedInputs,
 }
 
 impl NamedWriters {
@@ -101,7 +102,7 @@ impl NamedWriters {
             term: self.term(key),
             enlisted: writer.map(|it| it.enlisted.clone()).unwrap_or_default(),
             counter: None,
-            inputs: writer.map(|it| it.inputs.clone()).unwrap_or_default(),
+            inputs: self.inputs.get(&key).cloned().unwrap_or_default(),
         }
     }
 
@@ -246,7 +247,9 @@ impl NamedWriters {
                 }));
             }
             WriterChange::RecordInput { generation, seen, .. } => {
-                return Ok(current(generation).is_some_and(|writer| writer.inputs.version == seen));
+                return Ok(
+                    current(generation).is_some() && self.inputs.get(&key).map_or(0, |it| it.version) == seen
+                );
             }
             WriterChange::Fence { generation, term } => {
                 return Ok(current(generation).is_some_and(|writer| writer.term < term));
@@ -287,7 +290,6 @@ impl NamedWriters {
                     streak,
                     term,
                     enlisted,
-                    inputs: RecordedInputs::default(),
                 };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
@@ -303,7 +305,7 @@ impl NamedWriters {
                 return self.modify(key, |writer| writer.enlisted.push((container, segment)));
             }
             WriterChange::RecordInput { input, .. } => {
-                return self.modify(key, |writer| writer.inputs.record(input));
+                return self.inputs.entry(key).or_default().record(input);
             }
             WriterChange::Forget { before } => {
                 self.revision = self.revision.next();
@@ -318,6 +320,7 @@ impl NamedWriters {
     fn release(&mut self, key: Key, writer: &Writer) {
         self.held.change(writer.client, writer.marks.weight(), 0);
         self.surplus.change(writer.client, writer.surplus(), 0);
+        self.inputs.remove(&key);
         self.due.remove(&key);
         self.pages.remove(key, &writer.old);
     }

@@ -8,6 +8,7 @@ use anabranch_wire::calls::events::{
     COUNTERS_PER_NAME, Opening, Outcome, Registration, Sequenced, Source, Term, WriterChange,
 };
 use anabranch_wire::calls::orders::Order;
+use anabranch_wire::input_digest::InputDigest;
 use anabranch_wire::used_numbers::{HISTORY_SERIES, Series};
 
 use super::marks::{mark, sequenced};
@@ -298,4 +299,21 @@ fn a_registration_is_not_held_up_by_other_names_or_other_clients_being_forgotten
     bench.order(Order::FreeClient(ClientId(1)));
     bench.caller.client = ClientId::default();
     assert!(bench.change(TILL, opening).unwrap().is_some());
+}
+
+#[test]
+fn a_name_keeps_its_last_few_inputs_whatever_comes_late_until_it_is_forgotten() {
+    let mut bench = Bench::with_segments(1);
+    let generation = bench.open(TILL).unwrap();
+    let digest =
+        |(first, last)| InputDigest { first: Sequence(first), last: Sequence(last), ..Default::default() };
+    let record = |seen, numbers| WriterChange::RecordInput { generation, seen, input: digest(numbers) };
+    for (seen, numbers) in (0..).zip([(1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (5, 9)]).chain([(4, (5, 5))]) {
+        bench.change(TILL, record(seen, numbers)).unwrap();
+    }
+    assert_eq!(bench.registration(TILL).inputs.digests, [(5, 9), (4, 4), (3, 3), (2, 2)].map(digest));
+    bench.change(TILL, bench.forgetting()).unwrap();
+    bench.open(TILL).unwrap();
+    bench.change(TILL, record(0, (1, 1))).unwrap();
+    assert_eq!(bench.registration(TILL).inputs.digests, []);
 }
