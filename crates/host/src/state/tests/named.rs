@@ -187,6 +187,7 @@ fn only_the_latest_term_enlists_a_container() {
 #[test]
 fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
     let mut bench = Bench::with_segments(1);
+    let empty_bytes = codec::encode(bench.state.marks()).len();
     let generation = bench.open(TILL).unwrap();
     (1..=1000).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
     assert_eq!(bench.state.marks().named.surplus().total(), 21);
@@ -203,7 +204,8 @@ fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
         .unwrap();
     assert_eq!(bench.state.marks().named.held().total(), 1);
     assert_eq!(bench.state.marks().named.surplus().total(), 0);
-    assert!(codec::encode(bench.state.marks()).len() < 300);
+    let name_bytes = codec::encode(bench.state.marks()).len() - empty_bytes;
+    assert!(name_bytes < 288, "{name_bytes}");
 }
 
 #[test]
