@@ -117,6 +117,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot delete objects that retention has freed ({{ $labels.what }}). Its log says why."
+      - alert: AnabranchObjectsHeld
+        expr: sum(anabranch_held_bytes) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value | humanize }}B of objects are no longer needed, but are older than the cluster's last full restart. If this cluster is not a copy, run `anabranch node claim-storage`."
+      - alert: AnabranchForeignObjects
+        expr: increase(anabranch_occurrences_total{what="foreign_objects_found"}[1m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The long-term storage of {{ $labels.instance }} has objects that this cluster never made. Nothing is put or deleted there, so its logs are filling."
       - alert: AnabranchThrottling
         expr: avg_over_time(anabranch_throttled[2m]) > 0.5
         labels: { severity: page }

@@ -26,6 +26,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
+- [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.

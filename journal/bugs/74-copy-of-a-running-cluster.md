@@ -1,6 +1,9 @@
 # Bug 74: a copy that is made from snapshots of a running cluster takes over the original
 
-This is fixed, but for one remainder: a copy of whole disks that is given both the storage and the addresses of an original that is stopped.
+**Fixed.** Objects now have random bits in their names, and a cluster deletes nothing from before its last break until an operator claims the storage. So even a copy that nothing detects destroys nothing.
+[object-identity](../object-identity.md) has that design. The two tests that were expected to fail pass unchanged, and the simulator's `copies` scenario makes copies at random.
+
+The rest of this file describes the earlier fixes, and what they left open. Receipts have since been removed.
 
 ## How it showed
 

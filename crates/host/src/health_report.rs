@@ -10,6 +10,10 @@ const HALTED: Metric = Metric::new("container_halted", "1 if a broken invariant 
 const EVENTS: Metric = Metric::new("appended_events_total", "Events appended, in transactions or not");
 const BYTES: Metric = Metric::new("appended_bytes_total", "Bytes of events appended, in transactions or not");
 const BACKLOG: Metric = Metric::new("tiering_backlog_bytes", "In the log, and not yet in long-term storage");
+const HELD: Metric = Metric::new(
+    "held_bytes",
+    "In objects that nothing needs, and that are kept until the storage is claimed",
+);
 const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
 
 /// A host is ready once it knows where every container is, and serves all of its own, unless it is drained.
@@ -26,6 +30,7 @@ pub fn health_report(report: &HostReport, is_drained: bool) -> HealthReport {
             EVENTS.is(container.appended.events),
             BYTES.is(container.appended.bytes),
             BACKLOG.is(container.backlog_bytes),
+            HELD.is(container.held_bytes),
             THROTTLED.is(container.throttled),
         ];
         readings.map(|reading| reading.of("log", LogId::Container(container.container)))

@@ -16,6 +16,7 @@ use anabranch_wire::encryption::Recipient;
 use anabranch_wire::rpc::{Inbound, PeerSettings, Server, ServerLimits};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::container::{BulkScheduler, ContainerContext};
 use crate::frontend::access::Access;
@@ -66,7 +67,7 @@ pub async fn run(
 ) -> Result<Infallible> {
     let cluster = first_start::await_cluster(&registry, &node.name, &*storage).await?;
     let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
-    let storage = Arc::new(Badged::new(env, storage, cluster));
+    let storage = Arc::new(Badged::new(env, storage, cluster).looking_for_copies(settings.looks_for_copies));
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
     env.timeout(settings.rpc_timeout / 4, &mut badge_found).await.transpose()?;
@@ -87,6 +88,7 @@ pub async fn run(
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
     let (routes, rounds) = (RouteTable::default(), Arc::new(ReceiveBatcher::new(env, settings.gather)));
+    let continuity = watch::Sender::default();
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -97,12 +99,12 @@ pub async fn run(
             registry: registry.clone(),
             storage: storage.clone(),
             verdicts: Arc::new(StorageChecks::new(&registry, &storage)),
-            claim: Arc::new(Claim::new(env, &registry, &storage)),
+            claim: Arc::new(Claim::new(env, &registry, &storage, boot, continuity.subscribe())),
             cache_bytes: Arc::default(),
             turns: Arc::new(BulkScheduler::new(env)),
             rounds: rounds.clone(),
             voucher_key: Default::default(),
-            continuity: Default::default(),
+            continuity,
             report_due: Arc::default(),
             quotas: quota_table,
         },
@@ -150,15 +152,12 @@ pub async fn run(
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
-        failed = host.context.claim.keep(&host.logs, boot, is_current) => failed,
+        failed = host.context.claim.keep(&host.logs) => failed,
         never = server.run(listener) => Ok(never),
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
-        never = host.context.verdicts.follow(env) => Ok(never),
-        never = host.context.verdicts.check_at_start(env, &storage) => Ok(never),
-        never = host.context.verdicts.stand_in(env, &storage) => Ok(never),
-        never = host.context.verdicts.check_after_swaps(env, &storage) => Ok(never),
+        never = host.context.verdicts.run(env, &storage) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }
@@ -189,10 +188,10 @@ impl Host {
                 }
                 responder.reply(&());
             }
-            OrdersCall::ConfirmClaim(Inbound { request, responder, .. }) => self.answer(
-                responder,
-                |host| async move { host.context.claim.confirm(request, host.boot).await },
-            ),
+            OrdersCall::ConfirmClaim(Inbound { request, responder, .. }) => self
+                .answer(responder, |host| async move {
+                    host.context.claim.confirm(request.skips_challenge).await
+                }),
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
                 responder.finish(self.container(request.container).map(|container| {
                     let mut usage = container.inspect(State::usage);

@@ -35,6 +35,9 @@ pub struct Settings {
     pub cache_for: Duration,
     /// How often objects that retention has released are deleted.
     pub collect_interval: Duration,
+    /// Whether it looks for a copy of its cluster on the same storage. Only the simulator turns this off, to show that an
+    /// undetected copy destroys nothing (journal/object-identity.md).
+    pub looks_for_copies: bool,
     /// How long an anonymous writer's retries can be checked, unless there are more than `max_writers`.
     pub marks_for: Duration,
     /// The most anonymous writers that a container remembers, and the most named ones that it accepts, for all clients.
@@ -60,6 +63,7 @@ impl Default for Settings {
             page_extents: 256,
             cache_for: Duration::from_secs(15),
             collect_interval: Duration::from_secs(5),
+            looks_for_copies: true,
             marks_for: Duration::from_secs(3600),
             max_writers: 400_000,
             max_shadows: 2_000_000,

@@ -155,6 +155,8 @@ pub const LARGE_EVENT_PATIENCE: Duration = Duration::from_secs(5);
 pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Storage is listed once in this many rounds of collection, for what earlier owners have left there. A listing may be charged for.
 pub const ROUNDS_PER_LISTING: u32 = 120;
+/// S3 lists so many at a time. A listing that takes more requests is made that much less often.
+pub const OBJECTS_PER_LIST_REQUEST: usize = 1000;
 /// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
 /// `node wait` waits as long for a check that the storage does not answer.
 pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
@@ -231,16 +233,15 @@ pub const TICKETS_PER_CONNECTION: u64 = 4;
 /// The storage's badge is renewed about this often while objects are put, or as often as they are if that is sooner.
 /// A copy of the storage is known to be old only from then on.
 pub const BADGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// A host that has started announces itself in the storage so often, and deletes nothing until it has done that so many
-/// times. Other hosts look half as often, so a cluster that is running has several chances to object.
+/// A challenge announces a host in the storage so often, and so many times.
 pub const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
 pub const CHALLENGES: u32 = 10;
-/// A host whose challenge has taken twice its usual time looks for an earlier one that still holds, and then again so often.
-pub const CHALLENGE_PATIENCE: Duration = CHALLENGE_INTERVAL.saturating_mul(2 * CHALLENGES);
-/// So many times can a whole cluster restart on storage that takes no put in between, and still delete there unaided.
-pub const SPARE_QUESTIONS: u8 = 4;
-/// The storage has a receipt for an object within about this time.
-pub const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
+/// So many hosts of a cluster look for another's challenge, however many there are. One or two may be paused or cut off.
+pub const CHALLENGE_READERS: usize = 3;
+/// Each has two chances to object to a challenge. Every look may be charged for.
+pub const CHALLENGE_READ_INTERVAL: Duration = Duration::from_secs(4);
+/// A container remembers so many makers that have no objects. A put that comes later than so many takeovers is never deleted.
+pub const UNUSED_MAKERS_KEPT: usize = 1000;
 /// A host that is more generations behind than this must list the badges before each put.
 pub const KEPT_BADGES: u64 = 16;
 /// A sort of a name's old numbers waits for the log after so many pages, which are about a kilobyte each.

@@ -12,7 +12,7 @@ pub const LOG_ENTRIES: Format = Format::new("log-entries", "log entries", 1);
 pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 12);
 pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 7);
 /// Their names, blocks, events and index pages.
-pub const OBJECTS: Format = Format::new("objects", "long-term objects", 4);
+pub const OBJECTS: Format = Format::new("objects", "long-term objects", 5);
 /// Every file in a log server's folder.
 pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
 pub const REGISTRY: Format = Format::new("registry", "the registry's records", 7);

@@ -19,8 +19,6 @@ fn formats_have_not_changed_without_their_versions() {
     add::<Cluster>(&mut records);
     add::<Badge>(&mut records);
     add::<StorageClaim>(&mut records);
-    add::<StorageReceipt>(&mut records);
-    add::<StorageSpares>(&mut records);
     add::<StorageVerdict>(&mut records);
     add::<ObjectManifest>(&mut records);
     add::<LogServerRecord>(&mut records);

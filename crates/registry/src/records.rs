@@ -8,6 +8,7 @@ use anabranch_model::{
     Address, BootId, ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
     StreamId,
 };
+use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +43,7 @@ impl Record for Cluster {
 }
 
 /// Names the objects by which a host knows the cluster's long-term storage. They exist before this does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Badge {
     /// It rises as objects are added to the storage, so an old copy of that has only earlier ones.
     pub generation: u64,
@@ -65,6 +66,16 @@ pub struct StorageClaim {
     pub homes: BTreeSet<Home>,
     /// An operator has asked that it ends once every log server has restarted, as those of any copy have.
     pub is_strict: bool,
+    pub acceptance: Option<ForeignAcceptance>,
+}
+
+/// An operator's latest word that the cluster may go on beside another's objects, and must keep them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignAcceptance {
+    /// Each container acts on it once, so objects that come later raise the alarm again.
+    pub id: u64,
+    /// The registry has since named the storage's newest badge, which may be the other cluster's.
+    pub has_adopted_badge: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,18 +95,33 @@ impl StorageClaim {
         Home { machine: server.address.host().into(), folder: server.folder, boot }
     }
 
-    /// Makes the storage this cluster's, wherever its log servers now are. Waits for the registry for as long as it takes.
+    pub fn unfinished_acceptance(&self) -> Option<ForeignAcceptance> {
+        self.acceptance.filter(|it| !it.has_adopted_badge)
+    }
+
+    /// Lets this cluster put objects, wherever its log servers now are. Waits for the registry for as long as it takes.
     pub async fn make(registry: &Registry) -> Result<Self, Error> {
-        Self::make_with(registry, None).await
+        Self::update(registry, |_| {}).await
     }
 
     /// With `None`, it is as strict as the last one.
     pub async fn make_with(registry: &Registry, is_strict: Option<bool>) -> Result<Self, Error> {
+        Self::update(registry, |claim| claim.is_strict = is_strict.unwrap_or(claim.is_strict)).await
+    }
+
+    /// As [`StorageClaim::make`], even though the storage has another cluster's objects.
+    pub async fn accept_foreign(env: &Env, registry: &Registry) -> Result<Self, Error> {
+        let acceptance = Some(ForeignAcceptance { id: env.random(), has_adopted_badge: false });
+        Self::update(registry, |claim| claim.acceptance = acceptance).await
+    }
+
+    /// As [`StorageClaim::make`], with a further change.
+    pub async fn update(registry: &Registry, change: impl Fn(&mut Self)) -> Result<Self, Error> {
         loop {
             let last = registry.get_patiently::<Self>(Self::KEY).await?;
-            let is_strict = is_strict.unwrap_or(last.as_ref().is_some_and(|it| it.value.is_strict));
             let servers = registry.list_patiently::<LogServerRecord>().await?.entries;
-            let mut claim = Self { homes: BTreeSet::new(), is_strict };
+            let mut claim = last.as_ref().map(|it| it.value.clone()).unwrap_or_default();
+            change(&mut claim);
             claim.homes = servers.iter().map(|(_, it)| claim.home_of(&it.value)).collect();
             if let Swap::Written(_) = registry.swap(Self::KEY, last.map(|it| it.revision), &claim).await? {
                 return Ok(claim);
@@ -109,57 +135,13 @@ impl Record for StorageClaim {
     type Key = str;
 }
 
-/// It rises after objects have been put, and the storage is told its number only then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageReceipt {
-    pub number: u64,
-}
-
-impl StorageReceipt {
-    pub const KEY: &str = "receipt";
-}
-
-impl Record for StorageReceipt {
-    const FOLDER: &str = "storage-receipt/";
-    type Key = str;
-}
-
-/// Names the objects by whose deletion a host asks whether another cluster uses storage that takes no puts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageSpares {
-    pub nonce: u64,
-    /// How many questions can still be asked.
-    pub left: u8,
-    /// Whoever wrote this knew that no other cluster was running there. Otherwise it was about to ask.
-    pub is_unopposed: bool,
-}
-
-impl StorageSpares {
-    pub const KEY: &str = "spares";
-
-    /// The word of an operator, or of a host that has passed, that there is no need to ask. It holds until every log
-    /// server has restarted.
-    pub async fn waive_challenge(registry: &Registry) -> Result<(), Error> {
-        loop {
-            let last = registry.get_patiently::<Self>(Self::KEY).await?;
-            let waiver = Self { is_unopposed: true, ..last.as_ref().map(|it| it.value).unwrap_or_default() };
-            if let Swap::Written(_) = registry.swap(Self::KEY, last.map(|it| it.revision), &waiver).await? {
-                return Ok(());
-            }
-        }
-    }
-}
-
-impl Record for StorageSpares {
-    const FOLDER: &str = "storage-spares/";
-    type Key = str;
-}
-
 /// Whether a container's owner has found, in long-term storage, the objects that its log refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageVerdict {
     pub epoch: OwnerEpoch,
     pub lacks_objects: bool,
+    /// It has found another cluster's objects there, which no operator has accepted.
+    pub has_foreign: bool,
 }
 
 impl Record for StorageVerdict {
@@ -173,6 +155,8 @@ pub struct ObjectManifest {
     pub epoch: OwnerEpoch,
     /// Their numbers.
     pub objects: Vec<(StreamId, Range<u64>)>,
+    /// The nonces in the names of another cluster's objects, which may have the same numbers.
+    pub foreign_makers: BTreeSet<u64>,
 }
 
 impl Record for ObjectManifest {

@@ -24,4 +24,5 @@ pub use flaky_registry::RegistryTraffic;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 
-pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::REDELIVERY];
+pub const SCENARIOS: &[Scenario] =
+    &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::REDELIVERY, pipeline::COPIES];

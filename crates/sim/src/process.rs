@@ -1,6 +1,7 @@
 //! A program on a node, with a supervisor that starts it again if it ends by itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::NodeName;
@@ -19,6 +20,7 @@ pub struct Process {
     world: World,
     program: Box<dyn Fn(Env) -> BoxFuture<'static, ()> + Send + Sync>,
     state: Mutex<State>,
+    starts: AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +38,13 @@ impl Process {
         program: impl Fn(Env) -> F + Send + Sync + 'static,
     ) -> Arc<Self> {
         let program = Box::new(move |env| program(env).boxed());
-        Arc::new(Self { node: world.node(name), world: world.clone(), program, state: State::Stopped.into() })
+        Arc::new(Self {
+            node: world.node(name),
+            world: world.clone(),
+            program,
+            state: State::Stopped.into(),
+            starts: 0.into(),
+        })
     }
 
     pub fn name(&self) -> NodeName {
@@ -47,9 +55,15 @@ impl Process {
     pub fn start(self: &Arc<Self>) {
         if self.change(State::Stopped, State::Running) {
             tracing::info!("{} started", self.node);
+            self.starts.fetch_add(1, Relaxed);
             let process = self.clone();
             self.node.start(|env| (self.program)(env).map(move |()| process.exit()));
         }
+    }
+
+    /// How often it has been started.
+    pub fn starts(&self) -> u64 {
+        self.starts.load(Relaxed)
     }
 
     pub fn crash(&self) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anabranch_client::NodeRole;
 use anabranch_model::NodeName;
-use anabranch_registry::records::{StorageClaim, StorageSpares};
+use anabranch_registry::records::{DeletionClaim, StorageClaim};
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
@@ -43,21 +43,11 @@ enum Command {
         #[command(flatten)]
         registry: RegistryArgs,
     },
-    /// Says that no other cluster will use this one's long-term storage, after a restore or a move to other machines
+    /// Says that no other cluster will use this one's long-term storage, so that older objects may be deleted again
     ///
-    /// It needs the registry, and no host or controller. Read "Unclaimed storage" in the runbook first.
-    ClaimStorage {
-        /// Whether to need this command again whenever every log server has restarted while no host ran. That also stops copies of whole disks
-        #[arg(long, value_name = "true|false")]
-        strict: Option<bool>,
-
-        /// Lets hosts delete objects though they could not ask, through the storage, whether another cluster is running there
-        #[arg(long)]
-        skip_challenge: bool,
-
-        #[command(flatten)]
-        registry: RegistryArgs,
-    },
+    /// Use it after a power cut, a restore or a move to other machines, once the log servers are running. Claiming a copy
+    /// gives its original up, so never put this in a script. Read "Held objects" in the runbook first.
+    ClaimStorage(ClaimArgs),
     /// Replaces the key that hosts vouch for transactions' writes with, ends every ticket for datagrams, and aborts every undecided transaction
     ///
     /// It exits with 4, and names them, if some hosts have not confirmed that the old keys are retired.
@@ -68,6 +58,24 @@ enum Command {
         #[arg(long, default_value = "1", value_name = "COUNT")]
         controllers: u32,
     },
+}
+
+#[derive(Args)]
+struct ClaimArgs {
+    /// Whether to put no objects either, until this command is used again, whenever every log server has restarted while no host ran
+    #[arg(long, value_name = "true|false")]
+    strict: Option<bool>,
+
+    /// Releases held objects without asking, through the storage, whether another cluster is running there
+    #[arg(long)]
+    skip_challenge: bool,
+
+    /// Goes on although another cluster has put objects there. They are kept, and never read
+    #[arg(long)]
+    accept_foreign: bool,
+
+    #[command(flatten)]
+    registry: RegistryArgs,
 }
 
 #[derive(Args)]
@@ -96,8 +104,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Command::DeclareLost { server, registry } = &settings.command {
         return declare_lost(&settings.client, server, registry);
     }
-    if let Command::ClaimStorage { strict, skip_challenge, registry } = &settings.command {
-        return claim_storage(&settings.client, *strict, *skip_challenge, registry);
+    if let Command::ClaimStorage(claim) = &settings.command {
+        return claim_storage(&settings.client, claim);
     }
     settings.client.run(async |_, client, output| {
         let (state, text) = match &settings.command {
@@ -113,7 +121,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.remove_node(target.role(), &target.node, show_progress).await?;
                 ("removed", format!("{} is removed. Stop it for good: a start makes it join.", target.node))
             }
-            Command::DeclareLost { .. } | Command::ClaimStorage { .. } => unreachable!("it needs no client"),
+            Command::DeclareLost { .. } | Command::ClaimStorage(_) => unreachable!("it needs no client"),
             Command::RotateKey => {
                 require_confirmed("the keys are replaced", &client.rotate_key().await?)?;
                 ("rotated", "The key is replaced. Transactions that were open have been aborted.".into())
@@ -140,22 +148,18 @@ fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -
     })
 }
 
-fn claim_storage(
-    args: &ClientArgs,
-    is_strict: Option<bool>,
-    skips_challenge: bool,
-    registry: &RegistryArgs,
-) -> Result<()> {
+fn claim_storage(args: &ClientArgs, options: &ClaimArgs) -> Result<()> {
     args.run_as_node(async |env, output| {
-        let registry = registry.connect(env);
+        let registry = options.registry.connect(env);
         registry.cluster().await?;
-        let claim = StorageClaim::make_with(&registry, is_strict).await?;
-        if skips_challenge {
-            StorageSpares::waive_challenge(&registry).await?;
+        if options.accept_foreign {
+            StorageClaim::accept_foreign(env, &registry).await?;
         }
+        let claim = StorageClaim::make_with(&registry, options.strict).await?;
+        DeletionClaim::make(&registry, options.skip_challenge).await?;
         let machines = Vec::from_iter(BTreeSet::from_iter(claim.homes.into_iter().map(|it| it.machine)));
         let text = format!(
-            "The storage is claimed for the cluster with log servers on {}.",
+            "The storage is claimed for the cluster with log servers on {}. Held objects go within a minute, unless another cluster objects.",
             joined(&machines, ", ")
         );
         output.confirm(&json!({ "state": "claimed", "machines": machines, "strict": claim.is_strict }), text)

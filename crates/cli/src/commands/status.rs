@@ -119,7 +119,9 @@ fn state(report: &ContainerReport) -> String {
         ObjectCheck::Failing(why) => format!(", OBJECTS NOT CHECKED: {why}"),
         ObjectCheck::UnderWay | ObjectCheck::NoneKnownMissing => String::new(),
     };
-    phase + &missing + &tiering.unwrap_or_default() + &deleting.unwrap_or_default()
+    let held = (report.held_bytes > 0)
+        .then(|| format!(", {} HELD until `node claim-storage`", size(report.held_bytes)));
+    phase + &missing + &[tiering, deleting, held].into_iter().flatten().collect::<String>()
 }
 
 fn log_servers(status: &Status) -> String {

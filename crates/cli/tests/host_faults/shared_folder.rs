@@ -50,7 +50,9 @@ fn each_cluster_collects_what_its_own_killed_hosts_left_half_written_and_nothing
     let objects = files(folder.path())?;
     // What a kill leaves in the middle of the next upload.
     let object = objects.first().expect("one is tiered");
-    let half_written = object.with_file_name("000000000999-1#1");
+    let name = object.file_name().expect("it is a file").to_string_lossy();
+    let (_, maker) = name.split_once('-').expect("a name ends with its maker");
+    let half_written = object.with_file_name(format!("000000000999-{maker}#1"));
     fs::write(&half_written, "half")?;
     let firsts = files(folder.path())?;
 

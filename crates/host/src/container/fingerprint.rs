@@ -1,17 +1,17 @@
 //! Ties a container's records, snapshots and objects to their versions.
 
 use anabranch_fingerprint::{Layout, check};
-use anabranch_model::{Checksum, ContainerId, OwnerEpoch, StreamId, WriterName, codec, formats};
+use anabranch_model::{Checksum, ContainerId, Lsn, StreamId, WriterName, codec, formats};
 
 use super::tiering::object::{Draft, Header, ObjectName};
-use crate::state::{NumberPage, ObjectNumber, Page, Record, State};
+use crate::state::{Maker, MakerNumber, NumberPage, ObjectNumber, Page, Record, State};
 
 #[test]
 fn formats_have_not_changed_without_their_versions() {
     let (mut log, mut objects) = (Layout::default(), Layout::default());
     log.shape::<Record>().shape::<State>().event().sample(codec::encode(&WriterName::of("name")));
 
-    let (number, maker) = (ObjectNumber(3), OwnerEpoch(4));
+    let (number, maker) = (ObjectNumber(3), Maker { number: MakerNumber(4), nonce: Some(8) });
     let name = ObjectName { container: ContainerId(1), stream: StreamId(2), number, maker };
     objects
         .shape::<Page>()
@@ -19,7 +19,7 @@ fn formats_have_not_changed_without_their_versions() {
         .event()
         .sample(name.to_string())
         .sample(name.checksum(5, b"block"));
-    let mut draft = Draft::new(name, Header::new(1 << 20, 7));
+    let mut draft = Draft::new(name, Header::new(1 << 20, 7, Lsn(9)));
     draft.add(&[6; 1 << 20]);
     for (block, index) in draft.finish().blocks.iter().zip(0..) {
         let (covered, checksum) = block.split_last_chunk().unwrap();

@@ -48,8 +48,10 @@ pub(crate) use self::read::Origin;
 use self::read::cache::Cache;
 use self::read::fetch::Fetches;
 pub(crate) use self::read::select::Selection;
+use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
 pub(crate) use self::tiering::manifest::{Finding, look_for_objects};
+use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
 use crate::state::State;
@@ -110,6 +112,8 @@ pub(crate) struct Container {
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
     inventory: Mutex<Inventory>,
+    makers: OwnMakers,
+    foreign: ForeignObjects,
     /// Of the latest try at an upload.
     tiering_error: Mutex<Option<String>>,
     /// Of the latest round of collection.
@@ -148,21 +152,26 @@ impl Container {
             voucher_key,
             report_due,
             quotas,
-            continuity: _,
+            continuity,
         } = context;
         let is_read_only = machine.log().salvage().is_some();
         let object_check = match is_read_only || !tiering::gc::has_objects(machine.state()) {
             true => ObjectCheck::NoneKnownMissing,
             false => ObjectCheck::UnderWay,
         };
+        let (epoch, obeyed, log) = (machine.log().epoch(), machine.state().results(), machine.log());
+        let (progress, fetches) = (log.watch(), Fetches::new(log.reader()));
+        let mut core = Core::new(id, machine, &env, &settings, voucher_key.subscribe(), quotas);
         Self {
             id,
-            epoch: machine.log().epoch(),
+            epoch,
             is_read_only,
-            obeyed: Mutex::new(Some(machine.state().results())),
-            progress: machine.log().watch(),
-            fetches: Fetches::new(machine.log().reader()),
-            core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key.subscribe(), quotas)),
+            obeyed: Mutex::new(Some(obeyed)),
+            progress,
+            fetches,
+            makers: OwnMakers::begin(&env, epoch, continuity.subscribe(), &mut core, is_read_only),
+            foreign: ForeignObjects::default(),
+            core: Mutex::new(core),
             work: Notify::new(),
             is_closed: SetOnce::new(),
             held: Notify::new(),
@@ -309,6 +318,7 @@ impl Container {
 
     pub fn report(&self) -> ContainerReport {
         let stored_bytes = self.inventory.lock().totals();
+        let held_bytes = self.inventory.lock().held_bytes;
         let unreadable = self.unreadable_pieces();
         let core = self.core.lock();
         ContainerReport {
@@ -327,6 +337,7 @@ impl Container {
             segments: core.segment_reports(),
             to_open: core.streams_to_open(),
             stored_bytes,
+            held_bytes,
             tiering_error: self.tiering_error.lock().clone(),
             collection_error: self.collection_error.lock().clone(),
             object_check: self.object_check.lock().clone(),

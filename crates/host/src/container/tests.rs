@@ -3,24 +3,24 @@
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::LogSpace;
-use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId, StreamId};
+use anabranch_model::{ContainerId, Error, KeyHash, Lsn, Offset, SegmentId, StreamId};
 use bytes::{Bytes, BytesMut};
 
 use super::append::admission::Class;
 use super::append::throttle::Throttle;
 use super::load::Load;
 use super::tiering::object::{BLOCK_BYTES, Draft, Header, ObjectName, blocks_of, is_cut_short};
-use crate::state::ObjectNumber;
+use crate::state::{Maker, MakerNumber, ObjectNumber};
 
 const NAME: ObjectName = ObjectName {
     container: ContainerId(3),
     stream: StreamId(7),
     number: ObjectNumber(31),
-    maker: OwnerEpoch(2),
+    maker: Maker { number: MakerNumber(2), nonce: Some(0xabc) },
 };
 
 fn object_of(contents: &[u8]) -> Vec<Bytes> {
-    let mut draft = Draft::new(NAME, Header::new(contents.len() as u64, 0));
+    let mut draft = Draft::new(NAME, Header::new(contents.len() as u64, 0, Lsn(0)));
     contents.chunks(100_000).for_each(|part| draft.add(part));
     draft.finish().blocks
 }
@@ -54,12 +54,14 @@ fn a_block_that_is_flipped_short_or_misplaced_is_damage() {
     let block = &object_of(b"events")[0];
     let mut flipped = BytesMut::from(&block[..]);
     flipped[2] ^= 4;
-    let elsewhere = ObjectName { maker: OwnerEpoch(1), ..NAME };
+    let elsewhere = ObjectName { maker: Maker { number: MakerNumber(1), ..NAME.maker }, ..NAME };
+    let in_a_copy = ObjectName { maker: Maker { nonce: Some(0xabd), ..NAME.maker }, ..NAME };
     for opened in [
         NAME.open(0, &flipped.freeze()),
         NAME.open(0, &block.slice(..3)),
         NAME.open(1, block),
         elsewhere.open(0, block),
+        in_a_copy.open(0, block),
     ] {
         assert!(matches!(opened, Err(Error::Damaged(_))), "{opened:?}");
     }

@@ -156,6 +156,7 @@ impl Host {
         // First, so that the writes that fail here are answered with their new owner.
         self.routes.publish(&assign, self.tickets.is_some());
         self.context.verdicts.note_owners(&assign);
+        self.context.claim.on_assignment(&assign, &self.name);
         self.context.voucher_key.send_replace(assign.voucher_key);
         self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
@@ -251,7 +252,6 @@ impl Host {
         let stopped = match taken {
             Ok((machine, fenced_in)) => {
                 tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, ?fenced_in, "took over");
-                self.context.claim.note_log();
                 let container = Arc::new(Container::new(id, machine, self.context.clone()));
                 self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
                 self.empty_takeover_buffer(id, epoch);
@@ -359,6 +359,7 @@ impl Host {
                     segments: Vec::new(),
                     to_open: Vec::new(),
                     stored_bytes: None,
+                    held_bytes: 0,
                     tiering_error: None,
                     collection_error: None,
                     object_check: Default::default(),

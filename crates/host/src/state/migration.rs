@@ -16,6 +16,7 @@ pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     one_store_record(Changes::since(include_str!("../../../../formats/released/container-log-6.schema")))
         .reads::<Record>("Record")
         .reads::<State>("State")
+        .added("State", "makers")
         .build()
 });
 

@@ -7,6 +7,7 @@ mod archive;
 mod forgotten;
 mod holdings;
 mod log_pages;
+mod makers;
 mod marks;
 mod merges;
 mod migration;
@@ -41,6 +42,7 @@ pub(crate) use self::append::AppendDecision;
 pub(crate) use self::append::unchecked;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
+pub(crate) use self::makers::{Acceptance, Maker, MakerNumber, Makers, NewMaker, Provenance, Series};
 use self::marks::Marks;
 pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};
 use self::merges::{Pull, Step};
@@ -85,6 +87,7 @@ pub(crate) struct State {
     closed: BTreeMap<StreamId, BTreeSet<SegmentId>>,
     /// Orders' results, until the controller has logged them.
     lengths: VecDeque<(OrderNumber, SegmentId, Offset)>,
+    makers: Makers,
 }
 
 /// A shadow's id, in an order that keeps those of each segment together.
@@ -171,6 +174,11 @@ pub(crate) enum Record {
         name: WriterName,
         pages: SortedPages,
     },
+    /// The owner names its objects after this maker from now on.
+    Maker(NewMaker),
+    /// The storage has no object of these.
+    ForgetMakers(Vec<MakerNumber>),
+    AcceptForeign(Acceptance),
 }
 
 impl StateMachine for State {
@@ -198,6 +206,9 @@ impl StateMachine for State {
             Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),
             Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),
             Record::PagesSorted { stream, name, pages } => self.note_sorted((stream, name), pages),
+            Record::Maker(maker) => self.makers.add(maker),
+            Record::ForgetMakers(numbers) => self.makers.forget(&numbers),
+            Record::AcceptForeign(acceptance) => self.makers.accept(acceptance),
         }
     }
 
@@ -251,6 +262,10 @@ impl State {
 
     pub fn shelves(&self) -> &BTreeMap<StreamId, TieringQueue> {
         &self.shelves
+    }
+
+    pub fn makers(&self) -> &Makers {
+        &self.makers
     }
 
     pub fn marks(&self) -> &Marks {

@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{Lsn, OwnerEpoch};
+use anabranch_model::Lsn;
 use serde::{Deserialize, Serialize};
 
-use super::ObjectNumber;
+use super::{MakerNumber, ObjectNumber};
 use crate::tuning::MOST_SHADOWS_PER_OBJECT;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -19,8 +19,8 @@ pub(crate) struct TieringQueue {
     backlog: VecDeque<Logged>,
     backlog_bytes: u64,
     next_object: ObjectNumber,
-    /// Each owner that has made objects, with the first that it made.
-    makers: Vec<(ObjectNumber, OwnerEpoch)>,
+    /// Each maker that has made objects, with the first that it made.
+    makers: Vec<(ObjectNumber, MakerNumber)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,10 +69,15 @@ impl TieringQueue {
         self.next_object
     }
 
-    /// The owner whose object of this number counts, if any does yet. Others may have left one of their own.
-    pub fn maker(&self, object: ObjectNumber) -> Option<OwnerEpoch> {
-        let (_, epoch) = self.makers.iter().rfind(|(first, _)| *first <= object)?;
-        (object < self.next_object).then_some(*epoch)
+    /// The maker whose object of this number counts, if any does yet. Others may have left one of their own.
+    pub fn maker(&self, object: ObjectNumber) -> Option<MakerNumber> {
+        let (_, maker) = self.makers.iter().rfind(|(first, _)| *first <= object)?;
+        (object < self.next_object).then_some(*maker)
+    }
+
+    /// Of all the objects that have been recorded, oldest first.
+    pub fn makers(&self) -> impl DoubleEndedIterator<Item = MakerNumber> {
+        self.makers.iter().map(|(_, maker)| *maker)
     }
 
     pub(super) fn note_logged(&mut self, body: BodyPlace, begins_shadow: bool) {
@@ -111,7 +116,7 @@ impl TieringQueue {
         self.backlog_bytes -= self.backlog.drain(..tiered).map(|logged| logged.bytes).sum::<u64>();
     }
 
-    pub(super) fn add_object(&mut self, object: ObjectNumber, maker: OwnerEpoch) {
+    pub(super) fn add_object(&mut self, object: ObjectNumber, maker: MakerNumber) {
         assert_eq!(object, self.next_object, "objects are recorded in order");
         if self.makers.last().is_none_or(|(_, last)| *last != maker) {
             self.makers.push((object, maker));

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Lsn, Offset, OwnerEpoch, SegmentId, StreamId, codec};
+use anabranch_model::{Lsn, Offset, SegmentId, StreamId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archived, Holder, PageRef, SMALLEST_PAGE, due_for_paging, replace_with};
 use super::run::{Located, RunId, locate_logged};
-use super::{ObjectNumber, State};
+use super::{MakerNumber, ObjectNumber, State};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tiered {
@@ -18,7 +18,7 @@ pub(crate) struct Tiered {
     /// The stream needs no entry before this any more.
     pub before: Lsn,
     /// `None` if all that those entries held had been dropped.
-    pub object: Option<(ObjectNumber, OwnerEpoch)>,
+    pub object: Option<(ObjectNumber, MakerNumber)>,
     runs: Vec<(RunId, Range<u64>)>,
     pages: Vec<(SegmentId, Archived)>,
 }
@@ -51,7 +51,7 @@ impl State {
         &self,
         stream: StreamId,
         entries: &Range<Lsn>,
-        object: (ObjectNumber, OwnerEpoch),
+        object: (ObjectNumber, MakerNumber),
         page_extents: Option<usize>,
         has_more: bool,
     ) -> Plan {

@@ -9,19 +9,16 @@
 //! One that loses it later takes the storage to be unavailable, and the events stay in the log.
 //!
 //! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`). That also
-//! shows a copy of the registry to be one (`ahead`, `receipts`). A copy that is swapped in under a running host is on another volume (`volumes`).
+//! shows a copy of the registry to be one (`ahead`). A copy that is swapped in under a running host is on another volume (`volumes`).
 
 mod ahead;
 mod challenge;
 mod failed_puts;
-mod receipts;
 mod renewal;
-mod spares;
 mod volumes;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
@@ -34,8 +31,8 @@ use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
+pub(crate) use self::challenge::Challenge;
 use self::failed_puts::FailedPuts;
-use self::receipts::Receipts;
 use crate::first_start::CLUSTER_FOLDER_PREFIX;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
@@ -60,9 +57,8 @@ pub(crate) struct Badged {
     /// By place.
     volumes: Vec<Mutex<Option<VolumeId>>>,
     swaps: watch::Sender<u64>,
-    /// No other cluster has objected to this host's challenge.
-    has_passed: AtomicBool,
-    receipts: Receipts,
+    /// See [`crate::Settings::looks_for_copies`].
+    pub looks_for_copies: bool,
 }
 
 impl Badged {
@@ -78,9 +74,12 @@ impl Badged {
             folder: format!("{CLUSTER_FOLDER_PREFIX}{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
             has_grown: Notify::new(),
-            has_passed: AtomicBool::new(false),
-            receipts: Receipts::default(),
+            looks_for_copies: true,
         }
+    }
+
+    pub fn looking_for_copies(self, looks_for_copies: bool) -> Self {
+        Self { looks_for_copies, ..self }
     }
 
     /// Waits for the storage and the registry for as long as it takes.
@@ -95,9 +94,6 @@ impl Badged {
             })
             .await?;
             self.require_not_ahead(registry, place).await?;
-            if place == SLOT_PLACE {
-                self.require_no_later_receipt(registry).await?;
-            }
             self.is_found[place].set(()).expect("it is looked for once");
             Ok::<_, Error>(())
         };
@@ -304,7 +300,6 @@ impl LongTerm for Badged {
         let outcome = self.failed_puts[place].observe(parts.iter().map(Bytes::len).sum(), put).await;
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
         self.has_grown.notify_one();
-        self.receipts.note_put();
         Ok(())
     }
 

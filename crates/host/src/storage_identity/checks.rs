@@ -2,6 +2,7 @@
 //!
 //! Each owner writes the outcome of its check of objects (`container::object_check`) to the registry, and every host
 //! follows those records. No put waits for a write. A new owner waits a while for the verdicts of the other owners.
+//! A verdict also says whether the owner has found another cluster's objects (`foreign`), which stops deletions too.
 //!
 //! No host has to rely on an owner, though. Unless a container's present owner says that all is well, every host looks for
 //! that container's objects itself (`container::manifest`), and goes by what it finds.
@@ -14,10 +15,10 @@ use std::time::Instant;
 use anabranch_model::{ContainerId, Error, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::{ObjectManifest, StorageVerdict};
-use anabranch_registry::{Listing, Registry, Swap};
+use anabranch_registry::{Registry, Swap, Versioned};
 use anabranch_wire::calls::orders::Assign;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 use super::badge::Badged;
 use crate::container::{Finding, look_for_objects};
@@ -30,6 +31,8 @@ pub(crate) struct StorageChecks {
     view: watch::Sender<View>,
     /// How often the storage has been replaced.
     pub swaps: watch::Receiver<u64>,
+    /// This host has taken a container over.
+    has_owner: SetOnce<()>,
 }
 
 #[derive(Default)]
@@ -88,7 +91,12 @@ impl View {
 
 impl StorageChecks {
     pub fn new(registry: &Registry, storage: &Badged) -> Self {
-        Self { registry: registry.clone(), view: watch::Sender::default(), swaps: storage.swaps() }
+        Self {
+            registry: registry.clone(),
+            view: watch::Sender::default(),
+            swaps: storage.swaps(),
+            has_owner: SetOnce::new(),
+        }
     }
 
     pub fn note_owners(&self, assign: &Assign) {
@@ -123,7 +131,25 @@ impl StorageChecks {
         })
     }
 
-    pub async fn check_after_swaps(&self, env: &Env, storage: &Badged) -> Infallible {
+    /// Fails if the present owner of another container than `own` has found foreign objects.
+    pub fn require_none_foreign(&self, own: ContainerId) -> Result<()> {
+        let view = self.view.borrow();
+        let mut verdicts = view.verdicts.iter().flatten();
+        verdicts.find(|&(&id, it)| it.has_foreign && id != own && view.is_current(id)).map_or(Ok(()), |(id, _)| {
+            Err(Error::Unavailable(format!(
+                "container {id} has found objects that this cluster never made; see \"Storage that is newer than the \
+                 registry\" in the runbook"
+            )))
+        })
+    }
+
+    pub async fn run(&self, env: &Env, storage: &Badged) -> Infallible {
+        let (at_start, after_swaps) =
+            (self.check_at_start(env, storage), self.check_after_swaps(env, storage));
+        futures::future::join4(self.follow(), at_start, self.stand_in(env, storage), after_swaps).await.0
+    }
+
+    async fn check_after_swaps(&self, env: &Env, storage: &Badged) -> Infallible {
         let (mut swaps, mut backoff) = (self.swaps.clone(), Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL));
         let mut awaited = 0;
         loop {
@@ -133,7 +159,7 @@ impl StorageChecks {
             if std::mem::replace(&mut awaited, count) != count {
                 env.sleep(SWAP_GRACE).await;
             }
-            match self.first_lack(storage).await {
+            match self.first_lack_of_any(storage).await {
                 Ok(None) => {
                     self.view.send_modify(|view| (view.checked_swaps, view.lack_since_swap) = (count, None));
                     backoff.reset();
@@ -147,29 +173,54 @@ impl StorageChecks {
     }
 
     /// The verdicts that a host finds as it starts may be about other storage. Their owners may have stopped with it, and
-    /// the controller learns that only as each comes back. So new owners here wait until it has looked for itself.
-    pub async fn check_at_start(&self, env: &Env, storage: &Badged) -> Infallible {
+    /// the controller learns that only as each comes back. So new owners here wait until it has looked for itself, or each
+    /// of those verdicts has been outdated. Hosts that start together therefore do not all list every container.
+    async fn check_at_start(&self, env: &Env, storage: &Badged) -> Infallible {
         let mut changes = self.view.subscribe();
         let read = changes.wait_for(|view| view.verdicts.is_some());
-        let is_new_cluster = read.await.expect("this has the sender").verdicts.iter().all(BTreeMap::is_empty);
-        if !is_new_cluster {
-            let mut backoff = Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL);
-            let find_whole = async {
-                while self.first_lack(storage).await != Ok(None) {
-                    backoff.wait(env).await;
-                }
+        let at_start = read.await.expect("this has the sender").verdicts.clone().unwrap_or_default();
+        let find_whole = async {
+            if !at_start.is_empty() {
+                self.has_owner.wait().await;
+            }
+            let still_counts = |id: &ContainerId| {
+                let view = self.view.borrow();
+                view.is_current(*id) && view.verdict(*id).as_ref() == at_start.get(id)
             };
-            env.timeout(crate::tuning::LONGEST_WAIT_FOR_CHECK, find_whole).await;
-        }
+            let mut backoff = Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL);
+            while self.first_lack(storage, at_start.keys().copied().collect(), still_counts).await != Ok(None)
+            {
+                backoff.wait(env).await;
+            }
+        };
+        env.timeout(crate::tuning::LONGEST_WAIT_FOR_CHECK, find_whole).await;
         self.view.send_modify(|view| view.is_start_checked = true);
         std::future::pending().await
     }
 
     /// Looks for every container's objects.
-    async fn first_lack(&self, storage: &Badged) -> Result<Option<String>> {
+    async fn first_lack_of_any(&self, storage: &Badged) -> Result<Option<String>> {
         let keys = self.registry.list::<ObjectManifest>().await?.entries.into_iter();
-        let ids = keys.filter_map(|(id, _)| id.parse().ok().map(ContainerId));
-        let looks = Vec::from_iter(ids.map(|id| look_for_objects(&self.registry, storage, id)));
+        self.first_lack(
+            storage,
+            keys.filter_map(|(id, _)| id.parse().ok().map(ContainerId)).collect(),
+            |_| true,
+        )
+        .await
+    }
+
+    /// Looks for the objects of each of these containers that still `is_wanted` when its turn comes.
+    async fn first_lack(
+        &self,
+        storage: &Badged,
+        ids: Vec<ContainerId>,
+        is_wanted: impl Fn(&ContainerId) -> bool + Sync,
+    ) -> Result<Option<String>> {
+        let look = async |id| match is_wanted(&id) {
+            true => look_for_objects(&self.registry, storage, id).await,
+            false => Ok(Finding::Inconclusive),
+        };
+        let looks = Vec::from_iter(ids.into_iter().map(look));
         let mut findings = futures::stream::iter(looks).buffered(CONTAINERS_CHECKED_AT_ONCE);
         while let Some(finding) = findings.try_next().await? {
             if let Finding::Lacks(object) = finding {
@@ -180,7 +231,7 @@ impl StorageChecks {
     }
 
     /// Looks for the objects of each container that stays in doubt.
-    pub async fn stand_in(&self, env: &Env, storage: &Badged) -> Infallible {
+    async fn stand_in(&self, env: &Env, storage: &Badged) -> Infallible {
         let mut changes = self.view.subscribe();
         loop {
             let doubts = changes
@@ -209,8 +260,9 @@ impl StorageChecks {
         }
     }
 
-    /// Returns once every other container's present owner has given a verdict, and [`StorageChecks::check_at_start`] is over.
+    /// Returns once every other container's present owner has given a verdict, and `check_at_start` is over.
     pub async fn await_others(&self, own: ContainerId) {
+        self.has_owner.set(()).ok();
         self.view.subscribe().wait_for(|view| view.has_all_but(own)).await.expect("this has the sender");
     }
 
@@ -231,34 +283,16 @@ impl StorageChecks {
         }
     }
 
-    pub async fn follow(&self, env: &Env) -> Infallible {
-        let (mut backoff, mut since) = (Backoff::default(), Default::default());
+    async fn follow(&self) -> Infallible {
+        let mut records = self.registry.follow::<StorageVerdict>();
         loop {
-            let follow = async {
-                let Listing { entries, revision } =
-                    self.registry.list_changes::<StorageVerdict>(since).await?;
-                let changes = entries
-                    .into_iter()
-                    .filter_map(|(id, it)| Some((ContainerId(id.parse().ok()?), it.value)));
-                self.view.send_modify(|view| {
-                    let verdicts = view.verdicts.get_or_insert_default();
-                    for (id, verdict) in changes {
-                        if verdicts.insert(id, verdict) != Some(verdict) {
-                            view.findings.remove(&id);
-                        }
-                    }
-                });
-                since = revision;
-                self.registry.watch::<StorageVerdict>(revision).await
-            };
-            match follow.await {
-                Ok(()) => backoff.reset(),
-                Err(_) => {
-                    // The registry may come back with other revisions.
-                    since = Default::default();
-                    backoff.wait(env).await;
-                }
-            }
+            let parse = |(id, it): (&String, &Versioned<_>)| Some((ContainerId(id.parse().ok()?), it.value));
+            let verdicts = BTreeMap::from_iter(records.next().await.records.iter().filter_map(parse));
+            self.view.send_modify(|view| {
+                let before = view.verdicts.take().unwrap_or_default();
+                view.findings.retain(|id, _| before.get(id) == verdicts.get(id));
+                view.verdicts = Some(verdicts);
+            });
         }
     }
 }

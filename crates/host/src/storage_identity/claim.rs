@@ -1,231 +1,260 @@
-//! Keeps a copy of the cluster from changing the original's long-term storage, even if the original has been idle.
+//! Keeps a copy of the cluster from adding to the original's long-term storage, wherever the two can be told apart.
 //!
-//! A copy has every byte that the original had, so three other things tell them apart:
+//! A copy that slips through still destroys nothing (`state::makers`). But its objects would stop the original's tiering
+//! until an operator came, so a host puts nothing until it has asked two questions:
 //!
-//! - **Where it runs.** The registry names the log servers' machines and folders. A host changes nothing in the storage until
-//!   a log server there has answered it, and then keeps that record up to date. A cluster that starts elsewhere waits for an
+//! - **Is the cluster where it ran before?** The registry names the log servers' machines and folders. A host waits until a
+//!   log server there has answered it, and then keeps that record up to date. A cluster that starts elsewhere waits for an
 //!   operator. With a strict claim, so does any whose log servers have all restarted.
-//! - **Who else is there.** A copy of whole disks, in a network of its own, can have the same folders and addresses. So a host
-//!   also deletes nothing until it has announced itself in the storage, and no other cluster has objected (`badge::challenge`).
-//!   Storage that is full takes no announcement. An earlier host's then counts, if the cluster has been running ever since.
-//!   Failing that, the host announces itself by a deletion (`badge::spares`).
-//! - **Who else has been there.** Nothing is put or deleted once another cluster has put anything (`badge::receipts`).
+//! - **Is another cluster running on the storage?** A host announces itself there as it starts, and stops if another cluster
+//!   objects (`badge::challenge`). Only the first put after a break waits for the answer.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anabranch_ledger::LogClient;
-use anabranch_model::{BootId, Error, Result};
+use anabranch_model::{BootId, Error, NodeName, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
-use anabranch_registry::records::{LogServerRecord, Salvage, StorageClaim, StorageSpares};
-use anabranch_registry::{Registry, Revision};
-use anabranch_wire::calls::orders::{ClaimOutcome, ConfirmClaim};
-use tokio::sync::{Notify, SetOnce};
+use anabranch_registry::records::{LogServerRecord, Salvage, StorageClaim};
+use anabranch_registry::{Registry, Watched};
+use anabranch_wire::calls::orders::{Assign, ClaimOutcome, Continuity};
+use tokio::sync::{SetOnce, watch};
 
-use super::badge::Badged;
-use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_PATIENCE, POLL_INTERVAL};
+use super::badge::{Badged, Challenge};
+use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_READ_INTERVAL, CHALLENGE_READERS, POLL_INTERVAL};
 
 pub(crate) struct Claim {
     env: Env,
     registry: Registry,
     storage: Arc<Badged>,
+    boot: BootId,
+    continuity: watch::Receiver<Continuity>,
+    record: Watched<StorageClaim>,
     is_at_home: SetOnce<()>,
-    is_unopposed: SetOnce<()>,
-    /// The challenge has been held up, and nothing has taken its place.
-    is_overdue: SetOnce<()>,
+    /// How this host's first challenge stands: passed, or held up by an error, or else under way.
+    challenge: watch::Sender<Option<Result<()>>>,
+    /// The challenge has been passed, or the cluster has proved to need none.
+    may_object: SetOnce<()>,
+    /// How many sound hosts come before this one by name. What one host can do for all is left to the first few.
+    rank: AtomicUsize,
+    reason_to_stop: SetOnce<Error>,
 }
 
 impl Claim {
-    pub fn new(env: &Env, registry: &Registry, storage: &Arc<Badged>) -> Self {
-        let (is_at_home, is_unopposed, is_overdue) = Default::default();
+    pub fn new(
+        env: &Env,
+        registry: &Registry,
+        storage: &Arc<Badged>,
+        boot: BootId,
+        continuity: watch::Receiver<Continuity>,
+    ) -> Self {
+        let record = registry.follow_one(StorageClaim::KEY);
+        let (is_at_home, challenge, may_object, rank, reason_to_stop) = Default::default();
         let (env, registry, storage) = (env.clone(), registry.clone(), storage.clone());
-        Self { env, registry, storage, is_at_home, is_unopposed, is_overdue }
-    }
-
-    /// Nothing may be put or deleted otherwise.
-    pub fn require(&self) -> Result<()> {
-        let reason = "long-term storage is unclaimed: no log server answers from where this cluster has run before, or \
-                      the claim is strict and all have restarted, so this may be a copy of it; see \"Unclaimed storage\" \
-                      in the runbook";
-        self.is_at_home.get().ok_or_else(|| Error::Unavailable(reason.into()))?;
-        self.storage.require_not_overtaken()
-    }
-
-    /// This host has taken a container's log over, or begun it.
-    pub fn note_log(&self) {
-        self.storage.note_log();
-    }
-
-    pub fn allows_deletions(&self) -> bool {
-        self.is_at_home.initialized() && self.is_unopposed.initialized()
-    }
-
-    /// Fails if deletions wait for more than the usual few seconds.
-    pub fn explain_wait(&self) -> Result<()> {
-        self.require()?;
-        let reason = "long-term storage takes no puts, and this host has not been able to make sure in another way that \
-                      no other cluster uses it; see \"Deletions that wait\" in the runbook";
-        match self.is_overdue.initialized() && !self.allows_deletions() {
-            true => Err(Error::Unavailable(reason.into())),
-            false => Ok(()),
+        Self {
+            env,
+            registry,
+            storage,
+            boot,
+            continuity,
+            record,
+            is_at_home,
+            challenge,
+            may_object,
+            rank,
+            reason_to_stop,
         }
     }
 
-    pub async fn confirm(&self, request: ConfirmClaim, boot: BootId) -> Result<ClaimOutcome> {
-        let is_unopposed =
-            request.skips_challenge || self.storage.challenge(&self.registry, boot).await.is_ok();
-        Ok(if is_unopposed { ClaimOutcome::Unopposed } else { ClaimOutcome::Opposed })
+    /// Nothing may be put or deleted otherwise.
+    pub fn require_home(&self) -> Result<()> {
+        let reason = "long-term storage is unclaimed: no log server answers from where this cluster has run before, or \
+                      the claim is strict and all have restarted, so this may be a copy of it; see \"Unclaimed storage\" \
+                      in the runbook";
+        self.is_at_home.get().copied().ok_or_else(|| Error::Unavailable(reason.into()))
     }
 
-    /// Looks afresh, as must be done just before objects are deleted.
-    pub async fn require_not_overtaken(&self) -> Result<()> {
-        self.storage.compare_receipts(&self.registry).await?;
-        self.storage.require_not_overtaken()
+    /// Waits for the challenge, unless the cluster `has_resumed` its tiering since its last break.
+    pub async fn await_unopposed(&self, has_resumed: impl Fn() -> bool) -> Result<()> {
+        let (mut challenge, mut continuity) = (self.challenge.subscribe(), self.continuity.clone());
+        loop {
+            let standing = challenge.borrow_and_update().clone();
+            if standing == Some(Ok(())) || has_resumed() {
+                self.may_object.set(()).ok();
+                return Ok(());
+            }
+            if let Some(Err(error)) = standing {
+                return self.storage.record_refused_challenge(error).await;
+            }
+            tokio::select! {
+                biased;
+                _ = challenge.changed() => {}
+                Ok(()) = continuity.changed() => {}
+            }
+        }
     }
 
-    /// Fails if another cluster objects. `is_current` is as for the badge's renewal.
-    pub async fn keep<F: Future<Output = Result<()>>>(
-        &self,
-        logs: &LogClient,
-        boot: BootId,
-        is_current: impl Fn() -> F,
-    ) -> Result<Infallible> {
-        let Self { env, registry, storage, .. } = self;
-        let spares_are_used = Notify::new();
-        let challenge = async {
-            tokio::select! {
-                biased;
-                outcome = storage.challenge(registry, boot) => outcome?,
-                never = self.pass_without_puts(logs) => match never {},
-            }
-            self.is_unopposed.set(()).ok();
-            self.is_at_home.wait().await;
-            Ok(storage.keep_spares(registry, &spares_are_used).await)
-        };
-        let signal = async {
-            // A cluster that can only be read leaves its storage as it is.
-            if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_some() {
-                return std::future::pending().await;
-            }
-            let at_home = async {
-                self.is_at_home.wait().await;
-                let questions = storage.answer_questions(registry, &spares_are_used);
-                futures::join!(questions, storage.keep_receipts(registry, is_current)).0
-            };
-            tokio::select! {
-                biased;
-                failed = challenge => failed,
-                never = at_home => Ok(never),
-            }
-        };
-        let hold = async {
-            await_home(env, registry, logs).await?;
+    /// Names the operator's latest `--accept-foreign`.
+    pub fn acceptance(&self) -> Option<u64> {
+        Some(self.record.view().only()?.value.acceptance?.id)
+    }
+
+    /// Returns once the registry has been read, and a leader has said when the last break was.
+    pub async fn await_informed(&self) {
+        self.read_record().await;
+        self.continuity.clone().wait_for(|it| it.unbroken_since.is_some()).await.map(drop).ok();
+    }
+
+    pub fn stop_host(&self, reason: Error) {
+        self.reason_to_stop.set(reason).ok();
+    }
+
+    pub fn on_assignment(&self, assign: &Assign, own: &NodeName) {
+        self.rank.store(assign.hosts.iter().filter(|it| !it.is_sick && it.host < *own).count(), Relaxed);
+    }
+
+    /// Asks afresh whether another cluster is running on the storage, before an operator's claim releases held objects.
+    pub async fn confirm(&self, skips_challenge: bool) -> Result<ClaimOutcome> {
+        let shut_out = self.storage.shut_out_builds_without_nonces();
+        if skips_challenge || !self.storage.looks_for_copies {
+            // The storage may take no put at all.
+            self.env.timeout(CHALLENGE_READ_INTERVAL, shut_out).await;
+            return Ok(ClaimOutcome::Unopposed);
+        }
+        let outcome = Challenge::new(&self.storage, &self.registry, self.boot).run(|| ()).await?;
+        if outcome == ClaimOutcome::Unopposed {
+            shut_out.await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Fails if the host must stop, because its cluster seems to be a copy.
+    pub async fn keep(&self, logs: &LogClient) -> Result<Infallible> {
+        let at_home = async {
+            self.await_home(logs).await;
             self.is_at_home.set(()).expect("it is waited for once");
             tokio::select! {
                 biased;
-                failed = follow_log_servers(env, registry, logs) => failed,
-                never = storage.answer_challenges(registry) => Ok(never),
+                failed = self.follow_log_servers(logs) => failed,
+                never = self.answer_challenges() => Ok(never),
+                never = self.adopt_accepted_badges() => Ok(never),
             }
         };
         tokio::select! {
             biased;
-            failed = signal => failed,
-            failed = hold => failed,
+            reason = self.reason_to_stop.wait() => Err(reason.clone()),
+            Err(error) = self.announce() => Err(error),
+            failed = at_home => failed,
         }
     }
 
-    /// For a host whose own challenge is held up.
-    async fn pass_without_puts(&self, logs: &LogClient) -> Infallible {
-        loop {
-            self.env.sleep(CHALLENGE_PATIENCE).await;
-            self.is_at_home.wait().await;
-            if self.try_without_puts(logs).await == Ok(true) {
-                self.is_unopposed.set(()).ok();
-                return self.hand_pass_on(logs).await;
+    async fn announce(&self) -> Result<()> {
+        // A cluster that can only be read leaves its storage as it is.
+        if self.registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_some() {
+            return Ok(());
+        }
+        let mut challenge = Challenge::new(&self.storage, &self.registry, self.boot);
+        while self.challenge.borrow().clone() != Some(Ok(())) {
+            let outcome = match self.storage.looks_for_copies {
+                true => challenge.run(|| drop(self.challenge.send_replace(None))).await,
+                false => Ok(ClaimOutcome::Unopposed),
+            };
+            if outcome == Ok(ClaimOutcome::Opposed) {
+                return Err(Error::Damaged(
+                    "long-term storage is in use by a cluster that is newer than the registry, and does not know this \
+                     host. This is a copy of that cluster, and has been given the original's storage; see \
+                     \"Storage that is newer than the registry\" in the runbook"
+                        .into(),
+                ));
             }
-            self.is_overdue.set(()).ok();
+            self.challenge.send_replace(Some(outcome.map(drop)));
+            self.env.sleep(CHALLENGE_INTERVAL).await;
+        }
+        self.may_object.set(()).ok();
+        Ok(())
+    }
+
+    /// A copy that has only just started does not object, or it could stop a host of the original's that starts too.
+    async fn answer_challenges(&self) -> Infallible {
+        let mut continuity = self.continuity.clone();
+        let is_unbroken =
+            async { continuity.wait_for(|it| it.unbroken_since == Some(OwnerEpoch(0))).await.is_ok() };
+        tokio::select! {
+            biased;
+            () = self.may_object.wait() => {}
+            true = is_unbroken => {}
+        }
+        let mut known = None;
+        loop {
+            if self.storage.looks_for_copies
+                && self.rank.load(Relaxed) < CHALLENGE_READERS
+                && let Err(error) = self.storage.answer_challenge(&self.registry, &mut known).await
+            {
+                tracing::debug!(%error, "cannot look for a copy of the cluster on its storage just now");
+            }
+            self.env.sleep(CHALLENGE_READ_INTERVAL).await;
         }
     }
 
-    /// A pass counts only while some log server is older than its record, and no badge can be renewed without puts.
-    async fn hand_pass_on(&self, logs: &LogClient) -> Infallible {
-        let mut covered = Vec::new();
+    async fn adopt_accepted_badges(&self) -> Infallible {
+        let mut record = self.record.clone();
         loop {
-            let servers = logs.log_servers();
-            if servers != covered && StorageSpares::waive_challenge(&self.registry).await.is_ok() {
-                covered = servers;
+            let acceptance = record.view().only().and_then(|it| it.value.unfinished_acceptance());
+            if acceptance.is_none() {
+                record.next().await;
+                continue;
+            }
+            let adopt = async {
+                self.storage.adopt_newest_badge(&self.registry).await?;
+                StorageClaim::update(&self.registry, |claim| {
+                    let adopted = claim.acceptance.as_mut().filter(|it| Some(**it) == acceptance);
+                    adopted.into_iter().for_each(|it| it.has_adopted_badge = true);
+                })
+                .await
+            };
+            if let Err(error) = adopt.await {
+                tracing::warn!(%error, "cannot adopt the storage's newest badge yet");
             }
             self.env.sleep(CHALLENGE_INTERVAL).await;
         }
     }
 
-    async fn try_without_puts(&self, logs: &LogClient) -> Result<bool> {
-        let Self { registry, storage, .. } = self;
-        if let Some(pass) = Badged::last_pass(registry).await?
-            && self.has_run_since(logs, pass).await?
+    /// A new cluster has none.
+    async fn read_record(&self) -> Option<StorageClaim> {
+        let mut record = self.record.clone();
+        while !record.view().is_read() {
+            record.next().await;
+        }
+        record.view().only().map(|it| it.value.clone())
+    }
+
+    async fn await_home(&self, logs: &LogClient) {
+        let mut backoff = Backoff::new(POLL_INTERVAL, CHALLENGE_INTERVAL);
+        while let Some(claim) = self.read_record().await
+            && !logs.is_known_to_any(|server| claim.homes.contains(&claim.home_of(server))).await
         {
-            return Ok(true);
+            backoff.wait(&self.env).await;
         }
-        let Some(found) = registry.get::<StorageSpares>(StorageSpares::KEY).await? else { return Ok(false) };
-        let spares = match self.has_run_since(logs, found.revision).await? {
-            true => Some(found.value),
-            false => storage.take_question(registry, &found).await?,
+    }
+
+    /// Each host gives those before it a second each, so the record is written once for each change.
+    async fn follow_log_servers(&self, logs: &LogClient) -> Result<Infallible> {
+        let is_claimed = |servers: &[LogServerRecord]| {
+            let is_exact =
+                |it: &StorageClaim| it.homes == BTreeSet::from_iter(servers.iter().map(|s| it.home_of(s)));
+            servers.is_empty() || self.record.view().values().any(is_exact)
         };
-        match spares {
-            Some(spares) => Ok(spares.is_unopposed || storage.ask_by_deletion(spares).await?),
-            None => Ok(false),
-        }
-    }
-
-    /// Whether a log server that takes this host for a member was already running at that revision of the registry. A copy's
-    /// log servers register after all that the original wrote there, and the original's refuse its hosts.
-    async fn has_run_since(&self, logs: &LogClient, revision: Revision) -> Result<bool> {
-        for (name, _) in self.registry.list::<LogServerRecord>().await?.entries {
-            let name = name.parse()?;
-            // The record is read after the answer, so it is no older than the process that answered.
-            if self.env.timeout(CHALLENGE_INTERVAL, logs.is_known_to(&name)).await == Some(true)
-                && self.registry.get::<LogServerRecord>(&name).await?.is_some_and(|it| it.revision < revision)
-            {
-                return Ok(true);
+        let (mut claimed, mut waits) = (Vec::new(), 0);
+        loop {
+            let servers = logs.log_servers();
+            waits = if servers == claimed || is_claimed(&servers) { 0 } else { waits + 1 };
+            if waits > self.rank.load(Relaxed) {
+                StorageClaim::make(&self.registry).await?;
+                claimed = servers;
             }
+            self.env.sleep(CHALLENGE_INTERVAL).await;
         }
-        Ok(false)
-    }
-}
-
-async fn await_home(env: &Env, registry: &Registry, logs: &LogClient) -> Result<()> {
-    let mut backoff = Backoff::new(POLL_INTERVAL, CHALLENGE_INTERVAL);
-    loop {
-        // A new cluster has no claim yet.
-        let Some(claim) = registry.get_patiently::<StorageClaim>(StorageClaim::KEY).await?.map(|it| it.value)
-        else {
-            return Ok(());
-        };
-        if logs.is_known_to_any(|server| claim.homes.contains(&claim.home_of(server))).await {
-            return Ok(());
-        }
-        backoff.wait(env).await;
-    }
-}
-
-async fn follow_log_servers(env: &Env, registry: &Registry, logs: &LogClient) -> Result<Infallible> {
-    let mut claimed = Vec::new();
-    loop {
-        let servers = logs.log_servers();
-        if !servers.is_empty() && servers != claimed {
-            let is_exact = |claim: &StorageClaim| {
-                claim.homes == BTreeSet::from_iter(servers.iter().map(|it| claim.home_of(it)))
-            };
-            if registry
-                .get_patiently::<StorageClaim>(StorageClaim::KEY)
-                .await?
-                .is_none_or(|it| !is_exact(&it.value))
-            {
-                StorageClaim::make(registry).await?;
-            }
-            claimed = servers;
-        }
-        env.sleep(CHALLENGE_INTERVAL).await;
     }
 }

@@ -25,8 +25,9 @@ const OCCURRENCES: Metric =
     Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
 
 /// Prometheus cannot see a rise in a counter that it has not seen before, so those that alerts need start at 0.
-const ALARMING: [&str; 12] = [
+const ALARMING: [&str; 13] = [
     "collection_failed",
+    "foreign_objects_found",
     "container_lost_quorum",
     "controller_took_over",
     "index_page_unreadable",

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anabranch_client::Client;
 use anabranch_ledger::Node;
-use anabranch_model::Address;
+use anabranch_model::{Address, Error};
 use anabranch_platform::{Env, Listener};
+use anabranch_registry::Registry;
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryBackend};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_world::World;
@@ -16,6 +17,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 
 use super::Tuning;
+use super::copies::COPY_STARTED;
 use super::storage_faults::VANISHED_MOUNT;
 use super::tokens::{create_token, draw_secret};
 use crate::cluster::address_of;
@@ -70,6 +72,11 @@ impl Deployment {
         &self.cluster.world
     }
 
+    /// As an operator reaches it, by a path that no fault touches.
+    pub fn registry(&self) -> Registry {
+        Registry::new(&self.world().env(), self.cluster.registry.sound_path())
+    }
+
     pub fn hosts(&self) -> Vec<Arc<Process>> {
         self.hosts.lock().clone()
     }
@@ -104,7 +111,8 @@ impl Deployment {
                     anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;
                 let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
                 let has_met_bare_mount = world.count(VANISHED_MOUNT) > 0 && !has_returned;
-                assert!(lacks_badge && has_met_bare_mount, "a host stopped: {error}");
+                let has_met_copy = world.count(COPY_STARTED) > 0 && matches!(error, Error::Damaged(_));
+                assert!((lacks_badge && has_met_bare_mount) || has_met_copy, "a host stopped: {error}");
             }
         });
         self.hosts.lock().push(host);

@@ -1,5 +1,6 @@
 //! A whole cluster is copied from snapshots while it runs, and the copy is started where it can reach the original.
 
+mod foreign;
 mod strays;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use anabranch_ledger::Node;
 use anabranch_model::{Address, Error};
 use anabranch_platform::Env;
 use anabranch_registry::embedded::{self, MemoryStore};
-use anabranch_registry::records::StorageClaim;
+use anabranch_registry::records::{DeletionClaim, StorageClaim};
 use anabranch_registry::{Location, Registry, Tokens};
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_sim::{Cluster, Credential};
@@ -123,10 +124,15 @@ impl<'a> Copy<'a> {
         });
     }
 
-    async fn claim_storage(&self) {
+    fn registry(&self) -> Registry {
         let world = &self.rig.world;
-        let registry = Location::Embedded(world.node("copy-registry").address(PORT)).connect(&world.env());
-        StorageClaim::make(&registry).await.unwrap();
+        Location::Embedded(world.node("copy-registry").address(PORT)).connect(&world.env())
+    }
+
+    /// Does as `anabranch node claim-storage` does.
+    async fn claim_storage(&self) {
+        StorageClaim::make(&self.registry()).await.unwrap();
+        DeletionClaim::make(&self.registry(), false).await.unwrap();
     }
 
     fn originals_storage(&self) -> Vec<Address> {
@@ -505,7 +511,6 @@ fn a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_
 
 /// To the copy, this is a power cut.
 #[test]
-#[should_panic(expected = "the copy has deleted the original's objects")] // Known bug 74
 fn a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage() {
     World::run(0, async |world| {
         let rig = original(&world).await;
@@ -520,7 +525,9 @@ fn an_original_whose_objects_a_copy_has_deleted_names_them_and_gives_no_wrong_an
     World::run(0, async |world| {
         let rig = original(&world).await;
         let copy = Copy::of_whole_disks(&rig);
-        assert!(copy.delete_stream(copy.take_the_originals_place().await).await, "the copy does not work");
+        let host = copy.take_the_originals_place().await;
+        copy.claim_storage().await;
+        assert!(copy.delete_stream(host).await, "the copy does not work");
         ["copy-host-0", "copy-controller-0"].iter().for_each(|it| world.node(it).crash());
         for (server, disk) in rig.deployment.cluster.log_servers.iter().zip(&copy.snapshots.disks) {
             server.node.crash();
@@ -581,13 +588,12 @@ fn a_copy_of_whole_disks_refuses_storage_that_a_stopped_original_has_added_anyth
 
 /// The original stops as soon as its log names the object. Only the copy's start follows, and no one deletes a stream.
 #[test]
-#[should_panic(expected = "the copy has deleted an object that the original counts on")] // Known bug 74
 fn a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped() {
     World::run(0, async |world| {
         let rig = original(&world).await;
         world.sleep(20 * SECOND).await;
         let (copy, tiered) = (Copy::of_whole_disks(&rig), world.count("object_tiered"));
-        // A receipt that the record did not wait for would come well after it.
+        // Any later put, such as the next badge, would come well after it.
         rig.deployment.set_storage(Conditions { latency: SECOND / 5, ..Conditions::default() }).await;
         rig.deployment.finish("a write to the original", rig.write(1, 10)).await;
         while world.count("object_tiered") == tiered {

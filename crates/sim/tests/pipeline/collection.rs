@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings, Writer};
 use anabranch_model::codec;
 use anabranch_registry::Location;
-use anabranch_registry::records::{ObjectManifest, StorageSpares};
+use anabranch_registry::records::ObjectManifest;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, MemoryBackend, ObjectBackend};
 use anabranch_wire::calls::file_store::Conditions;
@@ -287,7 +287,6 @@ fn a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not
     });
 }
 
-/// Some host is running all the time, so no question is needed but the first.
 #[test]
 fn rolling_restarts_on_storage_that_takes_no_puts_never_hold_deletions_up() {
     World::run(0, async |world| {
@@ -310,9 +309,7 @@ fn rolling_restarts_on_storage_that_takes_no_puts_never_hold_deletions_up() {
     });
 }
 
-/// A host looks for a pass only after 20 s, and by then no log server is left that is older than the pass.
 #[test]
-#[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
 fn quick_rolling_restarts_that_begin_with_the_hosts_never_hold_deletions_up() {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 2, ..tiering_soon() };
@@ -358,37 +355,10 @@ async fn delete_a_stream_after_each_of_five_whole_restarts(world: &World) -> Rig
 }
 
 #[test]
-#[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
 fn a_whole_cluster_that_starts_five_times_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
     World::run(0, async |world| {
         let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
         assert_eq!(rig.deployment.objects().len(), 0, "a deleted stream's objects are kept");
-    });
-}
-
-#[test]
-fn deletions_that_wait_for_a_put_are_named_and_an_operator_can_release_them() {
-    World::run(0, async |world| {
-        let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
-        let reason = async || rig.containers().await.remove(0).collection_error;
-        assert!(reason().await.is_some_and(|it| it.contains("Deletions that wait")));
-        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
-        StorageSpares::waive_challenge(&registry).await.unwrap();
-        world.sleep(30 * SECOND).await;
-        assert_eq!((rig.deployment.objects().len(), reason().await), (0, None));
-    });
-}
-
-#[test]
-fn spares_that_have_been_used_are_replaced_once_the_storage_takes_puts_again() {
-    World::run(0, async |world| {
-        let rig = delete_a_stream_after_each_of_five_whole_restarts(&world).await;
-        let spares =
-            || rig.deployment.backend.objects().into_keys().filter(|it| it.contains("/spare-")).count();
-        assert_eq!(spares(), 1);
-        rig.deployment.set_storage(Conditions::default()).await;
-        world.sleep(60 * SECOND).await;
-        assert_eq!((rig.deployment.objects().len(), spares()), (0, 5));
     });
 }
 

@@ -115,7 +115,7 @@ async fn freeze_the_owner(world: World, unreachable: &[&str]) {
         }
     }
     let objects = rig.deployment.objects();
-    assert!(objects.keys().any(|name| name.ends_with("-2")), "the new owner has made no object");
+    assert!(objects.keys().any(|name| name.contains("-2_")), "the new owner has made no object");
     owner.node.resume();
     let late = env.timeout(FREEZE, late).await.flatten().expect("the old owner answers");
     assert!(matches!(late.outcomes[..], [Outcome::Failed(_)]), "the old owner answered {late:?}");

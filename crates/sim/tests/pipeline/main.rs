@@ -11,6 +11,7 @@ mod frozen_owner;
 mod full_queues;
 mod halting;
 mod health;
+mod held_objects;
 mod late_datagrams;
 mod little_room;
 mod log_pages;

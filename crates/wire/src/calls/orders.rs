@@ -157,6 +157,8 @@ pub struct ContainerReport {
     pub to_open: Vec<StreamId>,
     /// What each stream has among its long-term objects. `None` until this owner has listed them.
     pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
+    /// Of the objects that nothing needs, and that are kept until a claim because they are older than the last break.
+    pub held_bytes: u64,
     /// Why an object cannot be stored, while it is being tried again.
     pub tiering_error: Option<String>,
     /// Why objects that nothing needs are not being deleted.

@@ -68,6 +68,7 @@ impl Hosts {
                 segments: Vec::new(),
                 to_open: Vec::new(),
                 stored_bytes: None,
+                held_bytes: 0,
                 tiering_error: None,
                 collection_error: None,
                 object_check: Default::default(),

@@ -80,8 +80,13 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         write_through(&mut core, body).await;
         assert_eq!(core.oldest_body, body);
 
-        let plan =
-            core.state().plan(STREAM, &(body..body.next()), (ObjectNumber(0), OwnerEpoch(1)), None, false);
+        let plan = core.state().plan(
+            STREAM,
+            &(body..body.next()),
+            (ObjectNumber(0), crate::state::MakerNumber(1)),
+            None,
+            false,
+        );
         let tiered = core.machine.log().next();
         core.note_tiered(plan.record);
         let too_large = Order::Measure { segments: vec![SEGMENT.id; 2 * BUDGET_BYTES as usize] };

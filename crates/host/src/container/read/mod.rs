@@ -296,6 +296,6 @@ impl Container {
     ) -> Result<ObjectName> {
         let maker = state.shelves().get(&stream).and_then(|tiering_queue| tiering_queue.maker(number));
         let maker = maker.ok_or_else(|| Error::NotFound(format!("stream {stream}")))?;
-        Ok(ObjectName { container: self.id, stream, number, maker })
+        Ok(ObjectName { container: self.id, stream, number, maker: state.makers().get(maker) })
     }
 }

@@ -4,6 +4,9 @@
 //! never touches a later owner's objects. What was unreferenced then is unreferenced for ever.
 //! Other hosts may be looking for an object too, so it is first taken out of the container's `manifest`.
 //!
+//! A copy of the cluster would find the original's objects unreferenced too. So garbage from before the cluster's last
+//! break is *held* until an operator claims the storage (`own_makers`).
+//!
 //! An index page that cannot be read, or an object that cannot be deleted, is reported and holds back nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,14 +14,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_ledger::SpaceClass;
-use anabranch_model::{Offset, Result, StreamId};
+use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
 
+use super::foreign::pending_acceptance;
 use super::object::ObjectName;
 use super::object_check::unlisted;
 use super::object_set::ObjectSet;
+use super::sizes::Listed;
 use crate::container::Container;
-use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, State};
-use crate::tuning::ROUNDS_PER_LISTING;
+use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
+use crate::tuning::{OBJECTS_PER_LIST_REQUEST, ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT};
 
 pub(crate) async fn collect(container: Arc<Container>) {
     let mut collector = Collector {
@@ -26,10 +31,16 @@ pub(crate) async fn collect(container: Arc<Container>) {
         unused: BTreeMap::new(),
         rounds_until_listing: 0,
         has_put_off: false,
+        unbroken_since: None,
     };
     loop {
         container.env.sleep(container.settings.collect_interval).await;
         let outcome = collector.round().await;
+        let outcome = container
+            .foreign
+            .require_none()
+            .inspect_err(|_| container.env.count("foreign_objects_found"))
+            .and(outcome);
         *container.collection_error.lock() = outcome.as_ref().err().map(ToString::to_string);
         if let Err(error) = outcome {
             tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
@@ -45,8 +56,10 @@ struct Collector<'a> {
     /// As of the last round, which has deleted them.
     unused: Unused,
     rounds_until_listing: u32,
-    /// It has left garbage, since the storage might have been another cluster's (`claim`).
+    /// It has left garbage, since the storage might have been another cluster's, or there was no leader.
     has_put_off: bool,
+    /// As of the last round that knew it.
+    unbroken_since: Option<OwnerEpoch>,
 }
 
 /// For every stream, the numbers of the objects that have been recorded and that nothing refers to, in order.
@@ -80,63 +93,103 @@ impl Collector<'_> {
         container.sample.lock().note_in_use(&in_use, &set_of(&unused));
         container.check_new_objects().await;
         let lost_a_stream = self.unused.keys().any(|stream| !unused.contains_key(stream));
-        let may_delete = container.claim.allows_deletions();
-        let may_catch_up = may_delete && std::mem::take(&mut self.has_put_off);
-        let garbage: Vec<_> = if lost_a_stream || may_catch_up || self.rounds_until_listing == 0 {
-            let listed = self.list().await?;
-            container.note_missing(unlisted(container, &in_use, &listed));
-            let names = listed.into_iter().map(|(name, _)| name);
-            self.rounds_until_listing = ROUNDS_PER_LISTING;
-            let unused = set_of(&unused);
-            container.inspect(|state| names.filter(|name| self.is_garbage(state, &unused, name)).collect())
-        } else {
-            self.rounds_until_listing -= 1;
-            container.inspect(|state| self.released(state, &unused))
+        let (permission, since) = (container.require_own_storage(), container.makers.unbroken_since());
+        let is_released = since.is_some() && std::mem::replace(&mut self.unbroken_since, since) > since;
+        let may_catch_up = permission.is_ok() && since.is_some() && std::mem::take(&mut self.has_put_off);
+        if lost_a_stream || is_released || may_catch_up || pending_acceptance(container).is_some() {
+            self.rounds_until_listing = 0;
+        }
+        let garbage = match self.rounds_until_listing {
+            0 => self.list_garbage(&in_use, &set_of(&unused)).await?,
+            _ => self.new_garbage(&unused),
         };
         if std::mem::replace(&mut self.unused, unused) != self.unused {
             container.manifest_updates.ask();
         }
-        self.has_put_off |= !garbage.is_empty() && !may_delete;
-        if self.has_put_off {
-            return container.claim.explain_wait();
+        let permission = container.require_own_storage();
+        let is_settled = since.is_some() && since == container.makers.unbroken_since();
+        self.has_put_off |= !is_settled && container.inventory.lock().held_bytes > 0;
+        self.has_put_off |= !garbage.is_empty() && (permission.is_err() || !is_settled);
+        if self.has_put_off || (permission.is_err() && container.inventory.lock().held_bytes > 0) {
+            return permission;
         }
         // The next listing finds what is left.
         self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
     }
 
-    /// Also brings the inventory up to date.
-    async fn list(&self) -> Result<Vec<(ObjectName, u64)>> {
+    /// All the garbage that is not held. This also brings the inventory up to date.
+    async fn list_garbage(&mut self, in_use: &ObjectSet, unused: &ObjectSet) -> Result<Vec<ObjectName>> {
         let container = self.container;
         let next_objects = |state: &State| {
-            BTreeMap::from_iter(
-                state.shelves().iter().map(|(&stream, tiering_queue)| (stream, tiering_queue.next_object())),
-            )
+            BTreeMap::from_iter(state.shelves().iter().map(|(&stream, queue)| (stream, queue.next_object())))
         };
         let before = container.inspect(next_objects);
-        let listed = ObjectName::list(&*container.storage, container.id).await?;
+        let listed = container.foreign.list_own(container).await?;
+        self.rounds_until_listing = ROUNDS_PER_LISTING * (1 + listed.len() / OBJECTS_PER_LIST_REQUEST) as u32;
+        container.note_missing(unlisted(container, in_use, &listed));
+        self.forget_makers(&listed);
+        let (held, garbage): (BTreeSet<_>, _) = container.inspect(|state| {
+            let garbage =
+                listed.iter().map(|(name, _)| *name).filter(|name| self.is_garbage(state, unused, name));
+            garbage.partition(|name| self.is_held(state, name))
+        });
+        if !held.is_empty() {
+            container.env.count("objects_held");
+        }
         // So that no upload for a stream that is just being created is noted between the look and the update.
         let mut inventory = container.inventory.lock();
         let after = container.inspect(next_objects);
-        inventory.note_listing(&listed, container.epoch, |stream| {
-            after.contains_key(&stream).then(|| before.get(&stream).copied().unwrap_or_default())
+        let first_unsettled =
+            |stream| after.contains_key(&stream).then(|| before.get(&stream).copied().unwrap_or_default());
+        inventory.note_listing(&listed, container.makers.first, first_unsettled, |name| held.contains(name));
+        Ok(Vec::from_iter(garbage))
+    }
+
+    /// What has become garbage since the last round, and is not held.
+    fn new_garbage(&mut self, unused: &Unused) -> Vec<ObjectName> {
+        let (held, garbage): (Vec<_>, _) = self.container.inspect(|state| {
+            self.released(state, unused).into_iter().partition(|name| self.is_held(state, name))
         });
-        Ok(listed)
+        let is_counted = held.into_iter().all(|name| self.container.inventory.lock().record_held(name));
+        self.rounds_until_listing = if is_counted { self.rounds_until_listing - 1 } else { 0 };
+        garbage
+    }
+
+    fn is_held(&self, state: &State, name: &ObjectName) -> bool {
+        let makers = &self.container.makers;
+        makers.unbroken_since().is_some() && !makers.is_since_break(state, name.maker)
+    }
+
+    /// The last few are kept though they have no objects, since a replaced owner's put may still arrive.
+    fn forget_makers(&self, listed: &[Listed]) {
+        let Ok(mut core) = self.container.serving() else { return };
+        let recorded = core.state().shelves().values().flat_map(|queue| queue.makers());
+        let in_use = listed.iter().map(|(name, _)| name.maker.number).chain(recorded).collect();
+        let needless = core.state().makers().needless(&in_use, UNUSED_MAKERS_KEPT);
+        if !needless.is_empty() && core.propose_if_room(Record::ForgetMakers(needless), &[]) {
+            self.container.work.notify_one();
+        }
     }
 
     /// Returns the last failure, having tried them all.
     async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
+        let container = self.container;
         if !names.is_empty() {
-            self.container.durably(SpaceClass::Control, |_| Ok(())).await?;
-            let updates = &self.container.manifest_updates;
-            updates.await_done(updates.ask()).await;
-            self.container.claim.require_not_overtaken().await?;
+            container.durably(SpaceClass::Control, |_| Ok(())).await?;
+            container.manifest_updates.await_done(container.manifest_updates.ask()).await;
         }
         let mut outcome = Ok(());
         for name in names {
-            match self.container.storage.delete(&name.to_string()).await {
+            container.require_own_storage()?;
+            // The leader may have changed meanwhile.
+            if !container.inspect(|state| container.makers.is_since_break(state, name.maker)) {
+                self.has_put_off = true;
+                continue;
+            }
+            match container.storage.delete(&name.to_string()).await {
                 Ok(()) => {
-                    self.container.env.count("object_deleted");
-                    if !self.container.inventory.lock().note_deletion(name) {
+                    container.env.count("object_deleted");
+                    if !container.inventory.lock().note_deletion(name) {
                         self.rounds_until_listing = 0;
                     }
                 }
@@ -156,13 +209,13 @@ impl Collector<'_> {
         ObjectSet::from_iter(ranges).objects().filter_map(name).collect()
     }
 
+    /// For an object whose maker the log knows.
     fn is_garbage(&self, state: &State, unused: &ObjectSet, name: &ObjectName) -> bool {
-        let own = self.container.epoch;
-        let Some(tiering_queue) = state.shelves().get(&name.stream) else { return name.maker <= own };
-        match tiering_queue.maker(name.number) == Some(name.maker) {
+        match name.is_recorded(state) {
             true => unused.contains(&name.id()),
+            false if !state.shelves().contains_key(&name.stream) => true,
             // An upload of this owner's may be about to count. An earlier owner's never will.
-            false => name.maker < own,
+            false => name.maker.number < self.container.makers.first,
         }
     }
 }

@@ -5,28 +5,30 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{OwnerEpoch, StreamId};
+use anabranch_model::StreamId;
 
 use super::object::ObjectName;
-use crate::state::{ObjectNumber, visible_stream};
+use crate::state::{Maker, MakerNumber, ObjectNumber, visible_stream};
 use crate::tuning::OLDEST_KEPT;
 
 #[derive(Default)]
 pub(crate) struct Inventory {
     has_listed: bool,
     streams: BTreeMap<StreamId, Stock>,
+    /// Of the objects that nothing refers to, and that are kept only because they are older than the last break.
+    pub held_bytes: u64,
 }
 
 #[derive(Default)]
 struct Stock {
     bytes: u64,
-    sizes: BTreeMap<(ObjectNumber, OwnerEpoch), u64>,
+    sizes: BTreeMap<(ObjectNumber, Maker), u64>,
     /// Whether `bytes` includes objects that are not in `sizes`.
     has_more: bool,
 }
 
 impl Stock {
-    fn set(&mut self, object: (ObjectNumber, OwnerEpoch), bytes: u64) {
+    fn set(&mut self, object: (ObjectNumber, Maker), bytes: u64) {
         self.bytes = self.bytes + bytes - self.sizes.insert(object, bytes).unwrap_or(0);
     }
 }
@@ -54,20 +56,33 @@ impl Inventory {
         bytes.is_some() || !stock.has_more
     }
 
-    /// `listed` is in the order of the names. `first_unsettled` gives the first of a stream's objects that `owner` may
-    /// have been uploading during the listing, or `None` if the stream is gone.
+    /// Tells whether the held bytes are still right. If not, they need a listing.
+    #[must_use]
+    pub fn record_held(&mut self, name: ObjectName) -> bool {
+        let Some(stock) = self.streams.get_mut(&name.stream) else { return true };
+        let bytes = stock.sizes.remove(&(name.number, name.maker));
+        self.held_bytes += bytes.unwrap_or(0);
+        bytes.is_some() || !stock.has_more
+    }
+
+    /// `listed` is in the order of the names. `first_unsettled` gives the first of a stream's objects that this owner may
+    /// have been uploading during the listing, or `None` if the stream is gone. Its makers begin with `own`.
     pub fn note_listing(
         &mut self,
         listed: &[(ObjectName, u64)],
-        owner: OwnerEpoch,
+        own: MakerNumber,
         first_unsettled: impl Fn(StreamId) -> Option<ObjectNumber>,
+        is_held: impl Fn(&ObjectName) -> bool,
     ) {
+        self.held_bytes = listed.iter().filter(|(name, _)| is_held(name)).map(|(_, bytes)| bytes).sum();
         let before = std::mem::take(&mut self.streams);
         for objects in listed.chunk_by(|a, b| a.0.stream == b.0.stream) {
             let Some(unsettled) = first_unsettled(objects[0].0.stream) else { continue };
             let stock = self.streams.entry(objects[0].0.stream).or_default();
             for &(name, bytes) in objects {
-                if stock.sizes.len() < OLDEST_KEPT || name.number >= unsettled {
+                if is_held(&name) {
+                    stock.bytes += bytes;
+                } else if stock.sizes.len() < OLDEST_KEPT || name.number >= unsettled {
                     stock.set((name.number, name.maker), bytes);
                 } else {
                     (stock.bytes, stock.has_more) = (stock.bytes + bytes, true);
@@ -76,8 +91,8 @@ impl Inventory {
         }
         for (stream, stock) in before {
             let Some(unsettled) = first_unsettled(stream) else { continue };
-            for (&object, &bytes) in stock.sizes.range((unsettled, owner)..) {
-                if object.1 == owner {
+            for (&object, &bytes) in &stock.sizes {
+                if object.0 >= unsettled && object.1.number >= own {
                     self.streams.entry(stream).or_default().set(object, bytes);
                 }
             }
@@ -93,10 +108,15 @@ mod tests {
     use super::*;
 
     const STREAM: StreamId = StreamId(1);
-    const OWNER: OwnerEpoch = OwnerEpoch(2);
+    const OWNER: MakerNumber = MakerNumber(2);
 
     fn name(number: u64) -> ObjectName {
-        ObjectName { container: ContainerId(0), stream: STREAM, number: ObjectNumber(number), maker: OWNER }
+        ObjectName {
+            container: ContainerId(0),
+            stream: STREAM,
+            number: ObjectNumber(number),
+            maker: Maker { number: OWNER, nonce: Some(7) },
+        }
     }
 
     fn total(inventory: &Inventory) -> Option<u64> {
@@ -110,10 +130,15 @@ mod tests {
             .into_iter()
             .for_each(|(it, bytes)| inventory.note_upload(name(it), bytes));
         assert_eq!(total(&inventory), None);
-        inventory.note_listing(&[(name(1), 10), (name(3), 1000)], OWNER, |_| Some(ObjectNumber(1)));
+        inventory.note_listing(
+            &[(name(1), 10), (name(3), 1000)],
+            OWNER,
+            |_| Some(ObjectNumber(1)),
+            |_| false,
+        );
         inventory.note_upload(name(3), 1000);
         assert_eq!(total(&inventory), Some(1110), "object 0 was stored before the listing, and is not there");
-        inventory.note_listing(&[(name(1), 10)], OWNER, |_| None);
+        inventory.note_listing(&[(name(1), 10)], OWNER, |_| None, |_| false);
         assert_eq!(inventory.totals(), Some(BTreeMap::new()));
     }
 
@@ -121,7 +146,7 @@ mod tests {
     fn a_long_history_is_summed_and_deleting_from_the_sum_calls_for_a_listing() {
         let (mut inventory, count) = (Inventory::default(), 3 * OLDEST_KEPT as u64);
         let listed = Vec::from_iter((0..count).map(|number| (name(number), 10)));
-        inventory.note_listing(&listed, OWNER, |_| Some(ObjectNumber(count - 1)));
+        inventory.note_listing(&listed, OWNER, |_| Some(ObjectNumber(count - 1)), |_| false);
         inventory.note_upload(name(count - 1), 10);
         assert_eq!(inventory.streams[&STREAM].sizes.len(), OLDEST_KEPT + 1);
         assert!(inventory.note_deletion(name(0)));

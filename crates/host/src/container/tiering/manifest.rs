@@ -39,7 +39,7 @@ pub(crate) struct Updates {
     /// Objects that have been put, and wait to be recorded.
     pub unrecorded: Mutex<BTreeSet<ObjectId>>,
     /// When each put began that the manifest has yet to list.
-    pub unlisted_puts: Mutex<BTreeMap<ObjectId, Instant>>,
+    pub unlisted_puts: Mutex<BTreeMap<ObjectName, Instant>>,
 }
 
 impl Updates {
@@ -73,7 +73,8 @@ pub(crate) async fn publish_manifests(container: Arc<Container>) {
         let in_use = ObjectSet::from_iter(container.surely_in_use().ranges().chain(unrecorded));
         let objects = Vec::from_iter(in_use.ranges().take(MOST_MANIFEST_RANGES));
         let pause = LEAST_MANIFEST_PAUSE.max(MANIFEST_PAUSE_PER_RANGE * objects.len() as u32);
-        let manifest = ObjectManifest { epoch: *epoch, objects };
+        let foreign_makers = container.inspect(|state| state.makers().foreign_nonces());
+        let manifest = ObjectManifest { epoch: *epoch, objects, foreign_makers };
         let is_new = published.as_ref() != Some(&manifest);
         while published.as_ref() != Some(&manifest) {
             match registry.swap(id, revision, &manifest).await {
@@ -109,17 +110,16 @@ async fn confirm_late_puts(container: &Container, listed: &BTreeSet<ObjectId>) -
     let (puts, now) = (&container.manifest_updates.unlisted_puts, container.env.now());
     let is_wanted = |stream| container.inspect(|state| state.shelves().contains_key(&stream));
     let mut late = puts.lock().clone();
-    late.retain(|object, began| listed.contains(object) && now - *began >= SWAP_GRACE && is_wanted(object.0));
-    let look = async |(stream, number): ObjectId| {
-        let name = ObjectName { container: container.id, stream, number, maker: container.epoch };
-        container.storage.get(&name.to_string(), 0..1).await.map(drop)
-    };
+    late.retain(|name, began| {
+        listed.contains(&name.id()) && now - *began >= SWAP_GRACE && is_wanted(name.stream)
+    });
+    let look = async |name: ObjectName| container.storage.get(&name.to_string(), 0..1).await.map(drop);
     let looks = Vec::from_iter(late.keys().copied().map(look));
     futures::stream::iter(looks).buffered(BLOCK_FETCHES).try_collect::<()>().await?;
     if !late.is_empty() {
         container.tiering_error.lock().take();
     }
-    puts.lock().retain(|object, _| !listed.contains(object));
+    puts.lock().retain(|name, _| !listed.contains(&name.id()));
     Ok(())
 }
 
@@ -143,16 +143,19 @@ pub(crate) async fn look_for_objects(
     id: ContainerId,
 ) -> Result<Finding> {
     let read = async || {
-        Ok::<_, anabranch_model::Error>(registry.get::<ObjectManifest>(&id).await?.map(|it| it.value.objects))
+        Ok::<_, anabranch_model::Error>(registry.get::<ObjectManifest>(&id).await?.map(|it| it.value))
     };
-    let Some(ranges) = read().await? else { return Ok(Finding::Inconclusive) };
+    let Some(ObjectManifest { objects: ranges, foreign_makers, .. }) = read().await? else {
+        return Ok(Finding::Inconclusive);
+    };
     let all_found = if ranges.len() < MOST_MANIFEST_RANGES { Finding::Whole } else { Finding::Inconclusive };
     let wanted = ObjectSet::from_iter(ranges);
     if wanted.is_empty() {
         return Ok(all_found);
     }
     let mut listed = ObjectName::list(storage, id).await?;
-    listed.retain(|(name, _)| wanted.contains(&name.id()));
+    let is_foreign = |name: &ObjectName| name.maker.nonce.is_some_and(|it| foreign_makers.contains(&it));
+    listed.retain(|(name, _)| wanted.contains(&name.id()) && !is_foreign(name));
     // Once a number has been recorded, no later owner uses it. So of several objects, the latest maker's counts.
     listed.sort_by_key(|(name, _)| name.maker);
     let mut present = BTreeMap::from_iter(listed.into_iter().map(|it| (it.0.id(), it)));
@@ -164,7 +167,7 @@ pub(crate) async fn look_for_objects(
         return Ok(all_found);
     }
     // The owner may have deleted them meanwhile.
-    let still_wanted = ObjectSet::from_iter(read().await?.unwrap_or_default());
+    let still_wanted = ObjectSet::from_iter(read().await?.into_iter().flat_map(|it| it.objects));
     let first = missing.find(|object| still_wanted.contains(object));
     Ok(first.map_or(all_found, |object| Finding::Lacks(format!("{}*", ObjectName::stem(id, object)))))
 }

@@ -6,12 +6,14 @@
 //! Pages of the index go out with a stream's events. An idle stream has none, and a wide one may never fill a page. So
 //! the index of all streams has a limit, beyond which the largest get objects for their pages alone.
 
+pub mod foreign;
 pub mod gc;
 pub mod inventory;
 pub mod manifest;
 pub mod object;
 pub mod object_check;
 pub mod object_set;
+pub mod own_makers;
 pub mod sizes;
 pub mod spot_check;
 pub mod uploads;
@@ -44,7 +46,7 @@ struct Cursor {
     /// The next entry and object to plan.
     next: (Lsn, ObjectNumber),
     /// The size of the objects that this owner has planned.
-    planned_bytes: u64,
+    planned_bytes: u32,
     /// An upload with pages of the index is not recorded yet.
     is_paging: bool,
     /// Its next object is due now, with all of the index that can be paged out.
@@ -188,13 +190,18 @@ fn plan_next(
         (!cursor.is_paging).then_some(if must_page { SMALLEST_PAGE } else { settings.page_extents });
     let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream, container.env.now()).bytes > 0);
     let has_more = has_held || (must_page && core.state().pageable_items(stream) > 0);
-    let plan = core.state().plan(stream, &entries, (object, container.epoch), page_extents, has_more);
+    let maker = container.makers.current(&mut core);
+    let plan = core.state().plan(stream, &entries, (object, maker), page_extents, has_more);
     let held_at = (plan.event_bytes + plan.pages.len() as u64) as u32;
     let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
     let is_paging = cursor.is_paging || plan.record.has_pages();
     let held_bytes: usize = held.iter().map(Bytes::len).sum();
-    let header = Header::new(plan.event_bytes + (plan.pages.len() + held_bytes) as u64, cursor.planned_bytes);
+    let header = Header::new(
+        plan.event_bytes + (plan.pages.len() + held_bytes) as u64,
+        cursor.planned_bytes,
+        log.acknowledged,
+    );
     let planned_bytes = if plan.record.object.is_some() { header.end() } else { cursor.planned_bytes };
     *cursor = Cursor { is_paging, planned_bytes, ..Cursor::at((entries.end, next_object), &container.env) };
     Some(Ingredients { plan, held, header })
@@ -250,6 +257,7 @@ async fn upload(
 ) -> (Tiered, Vec<Bytes>) {
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
+    let maker = container.inspect(|state| state.makers().get(maker));
     let name = ObjectName { container: container.id, stream, number, maker };
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
@@ -257,6 +265,11 @@ async fn upload(
         let attempt = async {
             may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
             container.has_heard_others.wait().await;
+            container.makers.await_logged(&container).await?;
+            container
+                .claim
+                .await_unopposed(|| container.inspect(|state| container.makers.has_resumed(state)))
+                .await?;
             if object.blocks.is_empty() {
                 object = assemble(&container, &plan, &held, Draft::new(name, header)).await?;
                 held.clear();
@@ -292,7 +305,7 @@ async fn put(container: &Container, name: ObjectName, object: &Object) -> Result
         container.look_before_put(name.stream).await?;
         container.require_no_objection()?;
     }
-    container.manifest_updates.unlisted_puts.lock().insert(name.id(), checked);
+    container.manifest_updates.unlisted_puts.lock().insert(name, checked);
     Ok(())
 }
 

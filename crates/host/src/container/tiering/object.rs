@@ -1,8 +1,9 @@
 //! A long-term object's name and layout.
 //!
 //! ```text
+//! name:   container-C/stream-S/NUMBER-MAKER_NONCE
 //! block:  contents | version u8 | checksum u32
-//! header: magic [u8; 4] | the object's size u64 | bytes put before u64 | checksum u32
+//! header: magic [u8; 4] | the object's size u32 | bytes put before u32 | log position u64 | checksum u32
 //! ```
 //!
 //! Every block but the last is [`BLOCK_BYTES`] long, so any can be fetched and checked alone. The checksum also covers
@@ -10,16 +11,18 @@
 //! begin with the header, which shows whether the object has been cut short (`sizes`).
 //!
 //! No object is a whole number of sectors long, as a file is whose copying was interrupted. So a listing shows those.
+//!
+//! An object whose name has no nonce is in the oldest format. Its header is as long, with two sizes of 64 bits and no position.
 
 use std::fmt;
 use std::ops::Range;
 
-use anabranch_model::{Checksum, ContainerId, Error, OwnerEpoch, Result, StreamId, formats};
+use anabranch_model::{Checksum, ContainerId, Error, Lsn, Result, StreamId, formats};
 use anabranch_storage::LongTerm;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::object_set::ObjectId;
-use crate::state::ObjectNumber;
+use crate::state::{Maker, ObjectNumber, Series, State};
 
 pub(crate) const BLOCK_BYTES: u64 = 256 << 10;
 pub(crate) const HEADER_BYTES: u64 = 24;
@@ -28,15 +31,15 @@ const MAGIC: &[u8] = b"\xffANB";
 const TRAILER_BYTES: usize = 5;
 const CONTENT_BYTES: u64 = BLOCK_BYTES - TRAILER_BYTES as u64;
 const SECTOR_BYTES: u64 = 512;
-const VERSION: u8 = formats::OBJECTS.version;
+const VERSION_WITHOUT_NONCES: u8 = 4;
 
-/// It carries its maker's epoch, so an owner that has been replaced can overwrite nothing that counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// It carries its maker, so neither a replaced owner nor a copy of the cluster can overwrite an object that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ObjectName {
     pub container: ContainerId,
     pub stream: StreamId,
     pub number: ObjectNumber,
-    pub maker: OwnerEpoch,
+    pub maker: Maker,
 }
 
 impl ObjectName {
@@ -53,6 +56,20 @@ impl ObjectName {
         (self.stream, self.number)
     }
 
+    pub fn series(&self) -> Series {
+        (self.stream, self.maker)
+    }
+
+    /// Whether this is the object that the log has recorded under its number. Other makers may have left one too.
+    pub fn is_recorded(&self, state: &State) -> bool {
+        let recorded = state.shelves().get(&self.stream).and_then(|queue| queue.maker(self.number));
+        recorded.is_some_and(|number| state.makers().get(number) == self.maker)
+    }
+
+    fn version(&self) -> u8 {
+        self.maker.nonce.map_or(VERSION_WITHOUT_NONCES, |_| formats::OBJECTS.version)
+    }
+
     /// A container's objects and their sizes, in the order of their names.
     pub async fn list(storage: &dyn LongTerm, container: ContainerId) -> Result<Vec<(Self, u64)>> {
         let listing = storage.list(&Self::folder(container)).await?.into_iter();
@@ -63,24 +80,20 @@ impl ObjectName {
         let (stream, file) =
             name.strip_prefix(&Self::folder(container))?.strip_prefix("stream-")?.split_once('/')?;
         let (number, maker) = file.split_once('-')?;
-        let (stream, number, maker) = (stream.parse().ok()?, number.parse().ok()?, maker.parse().ok()?);
-        Some(Self {
-            container,
-            stream: StreamId(stream),
-            number: ObjectNumber(number),
-            maker: OwnerEpoch(maker),
-        })
+        let (stream, number) = (StreamId(stream.parse().ok()?), ObjectNumber(number.parse().ok()?));
+        Some(Self { container, stream, number, maker: Maker::parse(maker)? })
     }
 
     pub fn checksum(&self, index: u64, block: &[u8]) -> Checksum {
-        let place = [self.container.0.into(), self.stream.0, self.number.0, self.maker.0, index]
+        let place = [self.container.0.into(), self.stream.0, self.number.0, self.maker.number.0, index]
             .map(u64::to_le_bytes);
-        Checksum::of_parts([place.as_flattened(), block])
+        let nonce = self.maker.nonce.map(u64::to_le_bytes);
+        Checksum::of_parts([place.as_flattened(), nonce.as_slice().as_flattened(), block])
     }
 
     /// Adds the trailer to a block's contents.
     pub fn seal(&self, index: u64, mut block: BytesMut) -> Bytes {
-        block.put_u8(VERSION);
+        block.put_u8(self.version());
         block.put_u32_le(self.checksum(index, &block).0);
         block.freeze()
     }
@@ -91,11 +104,11 @@ impl ObjectName {
             .split_last_chunk()
             .filter(|(rest, sum)| self.checksum(index, rest).0 == u32::from_le_bytes(**sum));
         match intact.and_then(|(rest, _)| rest.last()) {
-            Some(&VERSION) => Ok(contents(block)),
+            Some(&found) if found == self.version() => Ok(contents(block)),
             Some(&found) => Err(Error::WrongVersion {
                 what: self.to_string(),
                 found: found.into(),
-                supported: VERSION.into(),
+                supported: self.version().into(),
             }),
             None => Err(self.damaged(index)),
         }
@@ -117,36 +130,46 @@ impl fmt::Display for ObjectName {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
     pub object_bytes: u64,
-    /// The size of all the objects that the same owner has made for the stream before this one.
-    pub bytes_before: u64,
+    /// The size of all the objects that the same owner has made for the stream before this one. It wraps around.
+    pub bytes_before: u32,
+    /// How much of the log was acknowledged when the object was planned.
+    pub position: Lsn,
 }
 
 impl Header {
     /// For an object that holds so many bytes of events and pages.
-    pub fn new(payload_bytes: u64, bytes_before: u64) -> Self {
+    pub fn new(payload_bytes: u64, bytes_before: u32, position: Lsn) -> Self {
         let content_bytes = HEADER_BYTES + payload_bytes;
         let with_trailers = |bytes: u64| bytes + bytes.div_ceil(CONTENT_BYTES) * TRAILER_BYTES as u64;
         let padding_bytes = u64::from(is_cut_short(with_trailers(content_bytes)));
-        Self { object_bytes: with_trailers(content_bytes + padding_bytes), bytes_before }
+        Self { object_bytes: with_trailers(content_bytes + padding_bytes), bytes_before, position }
     }
 
     /// The next object's `bytes_before`.
-    pub fn end(&self) -> u64 {
-        self.bytes_before + self.object_bytes
+    pub fn end(&self) -> u32 {
+        self.bytes_before.wrapping_add(self.object_bytes as u32)
     }
 
     fn encode(&self, name: &ObjectName) -> Vec<u8> {
         let mut encoded = MAGIC.to_vec();
-        encoded.put_u64_le(self.object_bytes);
-        encoded.put_u64_le(self.bytes_before);
+        assert!(name.maker.nonce.is_some(), "the oldest format is only read");
+        encoded.put_u32_le(self.object_bytes.try_into().expect("places in an object have 32 bits"));
+        encoded.put_u32_le(self.bytes_before);
+        encoded.put_u64_le(self.position.0);
         encoded.put_u32_le(name.checksum(u64::MAX, &encoded).0);
         encoded
     }
 
     pub fn decode(name: &ObjectName, encoded: &[u8]) -> Option<Self> {
-        let mut fields = encoded.strip_prefix(MAGIC)?;
-        let (object_bytes, bytes_before) = (fields.try_get_u64_le().ok()?, fields.try_get_u64_le().ok()?);
-        Some(Self { object_bytes, bytes_before }).filter(|header| header.encode(name) == encoded)
+        let (covered, checksum) = encoded.split_last_chunk()?;
+        let is_intact = name.checksum(u64::MAX, covered).0 == u32::from_le_bytes(*checksum);
+        let mut fields =
+            covered.strip_prefix(MAGIC).filter(|_| is_intact && encoded.len() as u64 == HEADER_BYTES)?;
+        let (object_bytes, bytes_before, position) = match name.maker.nonce {
+            Some(_) => (fields.get_u32_le().into(), fields.get_u32_le(), fields.get_u64_le()),
+            None => (fields.get_u64_le(), fields.get_u64_le() as u32, 0),
+        };
+        Some(Self { object_bytes, bytes_before, position: Lsn(position) })
     }
 }
 

@@ -65,14 +65,27 @@ pub(crate) async fn exchange_verdicts(container: Arc<Container>) {
         container.has_heard_others.set(()).expect("they are waited for once");
     };
     let tell = async {
-        let (mut own, mut told) = (container.verdict.subscribe(), None);
+        let (mut lacks, mut foreign, mut told) =
+            (container.verdict.subscribe(), container.foreign.found.subscribe(), None);
         loop {
-            told = *own.wait_for(|it| *it != told).await.expect("the container has the sender");
-            let lacks_objects = told == Some(true);
-            verdicts.publish(*id, StorageVerdict { epoch: *epoch, lacks_objects }).await;
+            let (lacks_objects, has_foreign) =
+                (*lacks.borrow_and_update(), foreign.borrow_and_update().is_some());
+            let verdict = lacks_objects.map(|lacks_objects| StorageVerdict {
+                epoch: *epoch,
+                lacks_objects,
+                has_foreign,
+            });
+            if let Some(verdict) = verdict.filter(|it| told.replace(*it) != Some(*it)) {
+                verdicts.publish(*id, verdict).await;
+            }
+            tokio::select! {
+                biased;
+                _ = lacks.changed() => {}
+                _ = foreign.changed() => {}
+            }
         }
     };
-    futures::join!(hear, tell);
+    futures::join!(hear, tell, container.foreign.stop_host_if_behind(&container));
 }
 
 /// Never ends.
@@ -94,8 +107,11 @@ pub(crate) fn unlisted(container: &Container, wanted: &ObjectSet, listed: &[List
 /// Leaves out what replaced owners have put under the same numbers.
 fn those_that_count(container: &Container, wanted: &ObjectSet, listed: &[Listed]) -> Vec<Listed> {
     container.inspect(|state| {
-        let counts = |name: &ObjectName| container.object_name(state, name.stream, name.number) == Ok(*name);
-        listed.iter().filter(|(name, _)| wanted.contains(&name.id()) && counts(name)).copied().collect()
+        listed
+            .iter()
+            .filter(|(name, _)| wanted.contains(&name.id()) && name.is_recorded(state))
+            .copied()
+            .collect()
     })
 }
 
@@ -126,7 +142,7 @@ impl Check<'_> {
             container.open_cut_pages().await?;
             container.manifest_updates.ask();
             let in_use = container.surely_in_use();
-            let listed = ObjectName::list(&*container.storage, container.id).await?;
+            let listed = container.foreign.list_own(container).await?;
             let listed = those_that_count(container, &in_use, &listed);
             let cut_short = find_cut_short(&*container.storage, &listed).await?;
             Ok((unlisted(container, &in_use, &listed), cut_short))
@@ -159,8 +175,7 @@ impl Check<'_> {
         let (mut failures, mut to_read) = (Vec::new(), BTreeSet::from_iter(objects.iter().copied()));
         for name in cut_short {
             let object = (name.stream, name.number);
-            let counts = container.inspect(|state| container.object_name(state, name.stream, name.number));
-            if counts == Ok(*name) && to_read.remove(&object) {
+            if container.inspect(|state| name.is_recorded(state)) && to_read.remove(&object) {
                 failures.extend(self.require_whole(name).await.err().map(|error| (object, error)));
             }
         }

@@ -36,13 +36,21 @@ async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectN
         let ends =
             try_join(read_start(storage, &part[0]), read_start(storage, &part[part.len() - 1])).await?;
         let listed_bytes: u64 = part.iter().map(|(_, bytes)| bytes).sum();
-        if !matches!(ends, (Start::Header(first), Start::Header(last)) if first.bytes_before + listed_bytes == last.end())
+        if !matches!(ends, (Start::Header(first), Start::Header(last)) if first.bytes_before.wrapping_add(listed_bytes as u32) == last.end())
         {
             let (older, newer) = part.split_at(part.len() / 2);
             parts.extend([newer, older]);
         }
     }
     Ok(cut_short)
+}
+
+/// `None` for a file that is half written, or is no object at all.
+pub(crate) async fn header_if_whole(storage: &dyn LongTerm, listed: &Listed) -> Result<Option<Header>> {
+    Ok(match read_start(storage, listed).await? {
+        Start::Header(header) if header.object_bytes == listed.1 => Some(header),
+        _ => None,
+    })
 }
 
 enum Start {

@@ -11,7 +11,6 @@ use std::collections::{BTreeSet, VecDeque};
 use anabranch_model::{Error, Result, StreamId};
 use futures::StreamExt;
 
-use super::object::ObjectName;
 use super::object_check::unlisted;
 use super::object_set::{ObjectId, ObjectSet};
 use crate::container::Container;
@@ -49,13 +48,11 @@ impl Sample {
 }
 
 impl Container {
-    /// Stops the puts if the listing lacks anything. As after a takeover, one that fails or is very slow does not.
+    /// Stops the puts if the listing lacks anything, or has anything foreign. As after a takeover, one that fails or is very slow does not.
     pub(crate) async fn list_before_put(&self) {
         let list = async || {
-            let (in_use, list) = (self.surely_in_use(), ObjectName::list(&*self.storage, self.id));
-            if !in_use.is_empty()
-                && let Some(Ok(listed)) = self.env.timeout(LONGEST_WAIT_FOR_CHECK, list).await
-            {
+            let (in_use, list) = (self.surely_in_use(), self.foreign.list_own(self));
+            if let Some(Ok(listed)) = self.env.timeout(LONGEST_WAIT_FOR_CHECK, list).await {
                 self.note_missing(unlisted(self, &in_use, &listed));
             }
         };
@@ -79,9 +76,16 @@ impl Container {
 
     /// A put must follow this at once, or the storage may have been replaced in between.
     pub(crate) fn require_no_objection(&self) -> Result<()> {
-        self.claim.require()?;
+        self.require_own_storage()?;
         self.require_none_missed()?;
         self.verdicts.require_no_objection(self.id)
+    }
+
+    /// Fails if the storage may be another cluster's. Nothing may then be put or deleted.
+    pub(crate) fn require_own_storage(&self) -> Result<()> {
+        self.claim.require_home()?;
+        self.foreign.require_none()?;
+        self.verdicts.require_none_foreign(self.id)
     }
 
     pub(crate) async fn check_new_objects(&self) {

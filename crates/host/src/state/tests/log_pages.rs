@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use anabranch_model::{Lsn, Offset, OwnerEpoch, SegmentId};
+use anabranch_model::{Lsn, Offset, SegmentId};
 use anabranch_wire::calls::orders::Order;
 
 use super::layout::{merge, to_shadow};
@@ -24,7 +24,8 @@ impl Bench {
         let Some((entries, _)) = tiering_queue.next_batch(owner.planned..Lsn(u64::MAX), limit_bytes) else {
             return;
         };
-        let plan = self.state.plan(STREAM, &entries, (owner.next_object, OwnerEpoch(1)), None, false);
+        let plan =
+            self.state.plan(STREAM, &entries, (owner.next_object, crate::state::MakerNumber(1)), None, false);
         owner.planned = entries.end;
         owner.next_object.0 += u64::from(plan.record.object.is_some());
         owner.plans.push_back(plan);

@@ -13,8 +13,8 @@ use std::ops::Range;
 
 use anabranch_ledger::{BodyPlace, StateMachine};
 use anabranch_model::{
-    CallerId, ContainerId, Event, KeyRange, Lsn, Offset, OwnerEpoch, QuotaTable, Result, Segment, SegmentId,
-    StreamId, Timestamp, codec,
+    CallerId, ContainerId, Event, KeyRange, Lsn, Offset, QuotaTable, Result, Segment, SegmentId, StreamId,
+    Timestamp, codec,
 };
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::Order;
@@ -99,7 +99,7 @@ impl Bench {
         let plan = self.state.plan(
             STREAM,
             &entries,
-            (tiering_queue.next_object(), OwnerEpoch(1)),
+            (tiering_queue.next_object(), crate::state::MakerNumber(1)),
             Some(page_extents),
             false,
         );

@@ -11,7 +11,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anabranch_model::{Error, Result};
-use anabranch_platform::Backoff;
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap, Versioned};
 use futures::future::{join, try_join_all};
@@ -36,15 +35,9 @@ impl Badged {
     }
 
     async fn follow(&self, registry: &Registry) -> Infallible {
-        let mut backoff = Backoff::default();
+        let mut named = registry.follow_one::<Badge>(Badge::KEY);
         loop {
-            let follow = async {
-                registry.watch_one::<Badge>(Badge::KEY, self.look_up(registry).await?.revision).await
-            };
-            match follow.await {
-                Ok(()) => backoff.reset(),
-                Err(_) => backoff.wait(&self.env).await,
-            }
+            named.next().await.values().for_each(|badge| self.learn_of(*badge));
         }
     }
 
@@ -56,7 +49,7 @@ impl Badged {
     ) -> Infallible {
         loop {
             self.has_grown.notified().await;
-            let nonce = self.new_nonce();
+            let nonce = self.env.random();
             let is_renewed = loop {
                 let swaps = *self.swaps.borrow();
                 match is_current().and_then(|()| self.renew(registry, nonce, swaps)).await {
