@@ -17,6 +17,7 @@ pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .added("NamedWriters", "inputs")
+        .added("State", "makers")
         .build()
 });
 
