@@ -26,6 +26,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
+- [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
@@ -49,6 +50,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [python](python.md): waiting without the GIL, when a stage commits, and fork.
 - [http-and-metrics](http-and-metrics.md): why the HTTP API is a client, and how metrics are gathered.
 - [true-answers](true-answers.md): one rule for an error's kind, counting skipped events, and what a timeout promises.
+- [wrong-answers](wrong-answers.md): numbers over HTTP, shares, a stage's start, ordinary files, and resuming from a changed one.
+- [verified-uploads](verified-uploads.md): what proves that S3 has an object's bytes, and what its errors mean.
 - [stuck-without-a-word](stuck-without-a-word.md): batches for a slow stage, large events on a small log, saying why a client waits, and idle HTTP sockets.
 - [security](security.md): where rights are checked, and what TLS costs.
 - [quotas](quotas.md): where quotas are kept, sharing connections by client, and freeing a client safely.

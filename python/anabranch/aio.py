@@ -132,7 +132,8 @@ class Client:
         Args:
             start: "head" for the oldest events, "tail" for new ones only, or a position or a cut.
             until: "tail" for all that has been acknowledged by now, or a position or a cut. None is for ever.
-            share: `(i, n)` reads only the `i`th of `n` equal shares of the keys, counting from 0.
+            share: `(i, n)` reads only the `i`th of `n` equal shares of the keys, counting from 0. A
+                position that lacks some of those keys is refused. To change `n`, see `join_positions`.
         """
         return Reader(await wait((await self._open(stream)).reader(start, until, share)))
 
@@ -183,7 +184,7 @@ class Client:
         commit_every: float = 10,
         name: str | None = None,
         mode: Literal["worker", "aligned", "stage"] = "worker",
-        start: str = "head",
+        start: str | None = None,
         max_batch_events: int = 500,
         transaction_timeout: float = 60,
         member_timeout: float = 10,
@@ -193,7 +194,9 @@ class Client:
         Args:
             name: A worker of the same name is replaced at once. None draws a name.
             mode: Workers commit each at its own time, all at the same time, or all in one transaction.
-            start: Where the group starts, if it is new: "head", "tail", or a position or a cut.
+            start: Where the group starts, if it is new: "head" (the default), "tail", or a position or a
+                cut. One that exists goes on from its last commit, with a warning if this is "head" or the
+                start that the group was made with. Any other is refused.
             max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
             transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
             member_timeout: A worker whose process is silent for this long loses its keys.

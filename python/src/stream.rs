@@ -1,8 +1,8 @@
 //! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
 
 use anabranch_client::{
-    Autoscale, CommitMode, Error, KeyRange, Position, ReadOptions, Result, Retention, ScalePlan, Start,
-    StreamSettings, WorkerOptions,
+    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, Start, StreamSettings,
+    WorkerOptions,
 };
 use anabranch_model::Token;
 use pyo3::exceptions::PyValueError;
@@ -43,7 +43,7 @@ pub struct StageOptions {
     name: Option<String>,
     commit_every: f64,
     mode: String,
-    start: String,
+    start: Option<String>,
     max_batch_events: usize,
     transaction_timeout: f64,
     member_timeout: f64,
@@ -119,7 +119,7 @@ impl Stream {
         let mut options = ReadOptions {
             from: self.start(start)?,
             until: until.filter(|_| !to_tail).map(|token| self.position(token)).transpose()?,
-            keys: keys(share).map_err(exception)?,
+            keys: KeyShare::new(share.0, share.1).map_err(exception)?.keys(),
             ..ReadOptions::default()
         };
         Ok(Call::new(async move {
@@ -143,7 +143,7 @@ impl Stream {
             name: options.name,
             commit_every: seconds(options.commit_every)?,
             mode,
-            start: self.start(&options.start)?,
+            start: options.start.map_or(Ok(Start::Unspecified), |start| self.start(&start))?,
             max_batch_events: options.max_batch_events,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,
@@ -154,9 +154,4 @@ impl Stream {
         let stream = self.get()?;
         Ok(Call::new(async move { stream.worker(&group, options).await.map(Worker::new) }))
     }
-}
-
-fn keys((index, count): (u32, u32)) -> Result<KeyRange> {
-    let keys = (index < count).then(|| KeyRange::ALL.divide(count).nth(index as usize)).flatten();
-    keys.ok_or_else(|| Error::Invalid(format!("there is no share {index} of {count}; they count from 0")))
 }

@@ -7,6 +7,8 @@ mod event_format;
 pub mod exit;
 #[cfg(target_os = "linux")]
 pub mod headroom;
+mod import;
+mod input;
 mod logs;
 mod nap;
 pub mod node;

@@ -23,6 +23,7 @@ mod real;
 mod real_datagrams;
 mod real_disk;
 mod task;
+pub mod text;
 mod time_slices;
 mod tls_layer;
 mod token_bucket;

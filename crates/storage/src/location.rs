@@ -8,8 +8,9 @@ use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 
 use crate::LongTerm;
-use crate::bucket::Bucket;
+use crate::directory::Directory;
 use crate::file_store::FileStore;
+use crate::s3::Bucket;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -25,8 +26,8 @@ impl Location {
     /// Nothing is dialled until the storage is used.
     pub fn connect(&self, env: &Env) -> Result<Arc<dyn LongTerm>> {
         Ok(match self {
-            Self::Directory(path) => Arc::new(Bucket::directory(path)?),
-            Self::S3 { bucket, prefix } => Arc::new(Bucket::s3(env, bucket, prefix)?),
+            Self::Directory(path) => Arc::new(Directory::open(path)?),
+            Self::S3 { bucket, prefix } => Arc::new(Bucket::open(env, bucket, prefix)?),
             Self::FileStore(instances) => Arc::new(FileStore::new(env, instances)),
         })
     }
@@ -43,7 +44,7 @@ impl FromStr for Location {
                 Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })
             }
             Some(("file-store", list)) => {
-                list.split(',').map(str::parse).collect::<Result<_>>().map(Self::FileStore)
+                list.split(',').map(|it| it.trim().parse()).collect::<Result<_>>().map(Self::FileStore)
             }
             _ => Err(Error::Invalid(format!(
                 "{text:?} is not a folder, s3://bucket/prefix or file-store://host:port,host:port"

@@ -5,6 +5,7 @@
 pub mod calls;
 pub mod datagram;
 pub mod encryption;
+pub mod input_digest;
 pub mod links;
 pub mod pressure;
 pub mod routes;

@@ -10,8 +10,14 @@ mod late_calls;
 mod limits;
 mod monitoring;
 mod openapi;
+mod ordinary_bodies;
 mod page;
+mod passed_over;
+mod s3;
+#[path = "../commands/saved_text.rs"]
+mod saved_text;
 mod security;
+mod shares;
 mod uncounted;
 
 use anabranch_drills::Site;

@@ -260,6 +260,7 @@ impl Scene {
                 stream,
                 member: member().member,
                 start: None,
+                origin: None,
                 timeout: AN_HOUR,
             })
         };

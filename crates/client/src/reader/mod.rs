@@ -31,6 +31,8 @@ pub enum Start {
     /// Just after all that has been acknowledged.
     Tail,
     At(Position),
+    /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
+    Unspecified,
 }
 
 #[derive(Clone, Debug)]
@@ -38,7 +40,8 @@ pub struct ReadOptions {
     pub from: Start,
     /// Where to stop, such as [`Stream::tail`] or one of a cut's positions. `None` follows the stream for ever.
     pub until: Option<Position>,
-    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers.
+    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers. `from` and `until` must cover all of these keys.
+    /// To change `n`, [join](Position::join) the old readers' positions, and start each new one from that.
     pub keys: KeyRange,
     /// How long hosts may hold new events back, to send fewer and larger batches.
     pub linger: Duration,
@@ -135,11 +138,14 @@ impl Reader {
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
         let position = match &options.from {
-            Start::Head => stream.head().await?,
+            Start::Head | Start::Unspecified => stream.head().await?,
             Start::Tail => stream.tail().await?,
             Start::At(position) => position.clone(),
         };
-        options.until.iter().chain([&position]).try_for_each(|it| position::require_usable(it, stream))?;
+        for given in options.until.iter().chain([&position]) {
+            position::require_usable(given, stream)?;
+            given.require_covers(options.keys)?;
+        }
         let mut reader = Self::within(stream, position, options, None, allowance);
         reader.objection.take().map_or(Ok(reader), Err)
     }
@@ -168,7 +174,11 @@ impl Reader {
             linger_ms: options.linger.as_millis().try_into().unwrap_or(u32::MAX),
             clock,
             buffer_bytes: options.buffer_bytes,
-            head: if matches!(options.from, Start::Head) { Head::Following } else { Head::Left },
+            head: if matches!(options.from, Start::Head | Start::Unspecified) {
+                Head::Following
+            } else {
+                Head::Left
+            },
             finished: false,
             has_waiting_places: false,
             allowance,

@@ -16,6 +16,8 @@ pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     one_store_record(Changes::since(include_str!("../../../../formats/released/container-log-6.schema")))
         .reads::<Record>("Record")
         .reads::<State>("State")
+        .added("NamedWriters", "inputs")
+        .added("State", "makers")
         .build()
 });
 

@@ -9,19 +9,16 @@
 //! One that loses it later takes the storage to be unavailable, and the events stay in the log.
 //!
 //! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`). That also
-//! shows a copy of the registry to be one (`ahead`, `receipts`). A copy that is swapped in under a running host is on another volume (`volumes`).
+//! shows a copy of the registry to be one (`ahead`). A copy that is swapped in under a running host is on another volume (`volumes`).
 
 mod ahead;
 mod challenge;
 mod failed_puts;
-mod receipts;
 mod renewal;
-mod spares;
 mod volumes;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
@@ -34,8 +31,8 @@ use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
+pub(crate) use self::challenge::Challenge;
 use self::failed_puts::FailedPuts;
-use self::receipts::Receipts;
 use crate::first_start::CLUSTER_FOLDER_PREFIX;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
@@ -60,9 +57,8 @@ pub(crate) struct Badged {
     /// By place.
     volumes: Vec<Mutex<Option<VolumeId>>>,
     swaps: watch::Sender<u64>,
-    /// No other cluster has objected to this host's challenge.
-    has_passed: AtomicBool,
-    receipts: Receipts,
+    /// See [`crate::Settings::looks_for_copies`].
+    pub looks_for_copies: bool,
 }
 
 impl Badged {
@@ -78,9 +74,12 @@ impl Badged {
             folder: format!("{CLUSTER_FOLDER_PREFIX}{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
             has_grown: Notify::new(),
-            has_passed: AtomicBool::new(false),
-            receipts: Receipts::default(),
+            looks_for_copies: true,
         }
+    }
+
+    pub fn looking_for_copies(self, looks_for_copies: bool) -> Self {
+        Self { looks_for_copies, ..self }
     }
 
     /// Waits for the storage and the registry for as long as it takes.
@@ -95,9 +94,6 @@ impl Badged {
             })
             .await?;
             self.require_not_ahead(registry, place).await?;
-            if place == SLOT_PLACE {
-                self.require_no_later_receipt(registry).await?;
-            }
             self.is_found[place].set(()).expect("it is looked for once");
             Ok::<_, Error>(())
         };
@@ -144,9 +140,9 @@ impl Badged {
     /// With neither, it is `Error::NotFound`.
     async fn badge_in(&self, place: usize) -> Result<Badge> {
         let latest = self.latest();
-        let missing = match self.storage.get(&self.object_of(latest, place), 0..1).await {
+        let missing = match self.storage.require(&self.object_of(latest, place)).await {
             Err(missing @ Error::NotFound(_)) => missing,
-            read => return read.map(|_| latest),
+            found => return found.map(|()| latest),
         };
         let names = self.storage.list_place(place, &self.full_name(BADGES)).await?.into_keys();
         let own = names.filter_map(|name| self.parse(&name).filter(|it| self.object_of(*it, place) == name));
@@ -179,6 +175,26 @@ impl Badged {
             if !self.find_another(place, &mut badge).await? {
                 return Err(self.unavailable_if_missing(missing));
             }
+        }
+    }
+
+    /// Believes that the object is missing only if it is so beside the badge.
+    async fn ask_for_object<T, F: Future<Output = Result<T>>>(
+        &self,
+        name: &str,
+        ask: impl Fn() -> F,
+    ) -> Result<T> {
+        let place = self.storage.place_of(name);
+        self.require_found(place)?;
+        match ask().await {
+            Err(missing @ Error::NotFound(_)) => {
+                if self.list_beside_badge(place, name).await?.get(name).is_none_or(|bytes| *bytes == 0) {
+                    return Err(missing);
+                }
+                // The storage has come back only just now, and may have gone again.
+                ask().await.map_err(|error| self.unavailable_if_missing(error))
+            }
+            answer => answer,
         }
     }
 
@@ -304,7 +320,6 @@ impl LongTerm for Badged {
         let outcome = self.failed_puts[place].observe(parts.iter().map(Bytes::len).sum(), put).await;
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
         self.has_grown.notify_one();
-        self.receipts.note_put();
         Ok(())
     }
 
@@ -313,18 +328,12 @@ impl LongTerm for Badged {
     /// What is found needs no badge, since every block's checksum covers its object's name.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let name = &self.full_name(name);
-        let place = self.storage.place_of(name);
-        self.require_found(place)?;
-        match self.storage.get(name, range.clone()).await {
-            Err(missing @ Error::NotFound(_)) => {
-                if self.list_beside_badge(place, name).await?.get(name).is_none_or(|bytes| *bytes == 0) {
-                    return Err(missing);
-                }
-                // The storage has come back only just now, and may have gone again.
-                self.storage.get(name, range).await.map_err(|error| self.unavailable_if_missing(error))
-            }
-            read => read,
-        }
+        self.ask_for_object(name, || self.storage.get(name, range.clone())).await
+    }
+
+    async fn require(&self, name: &str) -> Result<()> {
+        let name = &self.full_name(name);
+        self.ask_for_object(name, || self.storage.require(name)).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {

@@ -68,8 +68,10 @@ impl Hosts {
                 segments: Vec::new(),
                 to_open: Vec::new(),
                 stored_bytes: None,
+                held_bytes: 0,
                 tiering_error: None,
                 collection_error: None,
+                read_error: None,
                 object_check: Default::default(),
                 unreadable: Vec::new(),
             }

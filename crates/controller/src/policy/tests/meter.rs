@@ -27,8 +27,10 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             segments,
             to_open: Vec::new(),
             stored_bytes: None,
+            held_bytes: 0,
             tiering_error: None,
             collection_error: None,
+            read_error: None,
             object_check: Default::default(),
             unreadable: Vec::new(),
         });
@@ -57,8 +59,10 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
             segments: Vec::new(),
             to_open: Vec::new(),
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
+            held_bytes: 0,
             tiering_error: None,
             collection_error: None,
+            read_error: None,
             object_check: Default::default(),
             unreadable: Vec::new(),
         });

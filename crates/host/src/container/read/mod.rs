@@ -4,6 +4,7 @@
 //! gone, they are located again.
 
 pub mod cache;
+pub(super) mod failures;
 pub mod fetch;
 pub mod reader_lines;
 pub mod select;
@@ -114,7 +115,11 @@ impl Container {
                 if error.is_refusal() {
                     self.durably(SpaceClass::Control, |_| Ok(())).await?;
                 }
-                return Err(error);
+                // The segment or shadow has just been located, and `NotFound` would say that it is gone.
+                return Err(match error {
+                    Error::NotFound(what) => Error::Unreadable(format!("{what} is missing; restore it")),
+                    error => error,
+                });
             }
             self.env.count("read_located_again");
             located = moved;
@@ -285,7 +290,9 @@ impl Container {
         if let Err(Error::NotFound(_)) = block {
             self.note_missing(vec![(stream, object)]);
         }
-        name.open(index, &block?).inspect_err(|error| tracing::error!(%error))
+        let block = block.and_then(|block| name.open(index, &block));
+        self.read_failures.record((stream, object, index), block.as_ref().err(), self.env.now());
+        block
     }
 
     pub(super) fn object_name(
@@ -296,6 +303,6 @@ impl Container {
     ) -> Result<ObjectName> {
         let maker = state.shelves().get(&stream).and_then(|tiering_queue| tiering_queue.maker(number));
         let maker = maker.ok_or_else(|| Error::NotFound(format!("stream {stream}")))?;
-        Ok(ObjectName { container: self.id, stream, number, maker })
+        Ok(ObjectName { container: self.id, stream, number, maker: state.makers().get(maker) })
     }
 }

@@ -35,8 +35,12 @@ async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectN
         }
         let ends =
             try_join(read_start(storage, &part[0]), read_start(storage, &part[part.len() - 1])).await?;
+        // Storage archives objects by age, so those in between could not be read either.
+        if matches!(ends, (Start::Unreadable, Start::Unreadable)) {
+            continue;
+        }
         let listed_bytes: u64 = part.iter().map(|(_, bytes)| bytes).sum();
-        if !matches!(ends, (Start::Header(first), Start::Header(last)) if first.bytes_before + listed_bytes == last.end())
+        if !matches!(ends, (Start::Header(first), Start::Header(last)) if first.bytes_before.wrapping_add(listed_bytes as u32) == last.end())
         {
             let (older, newer) = part.split_at(part.len() / 2);
             parts.extend([newer, older]);
@@ -45,12 +49,22 @@ async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectN
     Ok(cut_short)
 }
 
+/// `None` for a file that is half written, or is no object at all.
+pub(crate) async fn header_if_whole(storage: &dyn LongTerm, listed: &Listed) -> Result<Option<Header>> {
+    Ok(match read_start(storage, listed).await? {
+        Start::Header(header) if header.object_bytes == listed.1 => Some(header),
+        _ => None,
+    })
+}
+
 enum Start {
     Header(Header),
     /// The object ends within its header, or has gone.
     Lacking,
     /// It is damaged, or an operator has put it in the place of a lost one. Readers get an error.
     Other,
+    /// It is archived.
+    Unreadable,
 }
 
 impl Start {
@@ -58,7 +72,7 @@ impl Start {
         match self {
             Self::Header(header) => listed_bytes < header.object_bytes,
             Self::Lacking => true,
-            Self::Other => false,
+            Self::Other | Self::Unreadable => false,
         }
     }
 }
@@ -67,6 +81,7 @@ async fn read_start(storage: &dyn LongTerm, (name, listed_bytes): &Listed) -> Re
     let read = async || storage.get(&name.to_string(), 0..HEADER_BYTES).await;
     let start = match read().await {
         Err(Error::NotFound(_)) => return Ok(Start::Lacking),
+        Err(Error::Unreadable(_)) => return Ok(Start::Unreadable),
         start => start?,
     };
     if let Some(header) = Header::decode(name, &start) {

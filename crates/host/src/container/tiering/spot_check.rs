@@ -11,7 +11,6 @@ use std::collections::{BTreeSet, VecDeque};
 use anabranch_model::{Error, Result, StreamId};
 use futures::StreamExt;
 
-use super::object::ObjectName;
 use super::object_check::unlisted;
 use super::object_set::{ObjectId, ObjectSet};
 use crate::container::Container;
@@ -49,13 +48,11 @@ impl Sample {
 }
 
 impl Container {
-    /// Stops the puts if the listing lacks anything. As after a takeover, one that fails or is very slow does not.
+    /// Stops the puts if the listing lacks anything, or has anything foreign. As after a takeover, one that fails or is very slow does not.
     pub(crate) async fn list_before_put(&self) {
         let list = async || {
-            let (in_use, list) = (self.surely_in_use(), ObjectName::list(&*self.storage, self.id));
-            if !in_use.is_empty()
-                && let Some(Ok(listed)) = self.env.timeout(LONGEST_WAIT_FOR_CHECK, list).await
-            {
+            let (in_use, list) = (self.surely_in_use(), self.foreign.list_own(self));
+            if let Some(Ok(listed)) = self.env.timeout(LONGEST_WAIT_FOR_CHECK, list).await {
                 self.note_missing(unlisted(self, &in_use, &listed));
             }
         };
@@ -79,9 +76,16 @@ impl Container {
 
     /// A put must follow this at once, or the storage may have been replaced in between.
     pub(crate) fn require_no_objection(&self) -> Result<()> {
-        self.claim.require()?;
+        self.require_own_storage()?;
         self.require_none_missed()?;
         self.verdicts.require_no_objection(self.id)
+    }
+
+    /// Fails if the storage may be another cluster's. Nothing may then be put or deleted.
+    pub(crate) fn require_own_storage(&self) -> Result<()> {
+        self.claim.require_home()?;
+        self.foreign.require_none()?;
+        self.verdicts.require_none_foreign(self.id)
     }
 
     pub(crate) async fn check_new_objects(&self) {
@@ -110,11 +114,11 @@ impl Container {
         self.may_put.borrow().then_some(()).ok_or_else(|| Error::Unavailable(reason.into()))
     }
 
-    /// Reads a byte of each, unless its stream is gone.
+    /// Asks whether each exists, unless its stream is gone. It reads none, since an old one may be archived.
     pub(crate) async fn failures_to_find(&self, objects: &[ObjectId]) -> Vec<(ObjectId, Error)> {
         let look = async |(stream, number): ObjectId| {
             let name = self.inspect(|state| self.object_name(state, stream, number)).ok()?;
-            Some(((stream, number), self.storage.get(&name.to_string(), 0..1).await.err()?))
+            Some(((stream, number), self.storage.require(&name.to_string()).await.err()?))
         };
         let looks = futures::stream::iter(objects.to_vec()).map(look).buffered(BLOCK_FETCHES);
         looks.filter_map(std::future::ready).collect().await

@@ -14,6 +14,7 @@ use anabranch_model::{
     WriterGeneration, WriterName, WritersRevision,
 };
 use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
+use anabranch_wire::input_digest::RecordedInputs;
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -48,6 +49,8 @@ pub(crate) struct NamedWriters {
     forgotten_at: BTreeMap<(ClientId, u8), WritersRevision>,
     /// The same, for all that are not in `forgotten_at`.
     all_forgotten_at: WritersRevision,
+    /// Apart from the writers, since few names have any.
+    inputs: BTreeMap<Key, RecordedInputs>,
     /// The names that have enough old numbers for a page.
     #[serde(skip)]
     due: BTreeSet<Key>,
@@ -99,6 +102,7 @@ impl NamedWriters {
             term: self.term(key),
             enlisted: writer.map(|it| it.enlisted.clone()).unwrap_or_default(),
             counter: None,
+            inputs: self.inputs.get(&key).cloned().unwrap_or_default(),
         }
     }
 
@@ -242,6 +246,11 @@ impl NamedWriters {
                         || used.recent_after(opening, through) < used.recent_above(Sequence(0))
                 }));
             }
+            WriterChange::RecordInput { generation, seen, .. } => {
+                return Ok(
+                    current(generation).is_some() && self.inputs.get(&key).map_or(0, |it| it.version) == seen
+                );
+            }
             WriterChange::Fence { generation, term } => {
                 return Ok(current(generation).is_some_and(|writer| writer.term < term));
             }
@@ -295,6 +304,9 @@ impl NamedWriters {
             WriterChange::Enlist { container, segment, .. } => {
                 return self.modify(key, |writer| writer.enlisted.push((container, segment)));
             }
+            WriterChange::RecordInput { input, .. } => {
+                return self.inputs.entry(key).or_default().record(input);
+            }
             WriterChange::Forget { before } => {
                 self.revision = self.revision.next();
                 self.forgotten_at.insert((client, key.1.0[0]), self.revision);
@@ -308,6 +320,7 @@ impl NamedWriters {
     fn release(&mut self, key: Key, writer: &Writer) {
         self.held.change(writer.client, writer.marks.weight(), 0);
         self.surplus.change(writer.client, writer.surplus(), 0);
+        self.inputs.remove(&key);
         self.due.remove(&key);
         self.pages.remove(key, &writer.old);
     }

@@ -8,6 +8,7 @@ use anabranch_wire::calls::events::{
     COUNTERS_PER_NAME, Opening, Outcome, Registration, Sequenced, Source, Term, WriterChange,
 };
 use anabranch_wire::calls::orders::Order;
+use anabranch_wire::input_digest::InputDigest;
 use anabranch_wire::used_numbers::{HISTORY_SERIES, Series};
 
 use super::marks::{mark, sequenced};
@@ -186,6 +187,7 @@ fn only_the_latest_term_enlists_a_container() {
 #[test]
 fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
     let mut bench = Bench::with_segments(1);
+    let empty_bytes = codec::encode(bench.state.marks()).len();
     let generation = bench.open(TILL).unwrap();
     (1..=1000).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
     assert_eq!(bench.state.marks().named.surplus().total(), 21);
@@ -202,7 +204,8 @@ fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
         .unwrap();
     assert_eq!(bench.state.marks().named.held().total(), 1);
     assert_eq!(bench.state.marks().named.surplus().total(), 0);
-    assert!(codec::encode(bench.state.marks()).len() < 300);
+    let name_bytes = codec::encode(bench.state.marks()).len() - empty_bytes;
+    assert!(name_bytes < 288, "{name_bytes}");
 }
 
 #[test]
@@ -298,4 +301,21 @@ fn a_registration_is_not_held_up_by_other_names_or_other_clients_being_forgotten
     bench.order(Order::FreeClient(ClientId(1)));
     bench.caller.client = ClientId::default();
     assert!(bench.change(TILL, opening).unwrap().is_some());
+}
+
+#[test]
+fn a_name_keeps_its_last_few_inputs_whatever_comes_late_until_it_is_forgotten() {
+    let mut bench = Bench::with_segments(1);
+    let generation = bench.open(TILL).unwrap();
+    let digest =
+        |(first, last)| InputDigest { first: Sequence(first), last: Sequence(last), ..Default::default() };
+    let record = |seen, numbers| WriterChange::RecordInput { generation, seen, input: digest(numbers) };
+    for (seen, numbers) in (0..).zip([(1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (5, 9)]).chain([(4, (5, 5))]) {
+        bench.change(TILL, record(seen, numbers)).unwrap();
+    }
+    assert_eq!(bench.registration(TILL).inputs.digests, [(5, 9), (4, 4), (3, 3), (2, 2)].map(digest));
+    bench.change(TILL, bench.forgetting()).unwrap();
+    bench.open(TILL).unwrap();
+    bench.change(TILL, record(0, (1, 1))).unwrap();
+    assert_eq!(bench.registration(TILL).inputs.digests, []);
 }
