@@ -216,10 +216,14 @@ impl Named {
     /// Gives the version of the name's inputs, to be `seen` next time. It stores no event, so it is never in doubt.
     pub async fn record_input(&self, input: InputDigest, mut seen: u64) -> Result<u64> {
         let (name, generation) = (&self.name, self.generation);
-        let Hosts { env, settings, waits, .. } = &**name.hosts();
+        let Hosts { settings, waits, .. } = &**name.hosts();
         loop {
             let change = WriterChange::RecordInput { generation, seen, input };
-            let record = retry_query(env, settings.write_deadline, || name.change(name.primary, change));
+            let record = retry_query(
+                self.name.hosts().retries(Some(self.name.primary.0)),
+                settings.write_deadline,
+                || name.change(name.primary, change),
+            );
             let found = self.inputs_in(waits.watch(Awaited::Writes, |_| true, record).await?)?;
             if found.digests.contains(&input) {
                 return Ok(found.version);
