@@ -7,7 +7,25 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "No controller leads, so nothing can commit or fail over. Each controller's /readyz says why."
+          summary: "No controller that is ready leads, so nothing can fail over, and commits may be waiting. Each controller's /readyz says why."
+      - alert: AnabranchRegistryUnusable
+        expr: anabranch_registry_usable == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The registry is down or takes no writes, so nothing can fail over, and the logs will fill. /readyz on {{ $labels.instance }} says why."
+      - alert: AnabranchRegistryMemberUnusable
+        expr: anabranch_problems{cause=~"registry|registry_member"} > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A member of etcd cannot be used, or a host cannot reach the registry. `anabranch status` says which, and why."
+      - alert: AnabranchCannotTier
+        expr: anabranch_problems{cause=~"storage|cannot_tier"} > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Events cannot go to long-term storage, so the logs will fill. `anabranch status` says why."
       - alert: AnabranchRecoveryWaits
         expr: anabranch_recovery_waiting == 1
         for: 1m

@@ -20,6 +20,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [continuity](continuity.md): how a cluster knows that it has kept running, without storing that or polling the registry.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.
+- [one-model-of-health](one-model-of-health.md): why the page, the commands, the probes and the alerts share one list of problems.
 
 ## Streams and transactions
 

@@ -18,6 +18,7 @@ use crate::units;
 
 /// Where `anabranch up` puts its first hosts. The ports just above 7400 are other roles' in a deployment.
 pub const DEFAULT_HOSTS: &str = "localhost:7400,localhost:7410,localhost:7420";
+const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 #[command(next_help_heading = "Common options")]
@@ -26,9 +27,9 @@ pub struct ClientArgs {
     #[arg(long, global = true, value_delimiter = ',', value_parser = units::item::<Address>, default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
     connect: Vec<Address>,
 
-    /// How long to wait for a cluster that is there, but cannot answer or take a write yet
-    #[arg(long, global = true, value_parser = units::duration, default_value = "60s", value_name = "DURATION")]
-    wait: Duration,
+    /// How long to wait for a cluster that is there, but cannot answer or take a write yet. By default 60s, and `node wait` has no limit
+    #[arg(long, global = true, value_parser = units::duration, value_name = "DURATION")]
+    pub wait: Option<Duration>,
 
     /// A secure cluster's ca.pem
     #[arg(long, global = true, value_name = "FILE")]
@@ -54,7 +55,7 @@ impl ClientArgs {
             let env = Env::real();
             let credentials = self.credentials()?;
             self.require_a_host(&env.with_tls(credentials.clone())).await?;
-            let deadline = Some(self.wait);
+            let deadline = Some(self.wait.unwrap_or(DEFAULT_WAIT));
             let settings = Settings {
                 credentials,
                 call_deadline: deadline,
@@ -83,7 +84,9 @@ impl ClientArgs {
         let certs = self.certs.as_deref().map(NodeCerts::load).transpose()?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             let env = Env::real().with_tls(certs);
-            let outcome = env.timeout(self.wait, command(&env, Output { json: self.json })).await;
+            let outcome = env
+                .timeout(self.wait.unwrap_or(DEFAULT_WAIT), command(&env, Output { json: self.json }))
+                .await;
             let silence =
                 "the registry has not answered. Check --registry, and --certs if the cluster is secure";
             let reason = || explain().unwrap_or(silence.into());
@@ -104,7 +107,7 @@ impl ClientArgs {
     /// The client would wait for a host to come back. Someone at a terminal would rather be told.
     async fn require_a_host(&self, env: &Env) -> Result<()> {
         let reached = select_ok(self.connect.iter().map(|address| Box::pin(env.connect(address))));
-        let reason = match env.timeout(self.wait, reached).await {
+        let reason = match env.timeout(self.wait.unwrap_or(DEFAULT_WAIT), reached).await {
             Some(Ok(_)) => return Ok(()),
             Some(Err(error)) if error.kind() == ErrorKind::InvalidData => {
                 bail!("TLS failed ({error}). Check that the cluster is secure, and that --ca is its own")

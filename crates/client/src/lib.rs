@@ -49,8 +49,8 @@ pub use anabranch_model::{
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
-    ClusterUsage, GroupDescription, NodeRole, ScalePlan, SegmentDescription, Status, StreamDescription,
-    StreamSummary, TxnStatus, TxnSummary,
+    Cause, ClusterUsage, GroupDescription, NodeRole, Problem, ScalePlan, SegmentDescription, Status,
+    StreamDescription, StreamSummary, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;

@@ -2,7 +2,10 @@
 
 use anabranch_model::LogId;
 use anabranch_platform::{HealthReport, Metric};
-use anabranch_wire::calls::orders::{ContainerReport, HostReport, Phase};
+use anabranch_wire::calls::control::{Cause, Problem};
+use anabranch_wire::calls::orders::{HostReport, Phase};
+
+use crate::server::Host;
 
 const SERVING: Metric =
     Metric::new("container_serving", "1 if this host serves the container that it was given");
@@ -17,11 +20,16 @@ const HELD: Metric = Metric::new(
 const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
 
 /// A host is ready once it knows where every container is, and serves all of its own, unless it is drained.
+/// It stays ready without storage or the registry, since all hosts lose those together, and still take writes.
 pub fn health_report(report: &HostReport, is_drained: bool) -> HealthReport {
     let unassigned = (report.assigned == 0).then(|| "it has not heard from a controller yet".into());
     let drained = is_drained.then(|| "it is drained".into());
+    let problems = report.containers.iter().flat_map(|it| it.problems(&report.host));
+    let (unserved, others): (Vec<_>, Vec<_>) =
+        report.outages.iter().cloned().chain(problems).partition(|it| it.cause == Cause::ContainerNotServed);
     let obstacles =
-        unassigned.or(drained).into_iter().chain(report.containers.iter().filter_map(obstacle)).collect();
+        unassigned.or(drained).into_iter().chain(unserved.into_iter().map(|it| it.detail)).collect();
+    let warnings = others.into_iter().map(|it| it.detail).collect();
     let readings = report.containers.iter().flat_map(|container| {
         let readings = [
             SERVING.is(container.phase == Phase::Serving),
@@ -35,9 +43,17 @@ pub fn health_report(report: &HostReport, is_drained: bool) -> HealthReport {
         ];
         readings.map(|reading| reading.of("log", LogId::Container(container.container)))
     });
-    HealthReport { obstacles, readings: readings.collect() }
+    HealthReport { obstacles, warnings, readings: readings.collect() }
 }
 
-fn obstacle(report: &ContainerReport) -> Option<String> {
-    (report.phase != Phase::Serving).then(|| format!("container {}: {}", report.container, report.phase))
+pub fn outages(host: &Host) -> Vec<Problem> {
+    let storage = host
+        .probes
+        .storage_failure()
+        .map(|why| Cause::Storage.of(&host.name, format!("long-term storage fails: {why}")));
+    let registry = host
+        .logs
+        .lacks_registry()
+        .then(|| Cause::Registry.of(&host.name, host.context.registry.health().why_silent()));
+    storage.into_iter().chain(registry).collect()
 }

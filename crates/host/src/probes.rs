@@ -36,6 +36,7 @@ pub(crate) struct Probes {
     routes: RouteTable,
     forwarder: Arc<Forwarder>,
     storage_probe_due: Notify,
+    storage_failure: Mutex<Option<String>>,
     settings: PeerSettings,
     hosts: Mutex<BTreeMap<(NodeName, Address), Task<Infallible>>>,
 }
@@ -56,9 +57,15 @@ impl Probes {
             routes,
             forwarder,
             storage_probe_due: Notify::new(),
+            storage_failure: Mutex::default(),
             settings,
             hosts: Mutex::default(),
         }
+    }
+
+    /// Why the latest probe of long-term storage failed.
+    pub fn storage_failure(&self) -> Option<String> {
+        self.storage_failure.lock().clone()
     }
 
     fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
@@ -139,10 +146,15 @@ impl Probes {
     pub async fn probe_storage(&self, storage: &Badged) -> Infallible {
         loop {
             if let Some(sample) = self.links.sample(&Component::Storage) {
-                match self.env.timeout(STORAGE_PROBE_INTERVAL, storage.probe()).await {
-                    Some(Ok(())) => sample.finish(true),
-                    Some(Err(_)) | None => sample.fail(),
+                let answer = self.env.timeout(STORAGE_PROBE_INTERVAL, storage.probe()).await;
+                let failure = answer
+                    .map_or(Some("it does not answer".into()), |it| it.err().map(|error| error.to_string()));
+                if failure.is_some() {
+                    sample.fail()
+                } else {
+                    sample.finish(true)
                 }
+                *self.storage_failure.lock() = failure;
             }
             self.env.timeout(STORAGE_PROBE_INTERVAL, self.storage_probe_due.notified()).await;
         }

@@ -4,17 +4,13 @@ import { byId, clock, count, fillTable, html, size, span, svg } from "./draw.js"
 import { drawRiver } from "./river.js";
 import { growth, noteOverview } from "./trends.js";
 
-/** As in deploy/alerts.yml. */
-const OVERDUE_US = 5e6;
-
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
-/** The share of a log server's room below which it is pointed out. */
-const LOW_ROOM = 0.25;
 
 /** What the river shows. It is drawn again only when that changes. */
 let drawn = null;
-let streams = [];
+/** Null while they cannot be listed, which is not the same as there being none. */
+let streams = null;
 
 async function ask(path) {
   const token = sessionStorage.getItem("token");
@@ -33,6 +29,7 @@ async function refresh() {
   } catch (error) {
     showTroubles([{ tone: "bad", text: `This page is out of date: ${error.message}` }]);
     document.querySelector("main").classList.add("stale");
+    if (!streams) showUnknown();
   }
   setTimeout(refresh, REFRESH_MS);
 }
@@ -43,24 +40,25 @@ function show(overview) {
   const logServers = overview.log_servers.map(logServerTile);
   showNodes("hosts", hosts);
   showNodes("log-servers", logServers);
-  const ailing = [...hosts, ...logServers].filter((tile) => tile.tone !== "good");
-  showTroubles([
-    ...(overview.trouble ? [{ tone: "bad", text: `The controller cannot answer: ${overview.trouble}` }] : []),
-    ...(overview.merge_delay_us > OVERDUE_US
-      ? [{ tone: "bad", text: `A commit has waited ${span(overview.merge_delay_us)} to be merged` }] : []),
-    ...[...Map.groupBy(ailing, (tile) => tile.state)].map(([state, tiles]) =>
-      ({ tone: tiles[0].tone, text: `${tiles.map((tile) => tile.name).join(", ")}: ${state}` })),
-  ]);
+  const unlisted = overview.trouble ? [{ tone: "bad", text: `The controller cannot answer: ${overview.trouble}` }] : [];
+  showTroubles([...overview.problems, ...unlisted]);
   document.querySelector("main").classList.remove("stale");
   byId("source").textContent = `${overview.leader} leads · as of ${clock(overview.taken_us)}`;
   byId("open").textContent = `${overview.open_transactions} in all, oldest first`;
-  if (overview.trouble) return;
+  if (overview.trouble) return showUnknown();
 
   streams = overview.streams;
   fillTable("groups", ["Group", "Reads", "Members", "Lag"],
     overview.groups.map((it) => [it.name, it.stream, it.members, size(it.lag_bytes)]));
   fillTable("transactions", ["Transaction", "State", "Handed in", "Age"], overview.transactions.map((it) =>
     [it.id, it.state, `${it.receipts} of ${it.participants}`, span(overview.taken_us - it.began_us)]));
+}
+
+function showUnknown() {
+  streams = null;
+  for (const id of ["streams", "groups", "transactions"]) {
+    byId(id).replaceChildren(html("tr", {}, html("td", { class: "faint" }, "Cannot be listed at present")));
+  }
 }
 
 const byTone = (a, b) => (b.tone === "bad") - (a.tone === "bad");
@@ -72,23 +70,18 @@ function showTroubles(troubles) {
   byId("troubles").replaceChildren(...troubles.toSorted(byTone).map((it) => html("li", { class: it.tone }, it.text)));
 }
 
-function hostTile({ name, address, up, verdict, containers }, rate, busiest) {
+function hostTile({ name, address, up, problem, containers }, rate, busiest) {
   const details = containers.map((it) => `container ${it.id}: ${it.segments} segments, ${size(it.backlog_bytes)} to tier`);
   const tile = { name, up, details: [address, ...details], share: rate / busiest };
-  const troubled = containers.find((it) => it.trouble);
-  if (!up) return { ...tile, tone: "bad", state: "down" };
-  if (troubled) return { ...tile, tone: "bad", state: troubled.trouble };
-  if (verdict) return { ...tile, tone: "warn", state: `sick: ${verdict}` };
-  if (containers.some((it) => it.throttled)) return { ...tile, tone: "warn", state: "throttled" };
+  if (problem) return { ...tile, ...problem };
+  if (!up) return { ...tile, tone: "warn", state: "drained, and down" };
   return { ...tile, tone: "good", state: containers.length ? `${count(rate)} events/s` : "no container" };
 }
 
-function logServerTile({ name, address, verdict, room }) {
-  if (!room) return { name, up: false, details: [address], share: 0, tone: "bad", state: "no answer" };
+function logServerTile({ name, address, problem, room }) {
+  if (!room) return { name, up: false, details: [address], share: 0, tone: "warn", state: "no answer", ...problem };
   const free = room.free_bytes / room.total_bytes, details = [address, `${size(room.free_bytes)} of ${size(room.total_bytes)} free`];
-  if (verdict) return { name, up: true, details, share: 1 - free, tone: "warn", state: `sick: ${verdict}` };
-  const [tone, state] = free < LOW_ROOM ? ["warn", "short of room"] : ["good", `${size(room.free_bytes)} free`];
-  return { name, up: true, details, share: 1 - free, tone, state };
+  return { name, up: true, details, share: 1 - free, tone: "good", state: `${size(room.free_bytes)} free`, ...problem };
 }
 
 function showNodes(id, tiles) {
@@ -103,6 +96,7 @@ function showNodes(id, tiles) {
 
 /** The address's fragment names the stream that is drawn. Without one, it is the stream that has scaled most. */
 async function showStreams() {
+  if (!streams) return;
   const shown = streams.find((it) => `#${it.name}` === location.hash) ?? streams.toSorted((a, b) => b.epoch - a.epoch)[0];
   const link = (it) => html("a", { href: `#${it.name}`, "aria-current": it === shown }, it.name);
   fillTable("streams", ["Stream", "Segments", "Growth", "Size"],

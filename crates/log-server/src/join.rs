@@ -109,6 +109,6 @@ fn report_wait(env: &Env, awaited: &[NodeName]) {
         LostDisk::COMMAND
     );
     tracing::warn!("the log server waits: {obstacle}");
-    let health_report = move || HealthReport { obstacles: vec![obstacle.clone()], readings: Vec::new() };
+    let health_report = move || HealthReport { obstacles: vec![obstacle.clone()], ..Default::default() };
     env.metrics().examine_with(move || Some(health_report()));
 }

@@ -47,7 +47,7 @@ pub async fn await_clearance(
             tracing::warn!("the log server waits, and has written nothing: {obstacle}");
             env.count("log_server_waited_for_its_disk");
             let health_report =
-                move || HealthReport { obstacles: vec![obstacle.clone()], readings: Vec::new() };
+                move || HealthReport { obstacles: vec![obstacle.clone()], ..Default::default() };
             env.metrics().examine_with(move || Some(health_report()));
             waiting();
         }

@@ -101,7 +101,7 @@ impl LogServer {
         env.metrics().examine_with(move || {
             let room = examined.upgrade()?.state.lock().store.room();
             let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
-            Some(HealthReport { obstacles: Vec::new(), readings })
+            Some(HealthReport { readings, ..Default::default() })
         });
         Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
     }

@@ -72,8 +72,8 @@ impl Metrics {
         let reported = count.clone();
         self.examine_with(move || {
             Some(HealthReport {
-                obstacles: Vec::new(),
                 readings: vec![Metric::REQUESTS_SERVED.is(*reported.lock())],
+                ..HealthReport::default()
             })
         });
         move || *count.lock() += 1
@@ -83,7 +83,7 @@ impl Metrics {
         let health_report = self.examiner.lock().as_ref().and_then(|examine| examine());
         health_report.unwrap_or_else(|| HealthReport {
             obstacles: vec!["it is starting, or waiting for the registry".into()],
-            readings: Vec::new(),
+            ..HealthReport::default()
         })
     }
 }
@@ -92,6 +92,8 @@ impl Metrics {
 pub struct HealthReport {
     /// Why the node cannot do its job at present. With none, it is ready.
     pub obstacles: Vec<String>,
+    /// What else is wrong, though it can do its job.
+    pub warnings: Vec<String>,
     pub readings: Vec<Reading>,
 }
 

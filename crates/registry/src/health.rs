@@ -1,7 +1,8 @@
 //! Finds out whether the registry would take a write, even if the cluster is idle and has none to make.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use anabranch_model::{Error, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::health::PROBE_PADDING;
 use bytes::Bytes;
@@ -33,6 +34,13 @@ impl Registry {
     /// What etcd's answers to this process have shown so far. It asks nothing.
     pub fn health(&self) -> RegistryHealth {
         self.backend.health()
+    }
+
+    /// For reads that a person waits for. If they fail, or outlast `limit`, the error names the registry as the cause.
+    pub async fn read_within<T>(&self, limit: Duration, reads: impl Future<Output = Result<T>>) -> Result<T> {
+        let answer = self.env.timeout(limit, reads).await;
+        let answer = answer.filter(|it| it.as_ref().err().is_none_or(Error::is_refusal));
+        answer.unwrap_or_else(|| Err(Error::Unavailable(self.health().why_silent())))
     }
 
     /// As [`Registry::health`], after trying a write that changes nothing. Callers that come together share one.

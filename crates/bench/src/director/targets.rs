@@ -90,7 +90,7 @@ mod tests {
         let status = Status {
             verdict_on_predecessor: None,
             leader_lacks_registry: false,
-            registry: Default::default(),
+            problems: Vec::new(),
             read_only: None,
             leader,
             hosts,

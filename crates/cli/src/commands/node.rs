@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use std::time::Duration;
+
+use anabranch_client::Error;
 use anabranch_client::NodeRole;
 use anabranch_model::NodeName;
 use anabranch_registry::records::{DeletionClaim, StorageClaim};
@@ -107,7 +110,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Command::ClaimStorage(claim) = &settings.command {
         return claim_storage(&settings.client, claim);
     }
-    settings.client.run(async |_, client, output| {
+    settings.client.run(async |env, client, output| {
         let (state, text) = match &settings.command {
             Command::Drain(target) => {
                 client.drain_node(target.role(), &target.node, show_progress).await?;
@@ -127,7 +130,9 @@ pub fn run(settings: &Settings) -> Result<()> {
                 ("rotated", "The key is replaced. Transactions that were open have been aborted.".into())
             }
             Command::Wait { controllers } => {
-                client.wait_until_whole(*controllers, show_progress).await?;
+                let whole = client.wait_until_whole(*controllers, show_progress);
+                let whole = env.timeout(settings.client.wait.unwrap_or(Duration::MAX), whole).await;
+                whole.ok_or_else(|| Error::Unavailable("the cluster is not whole yet".into()))??;
                 ("whole", "The cluster is whole.".into())
             }
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anabranch_client::Status;
 use anabranch_model::Error;
 use anabranch_registry::records::LostDisk;
+use anabranch_wire::calls::control::Problem;
 use anabranch_wire::calls::health::Verdict;
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 use anyhow::Result;
@@ -24,8 +25,11 @@ pub fn run(client: &ClientArgs) -> Result<()> {
         let warning = status.read_only.as_ref().map_or_else(String::new, |evidence| {
             format!("READ-ONLY: {evidence}. See \"Salvaging a cluster\" in the runbook.\n")
         });
-        let warning = warning + &registry(&status);
-        let summary = format!("{warning}{leader} leads{why}. Open transactions: {open}\n{}", merges(&status));
+        let summary = format!(
+            "{warning}{leader} leads{why}. Open transactions: {open}\n{}{}",
+            merges(&status),
+            problems(&status)
+        );
         output.show(
             &status,
             [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),
@@ -43,17 +47,16 @@ pub fn run(client: &ClientArgs) -> Result<()> {
 /// Only a leader gives the status, and the takeover of its own log may be the one that waits.
 fn no_leader_advice() -> String {
     format!(
-        "no leader has answered. Each controller's log and /readyz say what it waits for; if that is a log server \
+        "no leader has given the status, and none can without the registry. Each controller's log and /readyz say what it waits for; if that is a log server \
          that is gone for good, run `{}`",
         LostDisk::COMMAND
     )
 }
 
-fn registry(Status { registry, .. }: &Status) -> String {
-    let whole = registry.fault.iter().map(|fault| format!("REGISTRY: it {fault}\n"));
-    whole
-        .chain(registry.members.iter().map(|(at, fault)| format!("REGISTRY: etcd at {at} {fault}\n")))
-        .collect()
+fn problems(status: &Status) -> String {
+    let line =
+        |it: &Problem| format!("\n{}: {it}", if it.cause.is_failure() { "PROBLEM" } else { "Warning" });
+    Problem::summarize(&status.problems).iter().map(line).collect()
 }
 
 fn merges(status: &Status) -> String {

@@ -10,12 +10,13 @@ use crate::{site, url, wait_until};
 #[test]
 fn a_standbys_page_follows_load_scales_and_failures_without_being_reloaded() {
     let mut site = site();
-    exercise(&site);
     let leader = site.run(site.client.status()).unwrap().leader;
     let standby = site.nodes(Role::Controller).position(|node| node.name != leader.as_str()).unwrap();
     let browser = Browser::open(&url(&site, Role::Controller, standby));
     browser.sees("#source", &format!("{leader} leads"));
     browser.sees("#verdict", "All is well");
+    exercise(&site);
+    browser.sees("#troubles", "group g: has unread events, and no workers");
     browser.sees("#hosts-up", "3 of 3 up");
     browser.sees("#groups", "g\ts\t0\t100 kB");
     browser.sees("#transactions", "open\t0 of 1");

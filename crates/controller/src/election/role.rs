@@ -70,6 +70,6 @@ impl ControllerRole {
                 .is(matches!(self, Self::TakingOver(Some(_)) | Self::OutOfReach))
                 .of("log", LogId::Controller),
         ];
-        HealthReport { obstacles: obstacle.into_iter().collect(), readings }
+        HealthReport { obstacles: obstacle.into_iter().collect(), warnings: Vec::new(), readings }
     }
 }

@@ -97,6 +97,7 @@ impl Leader {
             lacks_registry,
             failing_pulls,
             acknowledgements,
+            outages,
             ..
         }: HostReport,
     ) {
@@ -106,7 +107,7 @@ impl Leader {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
         }
         self.hosts.placer.damping.note_report(&host, boot, self.now);
-        self.hosts.placer.note_acknowledgements(&host, acknowledgements);
+        self.hosts.placer.record_for_status(&host, acknowledgements, outages);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();

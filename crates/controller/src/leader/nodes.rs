@@ -15,9 +15,8 @@ use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 use anabranch_wire::calls::control::{
-    ChangeNode, GetDrain, GetPending, LogServerStatus, NodeChange, NodeRole, Pending, RequestId, RotateKey,
+    Cause, ChangeNode, GetDrain, GetPending, NodeChange, NodeRole, Pending, Problem, RequestId, RotateKey,
 };
-use anabranch_wire::calls::health::Component;
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::VoucherKey;
 use futures::{FutureExt, StreamExt};
@@ -130,45 +129,28 @@ impl Leader {
         self.journal.when_durable(move || env.spawn(tell_hosts).detach());
     }
 
-    pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {
+    pub(super) fn get_pending(&mut self, Inbound { request, mut responder, .. }: Inbound<GetPending>) {
         let (context, placement) = (self.context.clone(), &self.state().placement);
         let mut pending = self.hosts.placer.pending(placement);
-        if let Some(salvage) = &self.salvage {
-            pending.insert(
-                0,
-                format!("a new cluster, since this one is read-only for good ({})", salvage.evidence),
-            );
-        }
         if self.has_segments_to_spread() {
             pending.push("segments to be spread over the hosts".into());
         }
         pending.extend(
             self.overdue_merges().map(|(container, _)| format!("container {container} to merge commits")),
         );
-        let (sick, wanted) = (placement.sick.clone(), request.controllers as usize);
-        let hosts = placement.hosts.keys().filter(|host| !placement.draining.contains(*host));
-        pending.extend(
-            hosts.filter_map(|host| {
-                Some(format!("host {host}, which is sick: {}", placement.verdict_on(host)?))
-            }),
-        );
+        let (status, wanted) = (self.status(&mut responder, Vec::new()), request.controllers as usize);
         let survey = async move {
             let controllers =
                 if wanted > 1 { 1 + context.standbys.count_ready(&context.peers).await } else { 1 };
             if controllers < wanted {
                 pending.push(format!("{wanted} controllers, of which {controllers} are here"));
             }
-            let servers: Vec<_> = survey_log_servers(&context).await?.collect().await;
-            for LogServerStatus { name, room, .. } in servers.into_iter().filter(|server| !server.draining) {
-                let verdict = sick.get(&Component::LogServer(name.clone()));
-                pending.extend(match room {
-                    None => Some(format!("log server {name} to answer")),
-                    Some(_) => verdict.map(|verdict| format!("log server {name}, which is sick: {verdict}")),
-                });
-            }
+            // The placer has told of unserved containers already, and of where they are going.
+            let is_awaited =
+                |it: &Problem| it.cause.keeps_from_being_whole() && it.cause != Cause::ContainerNotServed;
+            let problems = Problem::summarize(&status.await?.problems).into_iter().filter(is_awaited);
+            pending.splice(..0, problems.map(|it| format!("{} ({})", it.subject, it.detail)));
             pending.extend(context.logs.census(None).await?);
-            let fault = context.registry.check_health().await.fault;
-            pending.extend(fault.map(|fault| format!("the registry, which {fault}")));
             Ok(pending)
         };
         self.context.env.spawn(survey.map(|pending| responder.finish(pending))).detach();

@@ -1,14 +1,18 @@
 //! The state of the cluster, for people. It does not wait for the log, since it is most wanted when that is stuck.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use anabranch_model::{ContainerId, Error, LogId, NodeName, Result, codec};
+use anabranch_model::{ContainerId, Error, GroupName, LogId, NodeName, Result, codec};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
-use anabranch_wire::calls::control::{GetStatus, HostStatus, LogServerStatus, LogStatus, Status};
+use anabranch_wire::calls::control::{
+    Cause, GetStatus, HostStatus, LogServerStatus, LogStatus, Problem, Status,
+};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::GetReplicaStatus;
-use anabranch_wire::rpc::Inbound;
+use anabranch_wire::rpc::{Call, Inbound, Responder};
+use futures::future::{join, try_join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 
@@ -16,29 +20,67 @@ use super::backlog::SURVEY_BYTES;
 use super::{ControllerContext, Leader};
 use crate::policy::Observation;
 
+/// Less than callers wait, so that they hear of the registry, and do not blame the leader.
+const REGISTRY_ANSWERS_WITHIN: Duration = Duration::from_millis(2500);
+
 impl Leader {
     pub(super) fn get_status(&mut self, mut call: Inbound<GetStatus>) {
+        let status = self.status(&mut call.responder, self.groups_without_workers());
+        self.context.env.spawn(status.map(|status| call.responder.finish(status))).detach();
+    }
+
+    /// Those that have events to read, and that the caller may know of.
+    fn groups_without_workers(&self) -> Vec<Problem> {
+        let length = |segment| self.hosts.meter.length(segment, &self.state().streams);
+        let is_wanted = |name: &GroupName| {
+            !self.state().groups.has_members(name) && self.shows(|rules| rules.group(name).is_ok())
+        };
+        let behind =
+            self.state().describe_groups(is_wanted, length).into_iter().filter(|it| it.lag_bytes > 0);
+        behind
+            .map(|it| {
+                Cause::GroupWithoutWorkers
+                    .of(format_args!("group {}", it.name), "has unread events, and no workers")
+            })
+            .collect()
+    }
+
+    /// It fails if the registry cannot be read, and says why that is.
+    pub(super) fn status<C: Call>(
+        &self,
+        responder: &mut Responder<C>,
+        mut problems: Vec<Problem>,
+    ) -> impl Future<Output = Result<Status>> + use<C> {
         let (context, observations) = (self.context.clone(), self.hosts.placer.observations());
         let reports_bytes: usize = observations.values().map(|it| codec::encoded_bytes(&it.containers)).sum();
-        call.responder.charge_more(SURVEY_BYTES + reports_bytes);
+        responder.charge_more(SURVEY_BYTES + reports_bytes);
         let open_transactions = self.state().transactions.unfinished() as u64;
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
         let sick = self.state().placement.sick.clone();
         let read_only = self.salvage.as_ref().map(|salvage| salvage.evidence.clone());
-        let status = async move {
-            let registry = context.registry.clone();
-            let health = context.env.spawn(async move { registry.check_health().await });
-            let mut log_servers: Vec<_> = survey_log_servers(&context).await?.collect().await;
+        async move {
+            let listings = try_join3(
+                survey_log_servers(&context),
+                list_hosts(&context, observations),
+                list_logs(&context),
+            );
+            let (listings, registry) = join(
+                context.registry.read_within(REGISTRY_ANSWERS_WITHIN, listings),
+                context.registry.check_health(),
+            )
+            .await;
+            let (log_servers, mut hosts, logs) = listings?;
+            let mut log_servers: Vec<_> = log_servers.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-            let mut hosts = list_hosts(&context, observations).await?;
+            problems.extend(registry.problems());
             hosts.iter_mut().for_each(|it| it.verdict = sick.get(&Component::Host(it.name.clone())).copied());
             log_servers
                 .iter_mut()
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
-                logs: list_logs(&context).await?,
-                registry: health.await,
+                logs,
+                problems,
                 commits: context.env.metrics().latencies(Timing::Commit),
                 merges: context.env.metrics().latencies(Timing::Merge),
                 merge_delay,
@@ -49,9 +91,9 @@ impl Leader {
                 read_only,
                 log_servers,
                 open_transactions,
-            })
-        };
-        self.context.env.spawn(status.map(|status| call.responder.finish(status))).detach();
+            }
+            .diagnosed())
+        }
     }
 }
 
@@ -63,8 +105,19 @@ async fn list_hosts(
 ) -> Result<Vec<HostStatus>> {
     let hosts = context.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
         let HostRecord { name, machine, address, draining, .. } = stored.value;
-        let Observation { up, containers, acknowledgements } = observations.remove(&name).unwrap_or_default();
-        HostStatus { name, machine, address, up, draining, verdict: None, containers, acknowledgements }
+        let Observation { up, containers, acknowledgements, outages } =
+            observations.remove(&name).unwrap_or_default();
+        HostStatus {
+            name,
+            machine,
+            address,
+            up,
+            draining,
+            verdict: None,
+            containers,
+            acknowledgements,
+            outages,
+        }
     });
     Ok(hosts.collect())
 }

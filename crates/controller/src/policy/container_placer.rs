@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::control::Pending;
+use anabranch_wire::calls::control::{Pending, Problem};
 use anabranch_wire::calls::health::{Component, Reach};
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 
@@ -60,6 +60,7 @@ pub struct Observation {
     pub up: bool,
     pub containers: Vec<ContainerReport>,
     pub acknowledgements: Latencies,
+    pub outages: Vec<Problem>,
 }
 
 struct Contact {
@@ -78,6 +79,7 @@ struct Contact {
     /// By the container that pulls and the holder: since when, with both of them served.
     failing_pulls: BTreeMap<(ContainerId, ContainerId), Instant>,
     acknowledgements: Latencies,
+    outages: Vec<Problem>,
     /// How long its containers usually take over orders, with the network and their logs.
     answer_time: Option<Duration>,
 }
@@ -149,6 +151,7 @@ impl ContainerPlacer {
                 broke_at: self.began,
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
+                outages: Vec::new(),
                 answer_time: None,
                 ready_for: Vec::new(),
                 out_of_reach: Vec::new(),
@@ -226,9 +229,9 @@ impl ContainerPlacer {
         }
     }
 
-    pub fn note_acknowledgements(&mut self, host: &NodeName, acknowledgements: Latencies) {
+    pub fn record_for_status(&mut self, host: &NodeName, acknowledgements: Latencies, outages: Vec<Problem>) {
         if let Some(contact) = self.contacts.get_mut(host) {
-            contact.acknowledgements = acknowledgements;
+            (contact.acknowledgements, contact.outages) = (acknowledgements, outages);
         }
     }
 
@@ -321,10 +324,11 @@ impl ContainerPlacer {
     }
 
     pub fn observations(&self) -> BTreeMap<NodeName, Observation> {
-        let observe = |name, Contact { containers, acknowledgements, .. }: &Contact| Observation {
+        let observe = |name, Contact { containers, acknowledgements, outages, .. }: &Contact| Observation {
             up: self.is_in_touch(name),
             containers: containers.clone(),
             acknowledgements: acknowledgements.clone(),
+            outages: outages.clone(),
         };
         self.contacts.iter().map(|(name, contact)| (name.clone(), observe(name, contact))).collect()
     }
@@ -339,10 +343,9 @@ impl ContainerPlacer {
         unmarked.into_iter().chain(seats).collect()
     }
 
-    /// What must happen before every host that is not drained is up, and serves its own containers.
+    /// What must happen before every host that is not drained serves its own containers.
     pub fn pending(&self, placement: &Placement) -> Pending {
         let is_wanted = |host: &NodeName| self.contacts.get(host).is_some_and(|it| !it.record.draining);
-        let absent = self.contacts.keys().filter(|host| is_wanted(host) && !self.is_in_touch(host));
         let seats = placement.seats.iter().filter_map(|(&container, seat)| {
             let is_away = seat.host != seat.preferred_host && is_wanted(&seat.preferred_host);
             let why_not = placement
@@ -355,7 +358,7 @@ impl ContainerPlacer {
                 .or(homecoming)
                 .or_else(|| self.pending_objects(container, seat))
         });
-        absent.map(|host| format!("host {host} to answer")).chain(seats).collect()
+        seats.collect()
     }
 
     fn pending_takeover(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<String> {
@@ -364,11 +367,8 @@ impl ContainerPlacer {
     }
 
     fn pending_objects(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<String> {
-        match &self.report_of(container, seat)?.object_check {
-            ObjectCheck::UnderWay => Some(format!("container {container} to look for its objects")),
-            ObjectCheck::NoneKnownMissing | ObjectCheck::Failing(_) => None,
-            ObjectCheck::Missing(what) => Some(format!("objects that long-term storage lacks: {what}")),
-        }
+        let is_looking = self.report_of(container, seat)?.object_check == ObjectCheck::UnderWay;
+        is_looking.then(|| format!("container {container} to look for its objects"))
     }
 
     fn phase(&self, container: ContainerId, seat: &ContainerAssignment) -> Option<Phase> {

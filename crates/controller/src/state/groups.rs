@@ -126,6 +126,10 @@ impl Group {
 }
 
 impl Groups {
+    pub fn has_members(&self, name: &GroupName) -> bool {
+        self.groups.get(name).is_some_and(|group| !group.members.is_empty())
+    }
+
     pub fn member(&self, membership: &Membership) -> Result<&Member> {
         let Membership { group, member, generation } = membership;
         let found = self.groups.get(group).and_then(|group| group.members.get(member));

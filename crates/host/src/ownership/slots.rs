@@ -387,6 +387,7 @@ impl Host {
             reach: successors_reach.chain(own_reach).collect(),
             failing_pulls: slots.own.values().flat_map(ContainerSlot::failing_pulls).collect(),
             lacks_registry: self.logs.lacks_registry(),
+            outages: crate::health_report::outages(self),
             acknowledgements: self.env.metrics().latencies(Timing::Acknowledgement),
         }
     }

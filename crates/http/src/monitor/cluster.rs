@@ -1,9 +1,11 @@
 //! The metrics of the cluster as a whole. Only the leader gives them, so nothing is counted twice.
 
 use anabranch_platform::{Metric, Reading};
+use anabranch_wire::calls::control::Cause;
 
 use crate::page::View;
 
+const PROBLEMS: Metric = Metric::new("problems", "How many problems of this cause the status tells of");
 const HOST_UP: Metric = Metric::new("host_up", "1 if the leader hears from the host");
 const LOG_SERVER_UP: Metric = Metric::new("log_server_up", "1 if the log server answers the leader");
 const HOST_SICK: Metric = Metric::new("host_sick", "1 while a verdict keeps load off the host");
@@ -19,6 +21,9 @@ const MEMBERS: Metric = Metric::new("group_members", "Members of the group");
 
 pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
     let mut readings = vec![OPEN.is(status.open_transactions), MERGE_DELAY.is(status.merge_delay.as_secs())];
+    readings.extend(Cause::all().map(|(cause, name)| {
+        PROBLEMS.is(status.problems.iter().filter(|it| it.cause == cause).count() as u64).of("cause", name)
+    }));
     for host in &status.hosts {
         let both = [HOST_UP.is(host.up), HOST_SICK.is(host.verdict.is_some())];
         readings.extend(both.map(|reading| reading.of("host", &host.name)));

@@ -21,6 +21,8 @@ const REGISTRY_REQUESTS: Metric = Metric::new(
     "registry_requests_total",
     "Requests sent to the registry, with retries, keep-alives and new watches",
 );
+const REGISTRY_USABLE: Metric =
+    Metric::new("registry_usable", "1 if the registry takes this controller's reads and writes");
 const OCCURRENCES: Metric =
     Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
 
@@ -64,6 +66,21 @@ struct Monitor {
     lookout: Option<Arc<Lookout>>,
 }
 
+impl Monitor {
+    /// Without a registry that takes writes, a controller can neither take over nor move a container.
+    async fn examine(&self) -> HealthReport {
+        let mut report = self.env.metrics().examine();
+        if let Some(lookout) = &self.lookout {
+            for problem in lookout.registry.check_health().await.problems() {
+                let list =
+                    if problem.cause.is_failure() { &mut report.obstacles } else { &mut report.warnings };
+                list.push(problem.to_string());
+            }
+        }
+        report
+    }
+}
+
 /// A controller gives its `lookout`, and then tells of the whole cluster while it leads.
 pub fn routes(env: &Env, lookout: Option<Arc<Lookout>>) -> Router {
     // These limits are apart from the API's, so that metrics are served even when that is full.
@@ -87,14 +104,17 @@ fn checks() -> Router<Monitor> {
 }
 
 async fn readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
-    match monitor.env.metrics().examine().obstacles.as_slice() {
-        [] => (StatusCode::OK, "ready\n".into()),
-        obstacles => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", obstacles.join("; "))),
+    let HealthReport { obstacles, warnings, .. } = monitor.examine().await;
+    match (obstacles.is_empty(), [obstacles, warnings].concat().join("; ")) {
+        (true, said) if said.is_empty() => (StatusCode::OK, "ready\n".into()),
+        (true, said) => (StatusCode::OK, format!("ready, but: {said}\n")),
+        (false, said) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {said}\n")),
     }
 }
 
-async fn metrics(State(Monitor { env, lookout }): State<Monitor>) -> impl IntoResponse {
-    let (health_report, mut counts) = (env.metrics().examine(), env.metrics().counts());
+async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
+    let (health_report, Monitor { env, lookout }) = (monitor.examine().await, monitor);
+    let mut counts = env.metrics().counts();
     let leads = health_report.readings.iter().any(|it| it.metric == Metric::LEADING && it.value == 1);
     let mut exposition = Exposition::default();
     exposition.extend([
@@ -107,6 +127,7 @@ async fn metrics(State(Monitor { env, lookout }): State<Monitor>) -> impl IntoRe
     for (timing, metric) in TIMINGS {
         exposition.add_histogram(metric, &env.metrics().latencies(timing));
     }
+    exposition.extend(lookout.iter().map(|it| REGISTRY_USABLE.is(it.registry.health().fault.is_none())));
     if let Some(lookout) = lookout.filter(|_| leads)
         && let Ok(view) = lookout.view().await
     {

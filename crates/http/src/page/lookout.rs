@@ -33,7 +33,7 @@ pub struct Contents {
 
 pub struct Lookout {
     pub(super) env: Env,
-    registry: Registry,
+    pub(crate) registry: Registry,
     peers: OnceCell<Peers>,
     latest: Mutex<Option<(Instant, Result<Arc<View>>)>>,
     /// A description may be very large, and the leader charges no client for what a node asks.
@@ -82,15 +82,15 @@ impl Lookout {
                 PeerSettings { cluster: Some(self.registry.cluster().await?), rpc_timeout: PATIENCE };
             Ok::<_, Error>(Peers::new(&self.env, settings))
         };
-        let ask = async move {
-            let log =
-                self.registry.get::<LogRecord>(&LogId::Controller).await?.filter(|it| it.value.has_owner());
-            let leader = log.ok_or_else(|| Error::Unavailable("no controller leads yet".into()))?.value.owner;
-            let peer = self.peers.get_or_try_init(connect).await?.get(&leader.address);
-            let reply = peer.expect_boot(leader.boot).call(&request);
-            reply.await
-        };
-        let silence = || Err(Error::Unavailable("the leader, or the registry, does not answer".into()));
-        self.env.timeout(PATIENCE, ask).await.unwrap_or_else(silence)
+        let log =
+            self.registry.read_within(PATIENCE, self.registry.get::<LogRecord>(&LogId::Controller)).await?;
+        let log = log.filter(|it| it.value.has_owner());
+        let leader = log.ok_or_else(|| Error::Unavailable("no controller leads yet".into()))?.value.owner;
+        let peers = self.registry.read_within(PATIENCE, self.peers.get_or_try_init(connect)).await?;
+        let reply = peers.get(&leader.address).expect_boot(leader.boot).call(&request);
+        self.env
+            .timeout(PATIENCE, reply)
+            .await
+            .unwrap_or_else(|| Err(Error::Unavailable("the leader does not answer".into())))
     }
 }

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use anabranch_model::Latencies;
-use anabranch_wire::calls::control::{GroupDescription, HostStatus, LogServerStatus, TxnStatus, TxnSummary};
+use anabranch_wire::calls::control::{
+    GroupDescription, HostStatus, LogServerStatus, Problem, TxnStatus, TxnSummary,
+};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use serde_json::{Value, json};
 
@@ -17,13 +19,14 @@ pub fn overview(View { taken, status, contents }: &View) -> Value {
     let mut overview = json!({
         "taken_us": taken,
         "leader": status.leader,
+        "problems": Problem::summarize(&status.problems).iter().map(problem).collect::<Value>(),
         "bounds_us": Latencies::BOUNDS_US,
         "commits": status.commits.counts,
         "merges": status.merges.counts,
         "merge_delay_us": status.merge_delay.as_micros() as u64,
         "open_transactions": status.open_transactions,
-        "hosts": status.hosts.iter().map(host).collect::<Value>(),
-        "log_servers": status.log_servers.iter().map(log_server).collect::<Value>(),
+        "hosts": status.hosts.iter().map(|it| with_problem(host(it), &status.problems)).collect::<Value>(),
+        "log_servers": status.log_servers.iter().map(|it| with_problem(log_server(it), &status.problems)).collect::<Value>(),
     });
     match contents {
         Ok(contents) => {
@@ -35,6 +38,17 @@ pub fn overview(View { taken, status, contents }: &View) -> Value {
         Err(error) => overview["trouble"] = error.to_string().into(),
     }
     overview
+}
+
+fn problem(problem: &Problem) -> Value {
+    let tone = if problem.cause.is_failure() { "bad" } else { "warn" };
+    json!({ "tone": tone, "text": problem.to_string(), "state": problem.detail })
+}
+
+/// Adds a node's worst problem, if it has one.
+fn with_problem(mut node: Value, problems: &[Problem]) -> Value {
+    node["problem"] = problems.iter().find(|it| node["name"] == it.subject).map(problem).into();
+    node
 }
 
 fn first_by<T, K: Ord>(rows: &[T], key: impl Fn(&T) -> K) -> impl Iterator<Item = &T> {

@@ -134,6 +134,8 @@ pub struct HostReport {
     /// For its takeovers that wait for proof of where the log ends, and where it has been the successor for a while.
     pub reach: BTreeMap<ContainerId, Reach>,
     pub lacks_registry: bool,
+    /// What it finds wrong with long-term storage and the registry.
+    pub outages: Vec<super::control::Problem>,
     /// Each is one of its containers, with another that holds pieces for it and has not answered the last pull.
     pub failing_pulls: BTreeSet<(ContainerId, ContainerId)>,
     /// Of all the writes that it has answered since it started.

@@ -93,7 +93,7 @@ pub struct CountWrites {
 }
 
 /// The registry as one process finds it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RegistryHealth {
     /// Why it cannot be read, or cannot be written.
     pub fault: Option<RegistryFault>,
@@ -101,14 +101,14 @@ pub struct RegistryHealth {
     pub members: Vec<(Address, RegistryFault)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RegistryFault {
     pub kind: RegistryFaultKind,
     /// In the words of the registry, or of the operating system.
     pub detail: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RegistryFaultKind {
     /// There is no connection, or no answer.
     Unreachable,

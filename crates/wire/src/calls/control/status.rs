@@ -5,10 +5,10 @@ use std::time::Duration;
 use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
+use super::Problem;
 use crate::calls::health::Verdict;
 use crate::calls::log_server::LogSpace;
 use crate::calls::orders::ContainerReport;
-use crate::calls::registry::RegistryHealth;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
@@ -16,12 +16,12 @@ pub struct GetStatus;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub leader: NodeName,
+    /// All that is wrong, with the likeliest causes first.
+    pub problems: Vec<Problem>,
     /// Why it took over, if that was because hosts found the last leader sick.
     pub verdict_on_predecessor: Option<Verdict>,
     /// The registry answers its reads, or there would be no status, but not its writes.
     pub leader_lacks_registry: bool,
-    /// As the leader finds it, having just tried a write.
-    pub registry: RegistryHealth,
     /// Why the cluster can only be read, if that is so.
     pub read_only: Option<String>,
     pub hosts: Vec<HostStatus>,
@@ -45,6 +45,8 @@ pub struct HostStatus {
     pub draining: bool,
     /// Why it is given no load, if it is sick.
     pub verdict: Option<Verdict>,
+    /// What it finds wrong with long-term storage and the registry.
+    pub outages: Vec<Problem>,
     pub containers: Vec<ContainerReport>,
     pub acknowledgements: Latencies,
 }
