@@ -41,6 +41,7 @@ pub enum Cause {
     MergesOverdue,
     NodeSick,
     RegistryMember,
+    CannotRead,
     CannotDelete,
     ObjectsHeld,
     LogFilling,
@@ -175,8 +176,11 @@ impl ContainerReport {
             self.collection_error.as_ref().map(|why| (Cause::CannotDelete, format!("cannot delete: {why}")));
         let held = (self.held_bytes > 0)
             .then(|| (Cause::ObjectsHeld, "keeps unneeded objects until the storage is claimed".into()));
+        let reading = self.read_error.as_ref().map(|why| (Cause::CannotRead, format!("cannot read: {why}")));
         let throttled = self.throttled.then(|| (Cause::Throttled, "throttled".into()));
-        let found = [unserved, objects, unreadable, tiering, deleting, held, throttled].into_iter().flatten();
+        let found = [unserved, objects, unreadable, tiering, reading, deleting, held, throttled]
+            .into_iter()
+            .flatten();
         found.map(|(cause, what)| cause.of(&host, format!("container {}: {what}", self.container))).collect()
     }
 }
