@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings, Node, Replicated, SpaceClass};
+use anabranch_ledger::{IfMissing, Init, Log, LogClient, LogSettings, Node, Replicated, SpaceClass};
+use anabranch_log_server::Settings;
 use anabranch_model::{
     ContainerId, KeyRange, LogId, Lsn, OwnerEpoch, Participant, Segment, SegmentId, ShadowId, ShadowPart,
     StreamId, TxnId,
 };
-use anabranch_sim::{Cluster, Shape};
+use anabranch_registry::Location;
+use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_wire::calls::orders::Order;
 use anabranch_wire::voucher::VoucherKey;
 use anabranch_world::World;
@@ -21,39 +23,46 @@ const BUDGET_BYTES: u64 = 256 << 10;
 const STREAM: StreamId = StreamId(1);
 const SEGMENT: Segment = Segment { id: SegmentId(1), container: ContainerId(0), range: KeyRange::ALL };
 
-async fn start(world: &World) -> (Arc<Cluster>, Core) {
-    let shape = Shape {
-        copies: 3,
-        log_servers: 3,
-        file_bytes: 8 << 10,
-        budget_bytes: BUDGET_BYTES,
-        believe_after: None,
-    };
-    let cluster = Cluster::start(world, shape).await;
-    let (id, address) = (cluster.id, world.node("owner").address(1));
+/// Starts a registry and three log servers, and makes a cluster of them.
+async fn log_client(world: &World) -> LogClient {
+    let (env, address) = (world.env(), world.node("registry").address(1));
+    let location = Location::Embedded(address.clone());
+    world.node("registry").start(|env| async move {
+        _ = embedded::serve(&env, MemoryStore::default().open(&env), env.listen(&address).await.unwrap())
+            .await;
+    });
+    for name in ["log-0", "log-1", "log-2"] {
+        let (node, location) = (world.node(name), location.clone());
+        let settings =
+            Settings::new(name.parse().unwrap(), name.parse().unwrap(), node.address(1), BUDGET_BYTES);
+        let (disk, settings) = (Arc::new(node.disk()), Settings { file_bytes: Some(8 << 10), ..settings });
+        node.start(|env| async move {
+            let listener = env.listen(&settings.address).await.unwrap();
+            anabranch_log_server::run(&env, disk, location.connect(&env), listener, settings).await;
+        });
+    }
+    let registry = location.connect(&env);
+    Init { shares_storage: true, ..Init::new(&env) }.run(&env, &registry, drop).await.unwrap();
+    let address = world.node(World::SCENARIO_NODE).address(1);
     let node = Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address };
     let settings = LogSettings { entry_bytes: 4 << 10, ..LogSettings::default() };
-    let (sender, mut clients) = tokio::sync::mpsc::channel(1);
-    cluster.add("owner", move |env, registry| {
-        assert!(sender.try_send(LogClient::new(&env, &registry, id, node.clone(), settings.clone())).is_ok());
-        std::future::pending()
-    });
-    let (client, env) = (clients.recv().await.unwrap(), world.env());
+    LogClient::new(&env, &registry, registry.cluster().await.unwrap(), node, settings)
+}
+
+async fn start(world: &World) -> Core {
+    let (client, env) = (log_client(world).await, world.env());
     let log =
         Log::take_over(&client, LogId::Container(SEGMENT.container), OwnerEpoch(1), IfMissing::Create, &drop)
             .await
             .unwrap();
     let machine = Replicated::recover(log, &drop).await.unwrap();
-    (
-        cluster,
-        Core::new(
-            SEGMENT.container,
-            machine,
-            &env,
-            &Arc::default(),
-            watch::channel(VoucherKey::draw(&env)).1,
-            None,
-        ),
+    Core::new(
+        SEGMENT.container,
+        machine,
+        &env,
+        &Arc::default(),
+        watch::channel(VoucherKey::draw(&env)).1,
+        None,
     )
 }
 
@@ -68,7 +77,7 @@ async fn write_through(core: &mut Core, lsn: Lsn) {
 #[test]
 fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
     World::run(0, async |world| {
-        let (_cluster, mut core) = start(&world).await;
+        let mut core = start(&world).await;
         core.propose(
             Record::Order(Order::Create { name: None, stream: STREAM, segment: SEGMENT, is_open: true }),
             SpaceClass::Control,
