@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -91,6 +91,13 @@ bench-commit:
 bench-log:
 	@scripts/require fio
 	cargo bench --locked -p anabranch-cli --bench log
+
+# A small copy of the peak on machines that each carry 4,000 packets a second: as it is, and with the leader's machine and
+# another choked for 4 s. It fails if latency is not normal 5 s later. It needs root. SQUEEZE may give flags.
+squeeze: build
+	@scripts/require etcd ip tc nft
+	failed=0; for choke in '' '--choke leader' '--choke 5'; do \
+		scripts/squeeze target/release $$choke $(SQUEEZE) || failed=1; done; exit $$failed
 
 # How soon five partial failures of the network heal. It fails over 3 s, or 10 s for storage. It needs root.
 bench-partial:
