@@ -62,7 +62,7 @@ pub const RELAY_OVERDRAFT: u64 = 4;
 /// this host that is cut off, and the client leaves it only after errors.
 pub const LEADER_AWAITED_FOR: Duration = Duration::from_millis(500);
 /// The shortest and longest pause between probes of the leader while calls wait. A failover takes up to the longest more.
-pub const LEADER_PROBE_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(80));
+pub const LEADER_PROBE_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(50));
 /// A container that has refused no datagram for this long, and for as long as it had been refusing them, has recovered.
 pub const REFUSALS_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// A client can name any container, so the refusals of only so many are timed.

@@ -125,9 +125,11 @@ impl Hosts {
         let due = bypass_at.map_or(due, |at| at.min(due));
         let paid = async {
             self.env.sleep_until(due.max(now.max(offline_until) + SHORTEST_RETRY_PAUSE)).await;
-            self.budget
-                .spend(purpose, if age < FRESH_TROUBLE { Priority::Fresh } else { Priority::Normal })
-                .await;
+            // A try that a gateway has held for the whole pause is a long poll, and renewing that is an expected wait.
+            if now - last.at < longest {
+                let priority = if age < FRESH_TROUBLE { Priority::Fresh } else { Priority::Normal };
+                self.budget.spend(purpose, priority).await;
+            }
         };
         let has_moved =
             |state: &State| state.routing.has_new_way(container, last.routes_version).then_some(());
