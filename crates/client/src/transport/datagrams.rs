@@ -112,34 +112,36 @@ impl Hosts {
         let (owner, not_held) = (&write.host, expected.watch_not_held());
         let answer = async {
             tokio::select! {
-                biased;
-                answer = expected.answer() => answer,
-                _ = not_held => {
-                    // A host no longer holds a write that it has answered, and its word of that can overtake the answer. So
-                    // the answer gets half a round trip more. The enquiry's own says nothing if either side was paused in it.
-                    let (now, asked_at) = (env.now(), *asked_at.lock());
-                    let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
-                    let answer = env.timeout(window, expected.answer()).await.flatten();
-                    // A loss on a congested path is no reason to use a connection, which would take more packets.
-                    if answer.is_none() && now < asked_at + LATE_AFTER {
-                        self.budget.refund(Purpose::Enquiry);
-                        self.state.lock().health.on_datagram_lost(owner, sent, now);
-                    }
-                    answer
-                }
-                () = self.until_silent(owner, sent) => {
-                    let (State { health, watches, .. }, now) = (&mut *self.state.lock(), env.now());
-                    watches.discount(owner, now);
-                    health.on_timeout(owner, health.timeout(now), now);
-                    match self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
-                        true => health.stop_datagrams(owner, now),
-                        false => health.on_datagram_lost(owner, sent, now),
-                    }
-                    self.post.abandon(|host, _| host == owner);
-                    None
-                }
-                never = self.keep_enquiring(&write, sent, &asked_at) => match never {},
-            }
+                            biased;
+                            answer = expected.answer() => answer,
+                            _ = not_held => {
+                                // A host no longer holds a write that it has answered, and its word of that can overtake the answer. So
+                                // the answer gets half a round trip more. The enquiry's own says nothing if either side was paused in it.
+                                let (now, asked_at) = (env.now(), *asked_at.lock());
+                                let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
+                                let answer = env.timeout(window, expected.answer()).await.flatten();
+                                self.state.lock().health.set_congested(owner, now >= asked_at + LATE_AFTER, now);
+            // A loss on a congested path is no reason to use a connection, which would take more packets.
+                                if answer.is_none() && now < asked_at + LATE_AFTER {
+                                    self.budget.refund(Purpose::Enquiry);
+                                    self.state.lock().health.on_datagram_lost(owner, sent, now);
+                                }
+                                answer
+                            }
+                            () = self.until_silent(owner, sent) => {
+                                let (State { health, watches, .. }, now) = (&mut *self.state.lock(), env.now());
+                                watches.discount(owner, now);
+            health.set_congested(owner, true, now);
+                                health.on_timeout(owner, health.timeout(now), now);
+                                match self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
+                                    true => health.stop_datagrams(owner, now),
+                                    false => health.on_datagram_lost(owner, sent, now),
+                                }
+                                self.post.abandon(|host, _| host == owner);
+                                None
+                            }
+                            never = self.keep_enquiring(&write, sent, &asked_at) => match never {},
+                        }
         };
         let has_moved = |state: &State| (state.routing.owner(container) != Some(owner)).then_some(());
         let interest = Interest { suspect: owner, since: sent, connect: Connect::Never };
@@ -182,6 +184,7 @@ impl Hosts {
             false => state.health.on_datagram_answered(owner),
         }
         state.health.record_round_trip(round_trip, now);
+        state.health.set_congested(owner, round_trip >= LATE_AFTER, now);
         if has_failed {
             state.clock = StoreClock::new(written.stamp, sent);
             state.refusing_for.insert(container, Duration::from_millis(refusing_for_ms.into()));

@@ -2,6 +2,7 @@
 //!
 //! A lost packet should be found out within a tenth of a second. But a slow host makes every write late, and asking after
 //! them all would make it slower still. So each write is asked after once early, and then seldom, from the budget.
+//! A host that was slow the last time is not asked early at all.
 
 use std::convert::Infallible;
 use std::time::Instant;
@@ -70,6 +71,7 @@ impl Hosts {
                 let health = &self.state.lock().health;
                 let pause = match is_held {
                     true => (last - sent).min(health.longest_pause()).max(PROBE_INTERVAL),
+                    false if health.is_congested(&write.host, now) => health.timeout(now) * 3 / 2,
                     false => (3 * (last - sent)).min(health.timeout(now) / 2),
                 };
                 (last + pause.mul_f64(share).max(health.loss_timeout(now)), health.timeout(now))
