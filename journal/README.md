@@ -84,6 +84,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [relay-timing](relay-timing.md): a relay that needs no agreeing clocks, and a window that follows the distance to the log.
 - [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
 - [following-moves](following-moves.md): how clients hear of a move within a round trip, and one health tracker in place of six kinds of suspicion.
+- [client-budget](client-budget.md): one budget for all that a client sends beyond first tries, and what the squeeze still shows.
 - [eighty-machines](eighty-machines.md): why Fenwick's evening first missed its limits at full size, and each step from there.
 - [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.

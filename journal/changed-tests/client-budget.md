@@ -1,0 +1,12 @@
+# Older tests that the client's budget changed
+
+No fault test's limit, timing, workload or seed was changed.
+
+| test | change | reason |
+| --- | --- | --- |
+| `a_probe_waits_for_the_last_and_those_that_are_refused_become_rare`, in `client/src/append/send_windows.rs` | Replaced by `a_probe_waits_for_the_answer_to_the_last_and_then_for_the_end_of_its_pause` | It pinned 13 probes in the first second, by a timer that the send windows no longer have. The new test requires one probe at a time, none during a pause, and none for another container's move. The rate is bounded by the tests in `transport/budget.rs` and `tests/congestion/outages.rs` |
+| `the_backlog_does_not_wait_for_a_probe_that_is_stuck_once_the_routes_have_changed` | It says which container has moved | Only a container's own move reopens its window |
+| Tests that build a watch or an answer, in `fuzz`, `cli/tests/security`, `sim/tests/pipeline/encrypted_datagrams.rs` and `wire/src/encryption` | `wait: true` became `wait_ms: 2000`, and answers have `refusing_for_ms: 0` | The messages changed. A watch used to last 2 s |
+| `cli/tests/security/cases.rs` | It has a case for `CheckLeader` | The call is new |
+
+Eight mutants of the transport and the forwarder were refitted to the new text. `datagram-outlives-its-route` and `routes-watched-only-by-datagram` now make two edits each.
