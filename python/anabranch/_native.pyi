@@ -15,7 +15,9 @@ __all__ = [
     "Worker",
     "Writer",
     "connect",
+    "divide_position",
     "forked",
+    "join_positions",
     "log_descriptor",
     "workers_left",
 ]
