@@ -63,13 +63,13 @@ def test_a_restarted_host_reads_back_what_it_tiered_to_s3(
             monkeypatch.setenv(f"AWS_{name}", value)
         monkeypatch.chdir(tmp_path)
         monkeypatch.setenv("ANABRANCH_REGISTRY", running.enter_context(node("registry --data-dir registry")))
-        subprocess.run([BINARY, "init"], check=True)
         for name in "abc":
             running.enter_context(node(f"log-server --name {name} --data-dir {name} --budget 512MB"))
         running.enter_context(node("controller --name a"))
         host = "host --name a --long-term s3://history/cluster --tier-after 200ms"
 
         with node(host) as address:
+            subprocess.run([BINARY, "init"], check=True)
             client = anabranch.connect(address)
             client.create_stream("events", segments=4)
             with client.writer("events") as writer:
