@@ -114,16 +114,13 @@ impl Health {
         overdue
     }
 
-    /// What an overloaded node's links have complained of is forgotten, or it would be held against the node afterwards.
+    /// The complaints that an overload explains are forgotten, or they would be held against some node afterwards.
     pub fn record_overload(&mut self, overload: Overload) {
-        for (observer, Observer { links, .. }) in
-            self.observers.iter_mut().filter(|_| !overload.nodes.is_empty())
-        {
-            let is_overloaded = |node| overload.nodes.contains(node);
-            for link in links {
-                if is_overloaded(observer) || overload.nodes.contains(&link.report.subject) {
-                    link.complaints.clear();
-                }
+        for (observer, Observer { links, .. }) in &mut self.observers {
+            for link in links.iter_mut().filter(|it| !it.complaints.is_empty()) {
+                let is_explained =
+                    [observer, &link.report.subject].iter().any(|it| overload.nodes.contains(it));
+                link.complaints.retain(|&(_, delay)| !is_explained && delay > overload.grace);
             }
         }
         self.overload = overload;

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anabranch_wire::calls::health::{Component, Pressure};
+use anabranch_wire::calls::health::{Component, Pressure, TOLERATED_DELAY};
 
 use crate::tuning::{
     COMMON_PRESSURE_FACTOR, LONGEST_BELIEF, LONGEST_OUTAGE_BY_OVERLOAD, LONGEST_SHORTAGE_GRACE,
@@ -53,7 +53,7 @@ impl Said {
         self.overloaded.take_if(|it| {
             now - it.end > ((it.end - it.start) / 2).clamp(SHORTEST_BELIEF, LONGEST_OUTAGE_BY_OVERLOAD)
         });
-        if is_overloaded || delay <= longest_common_delay(grace) {
+        if is_overloaded || delay < longest_common_delay(grace) {
             self.overloaded.get_or_insert(now..now).end = now;
         }
         self.overloaded.is_some()
@@ -76,7 +76,8 @@ impl Pressures {
         let of_hosts = self.0.iter().filter(|(node, _)| matches!(node, Component::Host(_)));
         let mut delays = Vec::from_iter(of_hosts.filter_map(|(_, it)| Some(it.believed(now)?.delay)));
         delays.sort_unstable();
-        let common_delay = delays.into_iter().nth_back(hosts / 2).unwrap_or_default();
+        let common_delay =
+            delays.into_iter().nth_back(hosts / 2).filter(|it| *it > TOLERATED_DELAY).unwrap_or_default();
         let grace = allowance(common_delay).min(LONGEST_SHORTAGE_GRACE);
         Overload {
             nodes: self

@@ -47,9 +47,10 @@ pub struct Load {
     pub cpu_percent: u32,
 }
 
-/// What a node says of itself while it is busy, and all its observers find it late. See [`crate::pressure`].
+/// What a node says of itself while it is busy, and most of its observers find it late. See [`crate::pressure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
+    /// As its quickest observer finds it.
     pub delay: Duration,
     /// Neither it nor most of its peers have lately carried as much promptly. Or it leads, and most hosts are about as late.
     pub is_overloaded: bool,

@@ -44,6 +44,7 @@ struct Tick {
     /// Over the [`LOAD_SPAN`] that ends here.
     load: Load,
     delay: Duration,
+    is_late: bool,
 }
 
 impl Observer {
@@ -100,16 +101,19 @@ impl LoadMeter {
     }
 
     pub fn tick(&mut self, work: Work, now: Instant) {
-        // The quickest observer decides, since the others may be at fault themselves.
-        let delay = self.observers.values().map(|it| it.delay(now)).min().unwrap_or_default();
-        self.ticks.push_back(Tick { at: now, work, load: self.load(work, now), delay });
+        let mut delays = Vec::from_iter(self.observers.values().map(|it| it.delay(now)));
+        delays.sort_unstable();
+        // Most observers are enough for a verdict. But they may be at fault themselves, so the quickest gives the delay.
+        let is_late = delays.get(delays.len().saturating_sub(1) / 2) > Some(&TOLERATED_DELAY);
+        let delay = delays.first().copied().unwrap_or_default();
+        self.ticks.push_back(Tick { at: now, work, load: self.load(work, now), delay, is_late });
         while self.ticks.get(1).is_some_and(|it| it.at + PROOF_SPAN <= now) {
             self.ticks.pop_front();
         }
         let delay = self.ticks.iter().map(|it| it.delay).max().unwrap_or_default();
         let peak = self.ticks.iter().map(|it| it.load).fold(Load::default(), Load::max);
-        let is_late = delay > TOLERATED_DELAY;
-        let is_common = delay <= self.common_delay;
+        let is_late = self.ticks.iter().any(|it| it.is_late);
+        let is_common = delay < self.common_delay;
         let is_overloaded = is_common || peak.exceeds(self.proven().max(self.proven_by_most_peers()));
         self.pressure =
             (is_late && (is_common || peak.is_busy())).then_some(Pressure { delay, is_overloaded });

@@ -108,10 +108,16 @@ fn a_full_host_that_is_given_another_container_is_overloaded_until_it_has_carrie
 }
 
 #[test]
-fn a_node_is_under_no_pressure_if_it_has_little_to_do_or_if_any_observer_finds_it_prompt() {
+fn a_node_is_under_no_pressure_if_it_has_little_to_do_or_if_most_observers_find_it_prompt() {
     let idle = || Host::new(load(0, 0), load(0, 0));
     assert!(idle().run(10 * SECOND, load(200, 5), [None; 3]).iter().all(Option::is_none));
-    assert!(idle().run(10 * SECOND, FLOOD, [None, Some(500), Some(0)]).iter().all(Option::is_none));
+    assert!(idle().run(10 * SECOND, FLOOD, [None, Some(0), Some(0)]).iter().all(Option::is_none));
+}
+
+#[test]
+fn a_node_is_overloaded_as_soon_as_enough_observers_for_a_verdict_find_it_late() {
+    let pressures = Host::new(load(1500, 7), load(0, 0)).run(60 * SECOND, FLOOD, [None, Some(12), Some(0)]);
+    assert!(is_always(true, &pressures));
 }
 
 #[test]

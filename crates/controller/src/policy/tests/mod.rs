@@ -3,4 +3,5 @@ mod container_placer;
 mod fair_queue;
 mod health;
 mod meter;
+mod overload;
 mod segment_placer;
