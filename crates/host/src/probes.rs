@@ -102,9 +102,7 @@ impl Probes {
             let is_peer = matches!(subject, Component::Host(_));
             let mut probe = TimedProbe { observer, lateness: Duration::ZERO };
             loop {
-                if let Some(sample) =
-                    if is_peer { links.sample_probe(&subject) } else { links.sample(&subject) }
-                {
+                if let Some(sample) = links.sample_probe(&subject) {
                     let sent = env.now();
                     match peer.call_with(&probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
                         Ok((reply, _)) => {

@@ -32,6 +32,8 @@ struct Shared {
     links: Mutex<BTreeMap<Component, Link>>,
     overdue: Notify,
     faster_until: Mutex<Instant>,
+    /// All links are probed together, since waking the thread costs more than a probe does.
+    next_probe: Mutex<Instant>,
 }
 
 struct Link {
@@ -73,12 +75,13 @@ pub struct Sample {
 
 impl Links {
     pub fn new(env: &Env) -> Self {
-        let faster_until = Mutex::new(env.now());
+        let [faster_until, next_probe] = [env.now(); 2].map(Mutex::new);
         Self(Arc::new(Shared {
             env: env.clone(),
             links: Mutex::default(),
             overdue: Notify::new(),
             faster_until,
+            next_probe,
         }))
     }
 
@@ -103,22 +106,29 @@ impl Links {
 
     /// Waits until a probe is due again. The pause varies, or probes could keep in step with a stutter and always miss it.
     pub async fn pause(&self) {
-        self.pause_for_one_part_in(1).await
+        let (now, mut due) = (self.0.env.now(), *self.0.next_probe.lock());
+        if due <= now {
+            due = now + SAMPLE_INTERVAL.mul_f64(1.0 + self.0.env.random_fraction() / 2.0);
+            *self.0.next_probe.lock() = due;
+        }
+        self.sleep_until(due, true).await
     }
 
     /// The same, but shorter after [`Links::probe_faster`].
     pub async fn pause_between_peers(&self) {
-        let is_faster = self.0.env.now() < *self.0.faster_until.lock();
-        self.pause_for_one_part_in(if is_faster { FASTER_BY } else { 1 }).await
+        let now = self.0.env.now();
+        if now >= *self.0.faster_until.lock() {
+            return self.pause().await;
+        }
+        let chance = self.0.env.random_fraction();
+        let due = now + SAMPLE_INTERVAL.mul_f64(1.0 + chance / 2.0) / FASTER_BY;
+        self.sleep_until(due, chance * f64::from(FASTER_BY) <= 1.0).await
     }
 
-    async fn pause_for_one_part_in(&self, parts: u32) {
-        let (env, chance) = (&self.0.env, self.0.env.random_fraction());
-        let due = env.now() + SAMPLE_INTERVAL.mul_f64(1.0 + chance / 2.0) / parts;
-        env.sleep_until(due).await;
+    async fn sleep_until(&self, due: Instant, is_at_usual_pace: bool) {
+        self.0.env.sleep_until(due).await;
         self.with_link(&Component::Timers, |link, now| {
-            let lateness = now.saturating_duration_since(due + TIMER_RESOLUTION);
-            link.record_answer(lateness, chance * f64::from(parts) <= 1.0);
+            link.record_answer(now.saturating_duration_since(due + TIMER_RESOLUTION), is_at_usual_pace);
         });
     }
 
