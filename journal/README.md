@@ -21,6 +21,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.
 - [one-model-of-health](one-model-of-health.md): why the page, the commands, the probes and the alerts share one list of problems.
+- [overloaded-is-not-dead](overloaded-is-not-dead.md): keeping failover from spreading an overload, and confirming each suspicion first.
 
 ## Streams and transactions
 

@@ -1,6 +1,6 @@
 # Bug 100: a node that one client keeps busy is found sick
 
-This bug is **open** in part: see [Limits](#limits).
+**Fixed,** by the third attempt, which is [at the end](#the-third-fix). The sections before it tell of the first two.
 
 It broke P18 of [the promises](../../docs/promises.md), and let a token that may only read have others' containers or the lead moved.
 
@@ -69,3 +69,8 @@ An independent review only read the first fix, and found no fault. No more is ex
 
 Another broke the second with the two tests that are expected to fail, which have the measured flood's figures. It ran no real processes, and tried no repair.
 A node could report its own usual load, which would help a new observer. The other case has the figures of a slow machine, so it needs a measure of the work that is asked of the node.
+
+## The third fix
+
+Each node now keeps the greatest load that it has carried promptly, in requests as well as CPU time, and says when it is late under far more ([overloaded-is-not-dead](../overloaded-is-not-dead.md)). The observers' own record was deleted.
+That covers a node that was busy before, a new observer, a flood with rests, and a node with several threads. The tests are in `cargo test -p anabranch-wire --lib pressure`, and none is expected to fail.

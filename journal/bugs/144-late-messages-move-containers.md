@@ -1,6 +1,6 @@
 # Bug 144: a few late messages get a sound host's containers moved
 
-**Fixed in part.** It loses nothing.
+**Fixed,** by [confirmation](#the-last-fix). It lost nothing. The sections before that tell of the first fix.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ But this one had answered a probe that was sent 53 ms after the first of those, 
 
 A link that was already waiting while the node answered a call that was sent over 40 ms later keeps the longer limit (`Evidence::is_silent`).
 
-## What is open
+## What that left open
 
 These are from 3,000 seeds of 10 s each, on that network.
 
@@ -71,3 +71,8 @@ By reasoning, a node that freezes just after one of its links has stalled is fou
 
 An independent review froze a host on that network in 200 whole clusters of three to six hosts, in half of them just after one of its links was cut. In 192 a container moved within 2.5 s, and the median was 1.1 s.
 In the other eight, that host had lost its containers to a wrong verdict in the five or six seconds before. So with real hosts, what is open of this bug is more frequent than the table says. That was not run without the fix, and the test is not kept.
+
+## The last fix
+
+A verdict of slowness needs a clear difference from the other links, and a node that its observers miss says by datagram that it is alive ([overloaded-is-not-dead](../overloaded-is-not-dead.md)).
+No container moves in the 1,000 seeds, where 12 did. Neither test is expected to fail any more, and their seeds and limits are unchanged.

@@ -1,6 +1,6 @@
 # Bug 147: one host of three that loses packets is found sick too late
 
-**Open.** It loses nothing.
+**Fixed.** It lost nothing.
 
 ## How it showed
 
@@ -13,12 +13,11 @@ In 29 of 200 seeds no host had been found sick by then. The median was 1.8 s, an
 This is from reading. A verdict of slowness needs more complaints than a hiccup or two would explain (`policy/evidence.rs`).
 Lost packets strike by chance, and a cluster of three has few links to strike, so that many complaints can take seconds to gather.
 
-## Why it is open
+## Fix
 
-No fix was built. A verdict on fewer complaints would move more sound hosts' containers, which is bug 144.
-More probes would give the same evidence sooner, at a cost in CPU time on every host. That is left to try.
+A verdict on fewer complaints would move more sound hosts' containers, which is bug 144. So after one late answer, the hosts of a small cluster probe ten times as often for 2 s ([overloaded-is-not-dead](../overloaded-is-not-dead.md)).
+They do so at most once in 10 s, so a host that begins to lose packets just after some other hiccup can still be found late.
 
 ## Test
 
-`one_host_of_three_that_loses_packets_is_always_found_sick_in_time`, in the controller's crate, is expected to fail.
-It has 200 seeds and stops at the first late one, so it is quick and does not depend on the simulator's draws.
+`one_host_of_three_that_loses_packets_is_always_found_sick_in_time`, in the controller's crate, passes at all 200 seeds.

@@ -86,8 +86,10 @@ impl Load {
 
 impl LoadMeter {
     pub fn record_probe(&mut self, &TimedProbe { observer, lateness }: &TimedProbe, now: Instant) {
-        // Only here, so that a node which no probe reaches goes on missing them.
-        self.observers.retain(|_, it| now < it.probed + PROOF_SPAN);
+        // Only here, so that a node which no probe reaches goes on missing them. Under pressure, an observer that is not
+        // heard from has probably not left.
+        let missed_for = if self.pressure.is_some() { PROOF_PERIOD } else { PROOF_SPAN };
+        self.observers.retain(|_, it| now < it.probed + missed_for);
         let before = self.observers.get(&observer).map_or(Duration::ZERO, |it| it.mean_lateness);
         let mean_lateness = (before * (PROBES_AVERAGED - 1) + lateness.min(PROOF_SPAN)) / PROBES_AVERAGED;
         if self.observers.len() < MOST_OBSERVERS || self.observers.contains_key(&observer) {
@@ -115,8 +117,9 @@ impl LoadMeter {
         let is_late = self.ticks.iter().any(|it| it.is_late);
         let is_common = delay < self.common_delay;
         let is_overloaded = is_common || peak.exceeds(self.proven().max(self.proven_by_most_peers()));
-        self.pressure =
-            (is_late && (is_common || peak.is_busy())).then_some(Pressure { delay, is_overloaded });
+        // Once requests have filled its queue, few may get through among the packets that are sent again.
+        let has_cause = is_common || peak.is_busy() || self.pressure.is_some();
+        self.pressure = (is_late && has_cause).then_some(Pressure { delay, is_overloaded });
         if !is_late && self.ticks[0].at + PROOF_SPAN <= now {
             self.prove(self.ticks[0].load);
         }

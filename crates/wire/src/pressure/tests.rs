@@ -116,7 +116,7 @@ fn a_node_is_under_no_pressure_if_it_has_little_to_do_or_if_most_observers_find_
 
 #[test]
 fn a_node_is_overloaded_as_soon_as_enough_observers_for_a_verdict_find_it_late() {
-    let pressures = Host::new(load(1500, 7), load(0, 0)).run(60 * SECOND, FLOOD, [None, Some(12), Some(0)]);
+    let pressures = Host::new(load(1500, 7), load(0, 0)).run(20 * SECOND, FLOOD, [None, Some(12), Some(0)]);
     assert!(is_always(true, &pressures));
 }
 

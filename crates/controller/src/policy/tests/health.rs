@@ -5,6 +5,7 @@ use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
 use anabranch_world::World;
 
 use crate::Settings;
+use crate::policy::overload::Overload;
 use crate::policy::{Health, Quarantine};
 
 const HOSTS: usize = 8;
@@ -27,13 +28,18 @@ fn some_instant() -> Instant {
 struct Ring {
     health: Health,
     now: Instant,
+    overload: Overload,
     links: BTreeMap<(usize, Component), LinkReport>,
 }
 
 impl Ring {
     fn new() -> Self {
-        let mut ring =
-            Self { health: Health::new(&Settings::default()), now: some_instant(), links: BTreeMap::new() };
+        let mut ring = Self {
+            health: Health::new(&Settings::default()),
+            now: some_instant(),
+            overload: Overload::default(),
+            links: BTreeMap::new(),
+        };
         assert_eq!(ring.run(SECOND, |_, _| Some(0)), []);
         ring
     }
@@ -54,6 +60,7 @@ impl Ring {
                     Vec::from_iter(subjects.map(|it| self.step(observer, delay_ms(observer, &it), it)));
                 self.health.record(host(observer), &reports, self.now);
             }
+            self.health.record_overload(self.overload.clone());
             let sick = BTreeSet::from_iter(verdicts.keys().cloned());
             let mut evidence = self.health.evidence(sick, Settings::default().silence_timeout(0), self.now);
             for node in evidence.accused() {
@@ -137,6 +144,18 @@ fn host_whose_own_probes_are_late_is_found_before_most_of_its_observers_complain
         |from, to: &Component| (from == 2 && matches!(to, Component::Host(_))) || (from, to) == (1, &host(2));
     let link = |from, to: &Component| Some(if is_late(from, to) { 40 } else { 0 });
     assert_eq!(nodes(Ring::new().run(2 * SECOND, link)), [host(2)]);
+}
+
+#[test]
+fn an_overloaded_host_is_not_blamed_and_accuses_no_one_then_or_afterwards() {
+    for delay_ms in [Some(40), None] {
+        let mut ring = Ring::new();
+        ring.overload.nodes = [host(2), host(3)].into();
+        let is_late = |from, to: &Component| [2, 3].iter().any(|&it| from == it || *to == host(it));
+        assert_eq!(ring.run(10 * SECOND, |from, to| if is_late(from, to) { delay_ms } else { Some(0) }), []);
+        ring.overload = Overload::default();
+        assert_eq!(ring.run(10 * SECOND, |_, _| Some(0)), []);
+    }
 }
 
 #[test]
