@@ -90,6 +90,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 - [halting](halting.md): stopping one container for a broken invariant, and keeping clusters apart in shared storage.
 - [formats](formats.md): making a test fail when a format changes without its version.
+- [migration](migration.md): opening what release 0.1.0 stored, through its frozen schemas.
+- [versioned-formats](versioned-formats.md): a design for rolling upgrades, with rollback.
 
 ## Checking it
 

@@ -25,3 +25,6 @@ Layouts that are written by hand are covered only as far as their samples go.
 **Refusing stored data.** Each log entry had its version, but a host met it only in the replay, after it had fenced the log and opened a
 ledger. The registry now notes the versions of all stored formats beside the cluster's id, which every node asks for first.
 The protocol's version is not among them, since a build with a new protocol can still read a stopped cluster's data.
+
+**Later,** the hashes beside the versions gave way to schemas in files, since each change of a hash rebuilt every crate and conflicted with every other branch.
+A renaming no longer costs a version of its own. See [migration](migration.md).

@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 type Events = BTreeMap<String, Vec<String>>;
 
 /// The fixture's `expected.json`.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Expected {
     #[serde(skip)]
     folder: PathBuf,
@@ -131,6 +132,14 @@ impl Expected {
             }
             assert_eq!(all, self.events[name]);
         }
+    }
+
+    pub async fn delete_stream(&mut self, admin: &Client, name: &str) -> StreamId {
+        let stream = admin.stream(name).await.unwrap();
+        stream.delete().await.unwrap();
+        self.events.remove(name);
+        self.descriptions.retain(|it| it["summary"]["name"] != name);
+        stream.id()
     }
 
     fn record(&mut self, stream: &str, key: &str, payload: impl ToString) {

@@ -15,15 +15,15 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
-/// What the release was given too.
-pub const BUDGET: &str = "32MB";
+/// At least what the release was given.
+pub const BUDGET: &str = "64MB";
 /// The nodes that must wait for the upgrade.
 pub const NODES: [(Role, usize); 3] = [(Role::LogServer, 3), (Role::Controller, 1), (Role::Host, 2)];
 
-pub fn unpack() -> TempDir {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../formats/fixtures/0.1.0/cluster.tar.xz");
+pub fn unpack(name: &str) -> TempDir {
+    let archive = format!("{}/../../formats/fixtures/0.1.0/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let folder = TempDir::new().unwrap();
-    assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&folder).status().unwrap().success());
+    assert!(Command::new("tar").args(["-xJf", &archive]).current_dir(&folder).status().unwrap().success());
     folder
 }
 
@@ -39,9 +39,13 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    /// With only the embedded registry and the file store running.
     pub fn new() -> Self {
-        let folder = unpack();
+        Self::of("cluster")
+    }
+
+    /// With only the embedded registry and the file store running.
+    pub fn of(fixture: &str) -> Self {
+        let folder = unpack(fixture);
         let certs = Authority::open(&folder.path().join("certs")).unwrap().issue(&["localhost"]).unwrap();
         let mut flags = Role::ALL.map(|role| (role, vec![format!("--certs={}", certs.display())]));
         flags[Role::LogServer as usize].1.push(format!("--budget={BUDGET}"));

@@ -5,4 +5,5 @@ mod crashes;
 mod deployed;
 mod fixture;
 mod refusals;
+mod storage;
 mod up;

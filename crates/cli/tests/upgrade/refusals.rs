@@ -31,6 +31,7 @@ fn before_the_upgrade_nodes_and_commands_say_what_to_do_and_change_nothing() {
         assert!(!wait_for("the node to stop", || node.process.ended()).unwrap().success());
         node.last_words()
     }));
+    said.push(deployment.run(&["init"]).unwrap_err());
     said.push(deployment.run(&["node", "claim-storage"]).unwrap_err());
     said.push(deployment.run(&["node", "declare-lost", "log-server-2"]).unwrap_err());
     assert!(said.iter().all(|it| it.contains("run `anabranch upgrade`")), "{said:#?}");

@@ -10,7 +10,7 @@ use crate::fixture::{BINARY, BUDGET, unpack};
 
 #[test]
 fn up_upgrades_its_own_folder_once_and_says_so() {
-    let (folder, port) = (unpack(), Port::reserve().unwrap());
+    let (folder, port) = (unpack("cluster"), Port::reserve().unwrap());
     let (runtime, hosts) = (tokio::runtime::Runtime::new().unwrap(), [port.address()]);
     fs::write(folder.path().join("small.toml"), format!("[log-server]\nbudget = '{BUDGET}'")).unwrap();
     let up = || {
