@@ -86,6 +86,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
 - [following-moves](following-moves.md): how clients hear of a move within a round trip, and one health tracker in place of six kinds of suspicion.
 - [eighty-machines](eighty-machines.md): why Fenwick's evening first missed its limits at full size, and each step from there.
+- [eighty-secure-hosts](eighty-secure-hosts.md): the same size with TLS, after the collapse.
 - [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 - [halting](halting.md): stopping one container for a broken invariant, and keeping clusters apart in shared storage.
