@@ -20,6 +20,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [continuity](continuity.md): how a cluster knows that it has kept running, without storing that or polling the registry.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.
+- [one-model-of-health](one-model-of-health.md): why the page, the commands, the probes and the alerts share one list of problems.
+- [overloaded-is-not-dead](overloaded-is-not-dead.md): keeping failover from spreading an overload, and confirming each suspicion first.
 
 ## Streams and transactions
 
@@ -84,10 +86,13 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
 - [following-moves](following-moves.md): how clients hear of a move within a round trip, and one health tracker in place of six kinds of suspicion.
 - [eighty-machines](eighty-machines.md): why Fenwick's evening first missed its limits at full size, and each step from there.
+- [eighty-secure-hosts](eighty-secure-hosts.md): the same size with TLS, after the collapse.
 - [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 - [halting](halting.md): stopping one container for a broken invariant, and keeping clusters apart in shared storage.
 - [formats](formats.md): making a test fail when a format changes without its version.
+- [migration](migration.md): opening what release 0.1.0 stored, through its frozen schemas.
+- [versioned-formats](versioned-formats.md): a design for rolling upgrades, with rollback.
 
 ## Checking it
 

@@ -118,6 +118,11 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
     }
 
+    /// Whether part of a reply has arrived, and the rest has not.
+    pub fn is_mid_frame(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_mid_frame.load(Relaxed))
+    }
+
     /// Numbers the connection that the next call would take. It rises whenever one ends.
     pub fn connection_number(&self) -> u64 {
         let slot = self.0.connection.lock();
@@ -180,10 +185,30 @@ impl Peer {
     }
 
     pub fn subscribe_with<C: Call>(&self, request: &C, body: &[Bytes], window_bytes: u32) -> Replies<C> {
+        self.start_stream(request_for(C::METHOD), request, body, window_bytes)
+    }
+
+    /// For a stream that may be quiet for long. See [`Peer::call_deferrable`].
+    pub fn subscribe_deferrable<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
+        self.start_stream(
+            Header { is_deferrable: true, ..request_for(C::METHOD) },
+            request,
+            &[],
+            window_bytes,
+        )
+    }
+
+    fn start_stream<C: Call>(
+        &self,
+        header: Header,
+        request: &C,
+        body: &[Bytes],
+        window_bytes: u32,
+    ) -> Replies<C> {
         let window_bytes = window_bytes.max(1);
         let (sender, frames) = mpsc::unbounded_channel();
         let (connection, id) = self.start(
-            Header { credit_bytes: window_bytes, ..request_for(C::METHOD) },
+            Header { credit_bytes: window_bytes, ..header },
             request,
             body,
             Waiter::Stream(sender),
