@@ -44,3 +44,4 @@ The decoder waits for three bytes, which hung an older test that writes one lett
 
 A digest that is recorded after a batch would miss the events that were on their way at a crash. The price of recording it first is that lines which were announced and never stored may not change either,
 and that each batch of up to 16 MiB waits for two more writes to a log.
+In a debug build on a busy machine, 500,000 lines of 100 bytes took 2.1 to 2.6 s with a name and 1.5 to 3.7 s without, in three runs each. The same was not timed against the last release.
