@@ -59,7 +59,7 @@ impl Members {
             env.spawn(async move { router.run().await })
         });
         if let Some((fault, at)) = &self.failures.lock()[kind]
-            && (handling(fault.kind) == Handling::Hold || fault.kind == RegistryFaultKind::Denied)
+            && fault.kind.needs_operator()
             && env.now() < *at + REFUSAL_PAUSE
         {
             return Err(error_for(fault));

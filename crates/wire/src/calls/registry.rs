@@ -132,6 +132,13 @@ pub enum RegistryFaultKind {
     Other,
 }
 
+impl RegistryFaultKind {
+    /// Whether every member has the fault, and keeps it until someone acts.
+    pub fn needs_operator(self) -> bool {
+        matches!(self, Self::Full | Self::Corrupt | Self::Denied)
+    }
+}
+
 impl fmt::Display for RegistryFault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         use RegistryFaultKind::*;
