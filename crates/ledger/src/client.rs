@@ -242,7 +242,7 @@ async fn watch_writes(
 ) {
     let mut was_waiting = false;
     loop {
-        env.sleep(rpc_timeout / 2).await;
+        env.sleep_roughly(rpc_timeout / 2).await;
         let is_waiting = registry.has_unanswered_write();
         if std::mem::replace(&mut was_waiting, is_waiting) && is_waiting {
             let mut probe = pin!(registry.probe_writes(&node));

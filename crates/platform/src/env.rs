@@ -35,6 +35,10 @@ pub trait Platform: Send + Sync + 'static {
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.sleep_until(deadline)
     }
+    /// When a sleep of `span` that begins now should end. See [`Env::sleep_roughly`].
+    fn rough_deadline(&self, span: Duration) -> Instant {
+        self.now() + span
+    }
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
@@ -113,6 +117,12 @@ impl Env {
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.platform.sleep_until(deadline)
+    }
+
+    /// For periodic work. It may end up to 25 ms early or late, so as to share a wake-up with the process's other such
+    /// timers. Wake-ups are most of what an idle node costs. In a loop, the errors do not add up.
+    pub fn sleep_roughly(&self, span: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_until(self.platform.rough_deadline(span.min(LONGEST_SLEEP)))
     }
 
     /// For nodes that must act together. It shares no wake-up with other timers, and may cost one even if dropped.

@@ -25,6 +25,7 @@ mod real_disk;
 mod task;
 pub mod text;
 mod time_slices;
+mod timer_grid;
 mod tls_layer;
 mod token_bucket;
 mod wakefulness;

@@ -38,7 +38,13 @@ impl Env {
         getrandom::fill(&mut seed).expect("the operating system gives random bytes");
         let rng = Mutex::new(fastrand::Rng::with_seed(u64::from_le_bytes(seed)));
         let (express, tasks) = mpsc::unbounded();
-        let env = Self::new(Real { runtime: Handle::current(), express, rng, alarms: Alarms::default() });
+        let env = Self::new(Real {
+            runtime: Handle::current(),
+            express,
+            rng,
+            alarms: Alarms::default(),
+            began: Instant::now(),
+        });
         (env, tasks.for_each_concurrent(None, |task| task))
     }
 }
@@ -48,6 +54,8 @@ struct Real {
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
     alarms: Alarms,
+    /// Each process has a grid of its own, so that a cluster's periodic messages do not all come at once.
+    began: Instant,
 }
 
 #[async_trait]
@@ -75,6 +83,10 @@ impl Platform for Real {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.runtime.enter();
         tokio::time::sleep_until(deadline.into()).boxed()
+    }
+
+    fn rough_deadline(&self, span: Duration) -> Instant {
+        self.began + crate::timer_grid::end_of_sleep(self.now() - self.began, span)
     }
 
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -78,7 +78,7 @@ async fn keep_known(env: Env, backend: Arc<dyn Backend>, known: Arc<Mutex<Known>
         if backend.session().is_none_or(|session| known.lock().session != Some(session)) {
             learn(&env, &*backend, &known).await;
         }
-        env.sleep(SESSION_CHECK).await;
+        env.sleep_roughly(SESSION_CHECK).await;
     }
 }
 

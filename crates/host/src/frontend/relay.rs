@@ -242,7 +242,7 @@ impl Host {
                 self.env.spawn(check).detach();
             }
             let pause = self.settings.rpc_timeout / hosts.len().max(1) as u32;
-            self.env.sleep(pause.max(LEAST_LINK_CHECK_PAUSE)).await;
+            self.env.sleep_roughly(pause.max(LEAST_LINK_CHECK_PAUSE)).await;
         }
     }
 

@@ -244,7 +244,7 @@ impl Connection {
                 silence = 0;
                 self.called.notified().await;
             }
-            env.sleep(rpc_timeout / TICKS_PER_TIMEOUT).await;
+            env.sleep_roughly(rpc_timeout / TICKS_PER_TIMEOUT).await;
             let waiting = &self.calls.lock().waiting;
             let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
             let tick = if waiting.values().all(|call| call.is_deferrable) { 1 } else { DEFERRAL_SLOWS_BY };

@@ -267,7 +267,8 @@ impl Session {
             if self.debts.lock().calls == 0 {
                 self.heard.notified().await;
             }
-            env.sleep(self.seat.as_ref().map_or(interval, |seat| seat.heartbeat_interval(interval))).await;
+            env.sleep_roughly(self.seat.as_ref().map_or(interval, |seat| seat.heartbeat_interval(interval)))
+                .await;
             silent_intervals = if self.wrote.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
             let longest_silence = if self.is_deferrable() { DEFERRAL_SLOWS_BY } else { 1 };
             if silent_intervals >= longest_silence && self.may_be_awaited() {
