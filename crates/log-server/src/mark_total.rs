@@ -13,7 +13,7 @@ use anabranch_registry::records::LogServerRecord;
 use anabranch_registry::{MarkTotal, Marks, Registry, Revision, Swap, Versioned};
 use tokio::sync::watch;
 
-use crate::tuning::{PUBLISHER_HEAD_START, PUBLISHER_SPACING};
+use crate::tuning::{LEAST_PUBLISHING_INTERVAL, PUBLISHER_HEAD_START, PUBLISHER_SPACING};
 
 /// The server's latest mark.
 #[derive(Clone, Copy, Default)]
@@ -47,8 +47,9 @@ pub async fn publish_totals(
                 continue;
             }
         }
-        let last = totals.view().only().cloned();
+        let (last, began) = (totals.view().only().cloned(), env.now());
         publish(registry, name, last, revision).await?;
+        env.sleep_until(began + LEAST_PUBLISHING_INTERVAL).await;
     }
 }
 

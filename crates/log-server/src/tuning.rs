@@ -9,6 +9,9 @@ pub const MARK_INTERVAL: Duration = Duration::from_secs(1);
 /// Calls that were held up meanwhile arrive within as long again.
 pub const ABSENCE: Duration = Duration::from_secs(2);
 
+/// Every server hears of each total, so marks that come early, as they do for a joining server, bring no more totals.
+pub const LEAST_PUBLISHING_INTERVAL: Duration = Duration::from_millis(900);
+
 /// A busy publisher of the marks' total has covered any other server's mark within this.
 pub const PUBLISHER_HEAD_START: Duration = Duration::from_millis(1200);
 
