@@ -93,8 +93,10 @@ impl Plan {
         };
         let mut nodes = Vec::new();
         for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {
-            if let [(Role::LogServer, ..), ..] = wave {
-                prepare(&launcher, certs.as_deref())?;
+            match wave[0].0 {
+                Role::LogServer => prepare(&launcher, certs.as_deref())?,
+                Role::Controller => launcher.init(&init_flags)?,
+                _ => {}
             }
             let started = wave.iter().map(|(role, index, address)| {
                 let given = |http: &BTreeMap<_, Address>| http.get(role).filter(|_| *index == 0).cloned();
@@ -108,7 +110,7 @@ impl Plan {
             started.iter_mut().try_for_each(Node::wait_until_serving)?;
             nodes.extend(started);
         }
-        launcher.init(&init_flags)?;
+
         Ok(Cluster { nodes, etcd, certs, launcher, _ports: ports })
     }
 

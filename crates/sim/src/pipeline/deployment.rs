@@ -9,6 +9,7 @@ use anabranch_ledger::Node;
 use anabranch_model::{Address, Error};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::Registry;
+use anabranch_registry::records::HostRecord;
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryBackend};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_world::World;
@@ -192,14 +193,24 @@ async fn listen(env: &Env, address: &Address) -> Box<dyn Listener> {
 fn add_controller(cluster: &Cluster, number: usize, tuning: &Tuning) -> Arc<Process> {
     let name = format!("controller-{number}");
     let (node, settings) = (identify(cluster, &name), tuning.controller.clone());
+    let awaited_hosts = Mutex::new(Some(tuning.hosts));
     cluster.add(&name, move |env, registry| {
-        let (node, settings) = (node.clone(), settings.clone());
+        let (node, settings, hosts) = (node.clone(), settings.clone(), awaited_hosts.lock().take());
         async move {
+            // A first leader that finds all the hosts at once numbers their containers in the order of their names.
+            if let Some(hosts) = hosts {
+                env.timeout(LOOK_EVERY, await_hosts(&registry, hosts)).await;
+            }
             let listener = listen(&env, &node.address).await;
             let error = anabranch_controller::run(&env, registry, listener, node, settings).await;
             panic!("a controller stopped: {error}");
         }
     })
+}
+
+async fn await_hosts(registry: &Registry, count: usize) {
+    let mut hosts = registry.follow::<HostRecord>();
+    while hosts.next().await.records.len() < count {}
 }
 
 fn add_file_store(
