@@ -32,6 +32,17 @@ The model had one container, two events and two takeovers, and no alarm. The cho
 - **`--strict` and the record of machines stay.** They keep a copy on other machines from adding objects, which would cost the original an operator's command.
 - **`--accept-foreign` also adopts the newest badge.** A copy that runs for a while deletes the original's badge, and leaves the storage generations ahead.
 
+## What an idle cluster asks of the storage
+
+Every host used to read the badge, the challenge, the receipt and a spare every 2 s. Now three hosts read the challenge every 4 s, the first also probes as often, and any other idle host probes once a minute.
+On a file store that is 75 requests a minute and 2 more for each host, where by count it was over 150 for each host. A container's looks for its latest objects, which a first version overlooked, double their pause while it is idle. A routine listing is made less often the more pages it has.
+
+Probing only after a call to the storage failed two older tests. A host with a backlog makes no call for up to ten seconds, so its verdict came 7 s late. And an idle cluster was called whole on an unfinished copy that had been swapped in.
+So a backlog counts as use, and the first host's doubts pass round the ring of observers. A fault of one idle host's own link or mount can now take a minute to show.
+
+Hosts that start together no longer each list every container. They skip those whose owner has changed, since they wait for that owner's verdict anyway.
+Two rare checks still grow with the square of the hosts, since each host must see its own storage: after a swap, and for containers whose owners give no verdict for 5 s.
+
 ## The storm
 
 The simulator's `copies` scenario takes snapshots at a random moment, in a quarter of its seeds up to two seconds apart. Both clusters then run and crash, and the copy writes, truncates and deletes. Half of the seeds turn every alarm off (`Settings::looks_for_copies`).

@@ -19,12 +19,12 @@ use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, Peer, PeerSettings};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::frontend::forward::Forwarder;
 use crate::frontend::routes::RouteTable;
 use crate::server::Host;
 use crate::storage_identity::badge::Badged;
+use crate::storage_identity::probe_schedule::ProbeSchedule;
 use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
 
 pub(crate) struct Probes {
@@ -35,7 +35,7 @@ pub(crate) struct Probes {
     links: Links,
     routes: RouteTable,
     forwarder: Arc<Forwarder>,
-    storage_probe_due: Notify,
+    storage_schedule: Arc<ProbeSchedule>,
     storage_failure: Mutex<Option<String>>,
     settings: PeerSettings,
     hosts: Mutex<BTreeMap<(NodeName, Address), Task<Infallible>>>,
@@ -48,6 +48,7 @@ impl Probes {
         routes: RouteTable,
         forwarder: Arc<Forwarder>,
         settings: PeerSettings,
+        storage_schedule: Arc<ProbeSchedule>,
     ) -> Self {
         Self {
             gauge: PressureGauge::default(),
@@ -56,7 +57,7 @@ impl Probes {
             links,
             routes,
             forwarder,
-            storage_probe_due: Notify::new(),
+            storage_schedule,
             storage_failure: Mutex::default(),
             settings,
             hosts: Mutex::default(),
@@ -96,14 +97,15 @@ impl Probes {
             (self.env.clone(), self.links.clone(), Peer::new(&self.env, address, self.settings));
         let (routes, forwarder, gauge) = (self.routes.clone(), self.forwarder.clone(), self.gauge.clone());
         peer.call_as_any_node();
-        let observer = self.observer;
+        let (observer, storage_schedule) = (self.observer, self.storage_schedule.clone());
         async move {
             let (mut last, mut known_boot, mut round_trip) = (None, None, Duration::MAX);
             let is_peer = matches!(subject, Component::Host(_));
-            let mut probe = TimedProbe { observer, lateness: Duration::ZERO };
+            let mut probe = TimedProbe { observer, lateness: Duration::ZERO, doubts_storage: false };
             loop {
                 if let Some(sample) = links.sample_probe(&subject) {
                     let sent = env.now();
+                    probe.doubts_storage = storage_schedule.has_doubts();
                     match peer.call_with(&probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
                         Ok((reply, _)) => {
                             let (now, cpu_times) = (env.now(), [reply.cpu_time, env.cpu_time()]);
@@ -138,10 +140,11 @@ impl Probes {
 
     /// A container's new owner needs storage at once. The others show whether it would be better off elsewhere.
     pub fn probe_storage_now(&self) {
-        self.storage_probe_due.notify_one();
+        self.storage_schedule.probe_now();
     }
 
     pub async fn probe_storage(&self, storage: &Badged) -> Infallible {
+        let mut swaps = storage.swaps();
         loop {
             if let Some(sample) = self.links.sample(&Component::Storage) {
                 let answer = self.env.timeout(STORAGE_PROBE_INTERVAL, storage.probe()).await;
@@ -154,7 +157,8 @@ impl Probes {
                 }
                 *self.storage_failure.lock() = failure;
             }
-            self.env.timeout(STORAGE_PROBE_INTERVAL, self.storage_probe_due.notified()).await;
+            let has_doubts = swaps.borrow_and_update().has_changed() || self.storage_failure.lock().is_some();
+            self.storage_schedule.await_next(&self.env, has_doubts).await;
         }
     }
 }
@@ -178,7 +182,12 @@ impl Host {
         let probes @ Probes { env, links, gauge, .. } = &self.probes;
         match call {
             HealthCall::Probe(probe) => answer_probe(probe),
-            HealthCall::TimedProbe(probe) => gauge.answer_probe(env, probes.routes_summary(self.boot), probe),
+            HealthCall::TimedProbe(probe) => {
+                if probe.request.doubts_storage {
+                    probes.storage_schedule.probe_soon();
+                }
+                gauge.answer_probe(env, probes.routes_summary(self.boot), probe)
+            }
             HealthCall::ProbeFaster(Inbound { request, responder, .. }) => {
                 links.probe_faster(request.0);
                 responder.reply(&())
@@ -257,7 +266,8 @@ mod tests {
             let forwarder = Arc::new(Forwarder::new(&OwnRegistration::new(registration.into())));
             let (links, settings) =
                 (Links::new(&env), PeerSettings { cluster: None, rpc_timeout: 50 * BURST });
-            let probes = Probes::new(&env, links.clone(), RouteTable::default(), forwarder, settings);
+            let probes =
+                Probes::new(&env, links.clone(), RouteTable::default(), forwarder, settings, Arc::default());
             let subject = Component::Controller(address.clone());
             env.timeout(100 * BURST, probes.probe(subject.clone(), address)).await;
             let report = links.report().into_iter().find(|it| it.subject == subject).unwrap();

@@ -88,7 +88,7 @@ pub async fn run(
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
     let (routes, rounds) = (RouteTable::default(), Arc::new(ReceiveBatcher::new(env, settings.gather)));
-    let continuity = watch::Sender::default();
+    let (continuity, schedule) = (watch::Sender::default(), storage.probe_schedule.clone());
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -108,7 +108,7 @@ pub async fn run(
             report_due: Arc::default(),
             quotas: quota_table,
         },
-        probes: Probes::new(env, logs.links().clone(), routes.clone(), forwarder.clone(), peers),
+        probes: Probes::new(env, logs.links().clone(), routes.clone(), forwarder.clone(), peers, schedule),
         relay: Relay::new(env, peers, logs.registration(), settings.queue_bytes()),
         logs,
         peers,

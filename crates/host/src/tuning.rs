@@ -218,6 +218,8 @@ pub const READ_FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 pub const READ_FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// Each look at long-term storage may be charged for.
 pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.
+pub const IDLE_STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.
 pub const SAMPLE_EVENTS: u64 = 256;
 

@@ -33,6 +33,7 @@ use tokio::sync::{Notify, SetOnce, watch};
 
 pub(crate) use self::challenge::Challenge;
 use self::failed_puts::FailedPuts;
+use super::probe_schedule::ProbeSchedule;
 use crate::first_start::CLUSTER_FOLDER_PREFIX;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
@@ -59,6 +60,7 @@ pub(crate) struct Badged {
     swaps: watch::Sender<u64>,
     /// See [`crate::Settings::looks_for_copies`].
     pub looks_for_copies: bool,
+    pub probe_schedule: Arc<ProbeSchedule>,
 }
 
 impl Badged {
@@ -75,6 +77,7 @@ impl Badged {
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
             has_grown: Notify::new(),
             looks_for_copies: true,
+            probe_schedule: Arc::default(),
         }
     }
 
@@ -301,6 +304,7 @@ impl LongTerm for Badged {
     }
 
     async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, checksums: &[Checksum]) -> Result<()> {
+        self.probe_schedule.probe_soon();
         let name = &self.full_name(name);
         let place = self.storage.place_of(name);
         self.is_found[place].wait().await;
@@ -327,6 +331,7 @@ impl LongTerm for Badged {
     ///
     /// What is found needs no badge, since every block's checksum covers its object's name.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.probe_schedule.probe_soon();
         let name = &self.full_name(name);
         self.ask_for_object(name, || self.storage.get(name, range.clone())).await
     }
@@ -346,6 +351,7 @@ impl LongTerm for Badged {
 
     /// Only garbage is deleted, so a deletion that reaches other storage does no harm. It must only not count as done.
     async fn delete(&self, name: &str) -> Result<()> {
+        self.probe_schedule.probe_soon();
         let name = &self.full_name(name);
         let place = self.storage.place_of(name);
         self.is_found[place].wait().await;

@@ -146,8 +146,24 @@ impl Claim {
             biased;
             reason = self.reason_to_stop.wait() => Err(reason.clone()),
             Err(error) = self.announce() => Err(error),
+            never = self.keep_watch() => Ok(never),
             failed = at_home => failed,
         }
+    }
+
+    /// The first host probes for an idle cluster, which must still notice soon that its storage has gone or been replaced.
+    async fn keep_watch(&self) -> Infallible {
+        loop {
+            if self.rank.load(Relaxed) == 0 {
+                self.storage.probe_schedule.probe_soon();
+            }
+            self.env.sleep(CHALLENGE_READ_INTERVAL).await;
+        }
+    }
+
+    /// A container has events that it will soon put.
+    pub fn expect_puts(&self) {
+        self.storage.probe_schedule.probe_soon();
     }
 
     async fn announce(&self) -> Result<()> {
@@ -193,6 +209,7 @@ impl Claim {
                 && let Err(error) = self.storage.answer_challenge(&self.registry, &mut known).await
             {
                 tracing::debug!(%error, "cannot look for a copy of the cluster on its storage just now");
+                self.storage.probe_schedule.probe_soon();
             }
             self.env.sleep(CHALLENGE_READ_INTERVAL).await;
         }

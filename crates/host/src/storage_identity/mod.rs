@@ -3,3 +3,4 @@
 pub mod badge;
 pub mod checks;
 pub mod claim;
+pub mod probe_schedule;

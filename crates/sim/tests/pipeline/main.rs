@@ -12,6 +12,7 @@ mod full_queues;
 mod halting;
 mod health;
 mod held_objects;
+mod idle_storage;
 mod late_datagrams;
 mod little_room;
 mod log_pages;

@@ -85,7 +85,7 @@ impl Load {
 }
 
 impl LoadMeter {
-    pub fn record_probe(&mut self, &TimedProbe { observer, lateness }: &TimedProbe, now: Instant) {
+    pub fn record_probe(&mut self, &TimedProbe { observer, lateness, .. }: &TimedProbe, now: Instant) {
         // Only here, so that a node which no probe reaches goes on missing them. Under pressure, an observer that is not
         // heard from has probably not left.
         let missed_for = if self.pressure.is_some() { PROOF_PERIOD } else { PROOF_SPAN };

@@ -51,7 +51,8 @@ impl Host {
             self.work.containers = load.containers;
             for (observer, lateness_ms) in (first_observer..).zip(lateness_ms) {
                 if let Some(lateness) = lateness_ms.map(Duration::from_millis) {
-                    self.meter.record_probe(&TimedProbe { observer, lateness }, self.now);
+                    self.meter
+                        .record_probe(&TimedProbe { observer, lateness, doubts_storage: false }, self.now);
                 }
             }
             self.meter.tick(self.work, self.now);

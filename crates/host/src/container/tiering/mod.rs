@@ -120,6 +120,9 @@ pub(super) async fn tier(container: Arc<Container>) {
         }
         let is_holding = divert_overdue(&container, now);
         let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
+        if !is_idle {
+            container.claim.expect_puts();
+        }
         let listed = uploaded.front().map(|it| container.manifest_updates.await_done(it.request));
         tokio::select! {
             biased;

@@ -3,7 +3,7 @@
 //!
 //! An owner lists all its objects before a put. That takes longer the more there are, so a long listing gets only a share of the time.
 //! It always looks for the few objects that a copy is likeliest to lack: an old copy lacks the latest, and an unfinished
-//! one the last by name. It does so before each put and in each round of collection. Reads and the collector may miss others.
+//! one the last by name. It does so before each put and in rounds of collection, ever more seldom while it is idle. Reads and the collector may miss others.
 //! Whichever finds one missing stops the puts, and has everything checked as after a takeover (`object_check`).
 
 use std::collections::{BTreeSet, VecDeque};
@@ -27,6 +27,8 @@ pub(crate) struct Sample {
     is_few: bool,
     /// Recorded since the last round. Each is looked for once, since it may have been put just before the copy came.
     unconfirmed: Vec<ObjectId>,
+    /// Of collection, since an object was last recorded.
+    idle_rounds: u64,
     /// What has been found missing, for the full check to begin with.
     pub missed: Vec<ObjectId>,
 }
@@ -36,6 +38,12 @@ impl Sample {
         self.unconfirmed.push(object);
         self.latest.push_front(object);
         self.latest.truncate(LATEST_OBJECTS_CHECKED);
+    }
+
+    /// Gives the unconfirmed objects, unless this round is to look for nothing.
+    fn begin_round(&mut self) -> Option<Vec<ObjectId>> {
+        self.idle_rounds = if self.unconfirmed.is_empty() { self.idle_rounds + 1 } else { 0 };
+        (self.idle_rounds == 0 || self.idle_rounds.is_power_of_two()).then(|| self.unconfirmed.clone())
     }
 
     pub fn note_in_use(&mut self, in_use: &ObjectSet, unused: &ObjectSet) {
@@ -89,7 +97,7 @@ impl Container {
     }
 
     pub(crate) async fn check_new_objects(&self) {
-        let unconfirmed = self.sample.lock().unconfirmed.clone();
+        let Some(unconfirmed) = self.sample.lock().begin_round() else { return };
         if *self.may_put.borrow() && self.spot_check(unconfirmed.iter().copied()).await.is_ok() {
             self.sample.lock().unconfirmed.drain(..unconfirmed.len());
         }

@@ -104,6 +104,7 @@ impl Badged {
 
     /// For a put that waits for a challenge which the storage refuses. The probes then show that this host cannot put.
     pub async fn record_refused_challenge(&self, error: Error) -> Result<()> {
+        self.probe_schedule.probe_soon();
         self.failed_puts[SLOT_PLACE].observe(SLOT_BYTES, async { Err(error) }).await
     }
 

@@ -1,0 +1,62 @@
+//! What an idle cluster asks of long-term storage, where every request may be charged for.
+
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store;
+use anabranch_wire::calls::health::Verdict;
+use anabranch_world::World;
+
+use crate::rig::{Rig, SECOND, tiering_soon};
+
+const HOSTS: usize = 8;
+
+/// Every container has an object, and the hosts' challenges are over.
+async fn idle_cluster(world: &World) -> Rig {
+    let rig = Rig::start(world, Tuning { hosts: HOSTS, ..tiering_soon() }, HOSTS as u32).await;
+    world.set_conditions(Default::default());
+    rig.write(100, 10).await.unwrap();
+    world.sleep(30 * SECOND).await;
+    rig
+}
+
+/// A probe is two requests. Fifteen times a minute, the first host probes and the first three read the challenge.
+#[test]
+fn an_idle_host_makes_two_requests_a_minute_and_the_cluster_seventy_five_more() {
+    World::run(0, async |world| {
+        let rig = idle_cluster(&world).await;
+        let store = world.node("files-0");
+        store.crash();
+        let (env, backend) = (store.env(), rig.deployment.backend.clone());
+        let (listener, served) = (env.listen(&store.address(7400)).await.unwrap(), env.clone());
+        let _server =
+            env.spawn(async move { file_store::serve(&served, backend, Default::default(), listener).await });
+        // By then the containers have long pauses between their looks for their latest objects.
+        world.sleep(150 * SECOND).await;
+
+        let count = || env.metrics().examine().readings[0].value;
+        let before = count();
+        world.sleep(60 * SECOND).await;
+        let requests = count() - before;
+        assert!((1..=75 + 2 * HOSTS as u64).contains(&requests), "{requests} requests");
+    });
+}
+
+#[test]
+fn the_only_busy_host_is_found_cut_off_from_storage_as_soon_as_if_all_were_busy() {
+    World::run(0, async |world| {
+        let rig = idle_cluster(&world).await;
+        let segment = rig.segments().await.into_iter().next_back().unwrap();
+        let key = (0_u32..)
+            .find(|it| segment.range.contains(anabranch_model::KeyHash::of(&it.to_le_bytes())))
+            .unwrap();
+        let owner = rig.owner_of(segment.container).await;
+        world.cut(&owner.node, &world.node("files-0"));
+        rig.send(&mut rig.stream.writer(), key..key + 1, 10).await.await.unwrap();
+        for seconds in [12, 60] {
+            world.sleep(seconds * SECOND).await;
+            let hosts = rig.client.status().await.unwrap().hosts;
+            let verdicts = Vec::from_iter(hosts.into_iter().filter_map(|it| Some((it.name, it.verdict?))));
+            assert_eq!(verdicts, [(owner.name(), Verdict::CutOffFromStorage)]);
+        }
+        assert_eq!(rig.backlog_bytes().await, 0);
+    });
+}
