@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -91,6 +91,12 @@ bench-commit:
 bench-log:
 	@scripts/require fio
 	cargo bench --locked -p anabranch-cli --bench log
+
+# Offers the pipeline 1, 2, 4 and 10 times what two cores carry. It fails if the far end gets under 90% of its best rate, a log
+# changes hands, or latency is not normal 10 s after the backlog. It takes ten minutes, and 15 GB under TMPDIR. BENCH may give flags.
+bench-overload: build
+	@scripts/require etcd
+	scripts/bench-overload $(BENCH)
 
 # How soon five partial failures of the network heal. It fails over 3 s, or 10 s for storage. It needs root.
 bench-partial:

@@ -89,6 +89,27 @@ pub const WINDOW_RANGE: u64 = 4;
 /// The window grows, and the best time rises, by one part in this many for each entry, so one odd entry changes little.
 pub const WINDOW_STEPS: u32 = 8;
 
+// Overload.
+
+/// A healthy host is idle, and has an entry acknowledged, at least once in each beat. Any longer wait is a standing queue.
+pub const STANDING_DELAY: Duration = Duration::from_millis(10);
+/// Overload is averaged over about this long, so a wave of commits or a slow sync does not count.
+pub const OVERLOAD_SPAN: Duration = Duration::from_secs(1);
+/// A container is behind once it has been overloaded for most of the time.
+pub const BEHIND_FROM_SHARE: f64 = 0.5;
+/// It stays so down to this share, since all that is overdue takes the log as soon as it is not.
+pub const BEHIND_UNTIL_SHARE: f64 = 0.1;
+/// Below this share it has time to spare again, which writers may use.
+pub const EASING_BELOW_SHARE: f64 = 0.25;
+/// Writers' usual rate is a mean over about this long, so the second that it takes to notice a flood adds little to it.
+pub const USUAL_RATE_SPAN: Duration = Duration::from_secs(10);
+/// They keep a little more than that rate, or its ordinary variation would hold them up.
+pub const USUAL_RATE_MARGIN: f64 = 1.1;
+/// The log's best time rises by this share of the time that passes, so a move of 50 ms further away is learnt in a minute.
+pub const BEST_LATENCY_DRIFT: f64 = 0.001;
+/// Storage that takes this long over an upload is not waited for, however dear the log is.
+pub const STORAGE_STALLED_AFTER: Duration = Duration::from_secs(5);
+
 // Throttling.
 
 /// While this share of the room is free there is no limit, so bursts and short outages of storage slow no one.
@@ -100,7 +121,11 @@ pub const LEAST_EVENTS_SHARE: f64 = 0.25;
 /// The curve alone would let a trickle through for ever.
 pub const STOPPED_BELOW: f64 = 1.0 / 64.0;
 /// The rate at which limiting starts would use up what is left in this long, which is time for several objects to free room.
-pub const HORIZON_S: f64 = 2.0;
+pub const SHORTEST_HORIZON: Duration = Duration::from_secs(2);
+/// Or in the time of so many uploads, if that is longer. An entry's room is free only once all its streams are tiered.
+pub const UPLOADS_PER_HORIZON: u32 = 4;
+/// But in this time at most. What is left then lasts for minutes, and storage that takes longer has stopped.
+pub const LONGEST_HORIZON: Duration = Duration::from_secs(8);
 /// Of a throttled log's rate, this is reserved for writers. The rest keeps stages and pulls moving.
 pub const WRITERS_SHARE: f64 = 0.75;
 /// While a pull is waiting, it may have half of the rate, and the other half is shared as usual.
@@ -146,6 +171,8 @@ pub const SWEEPS_PER_UPKEEP: u32 = 2;
 pub const LOOKS_PER_WAIT: u32 = 200;
 /// An object is made up to this share early, at random, or hosts with like loads would all upload together.
 pub const MOST_EARLINESS: f64 = 0.4;
+/// Objects shrink so that an upload takes no longer than this. A log's room comes free only as uploads end.
+pub const LONGEST_WANTED_UPLOAD: Duration = Duration::from_secs(3);
 /// An object is small if it is within one part in this many of the usual size. So many times more of those go at once.
 pub const SMALL_OBJECT_SHARE: usize = 4;
 /// Appends that would make an object of less than this part of the usual size take the log instead, since each object has a price.

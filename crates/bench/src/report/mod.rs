@@ -80,6 +80,9 @@ pub struct Timeline {
     pub commit: Vec<Second>,
     pub read: Vec<Second>,
     pub end_to_end: Vec<Second>,
+    /// How many events were acknowledged in each second, and how many reached the final reader.
+    pub acknowledged: Vec<usize>,
+    pub delivered: Vec<usize>,
     pub segments: Vec<(f64, u32, u32)>,
     pub takeovers: Vec<(f64, String)>,
 }
@@ -196,12 +199,22 @@ impl Latencies {
 
 impl Timeline {
     fn new(samples: [Samples; 4], shapes: &[Shape], takeovers: &[Takeover]) -> Self {
-        let [ack, commit, read, end_to_end] = samples.map(|samples| samples.timeline);
+        let [(ack, acknowledged), (commit, _), (read, _), (end_to_end, delivered)] =
+            samples.map(|samples| (samples.timeline, samples.ended));
         let segments =
             shapes.iter().map(|shape| (shape.at.seconds(), shape.stream, shape.segments)).collect();
         let takeover =
             |Takeover { at, log, from, to }: &Takeover| (at.seconds(), format!("{log}: {from} to {to}"));
-        Self { ack, commit, read, end_to_end, segments, takeovers: takeovers.iter().map(takeover).collect() }
+        Self {
+            ack,
+            commit,
+            read,
+            end_to_end,
+            acknowledged,
+            delivered,
+            segments,
+            takeovers: takeovers.iter().map(takeover).collect(),
+        }
     }
 }
 

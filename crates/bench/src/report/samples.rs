@@ -64,6 +64,8 @@ pub struct Samples {
     pub longest: Duration,
     /// For each second, all the samples that started in it, whether or not they count.
     pub timeline: Vec<Second>,
+    /// How many ended in each second.
+    pub ended: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -115,7 +117,12 @@ impl Sampler<'_> {
                 counted.push(span.length());
             }
         }
-        Samples { counted: Lengths::new(counted), longest: longest.time(), timeline: timeline(&spans) }
+        Samples {
+            counted: Lengths::new(counted),
+            longest: longest.time(),
+            timeline: timeline(&spans),
+            ended: ended(&spans),
+        }
     }
 
     fn span(&self, start: Moment, end: Moment) -> Span {
@@ -165,4 +172,13 @@ fn timeline(spans: &[Span]) -> Vec<Second> {
         Second { samples: lengths.count(), p50_ms, p99_ms, max_ms }
     };
     seconds.into_par_iter().map(Lengths::new).map(summarise).collect()
+}
+
+fn ended(spans: &[Span]) -> Vec<usize> {
+    let mut counts = Vec::new();
+    for second in spans.iter().map(|span| span.end.time().as_secs() as usize) {
+        counts.resize(counts.len().max(second + 1), 0);
+        counts[second] += 1;
+    }
+    counts
 }

@@ -388,6 +388,11 @@ fn call(
 fn judge(reply: &Result<Written>) -> Answer {
     match reply {
         Ok(written) if written.outcomes.iter().any(is_throttled) => Answer::Throttled,
+        Ok(written)
+            if written.outcomes.iter().any(|it| matches!(it, Outcome::Shadow { behind: true, .. })) =>
+        {
+            Answer::Behind
+        }
         Ok(written) if written.outcomes.iter().all(|outcome| failure(outcome).is_none()) => Answer::Served,
         _ => Answer::Failed,
     }

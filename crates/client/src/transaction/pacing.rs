@@ -64,7 +64,7 @@ impl Pacing {
         left.unwrap_or_default().min(self.longest_deferral)
     }
 
-    pub fn window_bytes_at(self, max_defer: Duration) -> usize {
-        self.window_bytes * if max_defer.is_zero() { 1 } else { DEFERRABLE_WINDOWS }
+    pub fn window_bytes(self, is_deferred: bool) -> usize {
+        self.window_bytes * if is_deferred { DEFERRABLE_WINDOWS } else { 1 }
     }
 }

@@ -59,6 +59,8 @@ pub struct Shadows {
     hurried_since: Option<Instant>,
     is_flushing: bool,
     was_throttled: bool,
+    /// The last container to answer was behind, and so defers even what is in a hurry.
+    is_store_behind: bool,
     /// When to look for a late container, for as long as somebody waits.
     late_check: Option<Instant>,
     hurry_at: Option<Instant>,
@@ -85,6 +87,7 @@ impl Shadows {
             hurried_since: None,
             is_flushing: false,
             was_throttled: false,
+            is_store_behind: false,
             late_check: None,
             hurry_at: None,
             scout_at: None,
@@ -257,7 +260,7 @@ impl Shadows {
 
     /// Waits until the window is half empty, so that appends go several to a call.
     fn fill_window(&mut self, now: Instant) {
-        let limit_bytes = self.pacing.window_bytes_at(self.max_defer(now));
+        let limit_bytes = self.pacing.window_bytes(self.is_store_behind || !self.max_defer(now).is_zero());
         let has_room = self.window_bytes <= limit_bytes / 2;
         while has_room
             && self.window_bytes <= limit_bytes
@@ -332,7 +335,7 @@ impl Appender for Shadows {
         self.late_check =
             Some(now + ((now - awaited_since) / 8).clamp(SHORTEST_RETRY_PAUSE, LONGEST_LATE_CHECK_PAUSE));
         let patience = if self.is_flushing { 1 } else { WRITE_DETOUR_FACTOR };
-        let movable = self.lanes.values().filter(|lane| lane.part.number < MOST_DETOURS);
+        let movable = self.lanes.values().filter(|lane| lane.may_detour());
         let mut waits = BTreeMap::<_, Duration>::new();
         for Lane { part, stalled_since, .. } in movable.clone() {
             let Some(since) = stalled_since else { continue };
@@ -384,7 +387,8 @@ impl Appender for Shadows {
         let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
         let current = was_cut || lane.is_current(ticket);
         match outcome {
-            Outcome::Shadow { mark, sealed, voucher, obeyed, .. } => {
+            Outcome::Shadow { mark, sealed, voucher, obeyed, behind, .. } => {
+                (self.is_store_behind, lane.is_behind) = (behind, behind);
                 let stored_bytes = lane.acknowledge_through(mark, voucher, obeyed, now);
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);

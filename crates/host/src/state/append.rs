@@ -267,6 +267,7 @@ fn shadow_outcome(mark: Offset, sealed: bool) -> Outcome {
         mark,
         sealed,
         throttled: false,
+        behind: false,
         voucher: Voucher::default(),
         obeyed: Default::default(),
     }

@@ -2,7 +2,8 @@
 //!
 //! A long transaction's events are tiered, and gone from the log, well before its commit. Writing them there three
 //! times would protect nothing that had been promised. What is held here has been neither applied nor answered, so it
-//! may be lost, or be sent through the log after all. That is done whenever an object would be late or small.
+//! may be lost, or be sent through the log after all. That is done if an object would be small. It is also done if an
+//! object would be late, unless the container is [behind](super::overload): the sender then waits.
 //!
 //! A pulled event that is too large for the log, since that is throttled or budgets have been lowered, goes the same way. It
 //! has been committed and has no other way, so it waits for its object however long that takes.
@@ -42,8 +43,10 @@ pub(crate) struct Held {
     pub ripe_at: Instant,
     /// When it must be on its way to the log, if it is not in an object by then.
     pub due: Instant,
-    /// If it cannot take the log: its object is made ahead of those of the backlogs that begin after this entry.
-    pub turn: Option<Lsn>,
+    /// How far the log was durable when it came. Its object takes turns with those of the log's backlogs by this.
+    pub arrived: Lsn,
+    /// It cannot take the log.
+    pub needs_object: bool,
     /// The object that is being made of it, and where it is in that.
     pub place: Option<(ObjectNumber, u32)>,
 }
@@ -54,8 +57,9 @@ pub(crate) struct Waiting {
     pub bytes: u64,
     /// Some of it can wait no longer for company.
     pub is_ripe: bool,
-    /// The first turn of what cannot take the log, and so needs an object however small that is.
-    pub turn: Option<Lsn>,
+    pub arrived: Option<Lsn>,
+    /// Some of it cannot take the log, and so needs an object however small that is.
+    pub needs_object: bool,
 }
 
 #[derive(Default)]
@@ -64,6 +68,7 @@ pub(crate) struct Bypass {
     held_bytes: u64,
     usual_upload_time: Duration,
     has_large_news: bool,
+    pub is_storage_stalled: bool,
 }
 
 impl Bypass {
@@ -78,6 +83,21 @@ impl Bypass {
 
     pub fn holds(&self, party: Party) -> bool {
         self.parties.contains_key(&party)
+    }
+
+    /// Whether some sender has waited for longer than it wanted to.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.parties.values().any(|all| all[0].due.min(all[all.len() - 1].due) <= now)
+    }
+
+    /// The participants whose appends should be in an upload by now, and of which none is.
+    pub fn passed_over(&self, now: Instant) -> Vec<Party> {
+        let is_passed_over = |(party, all): &(&Party, &VecDeque<Held>)| {
+            matches!(party.1, Sender::Participant(..))
+                && all[0].place.is_none()
+                && all.iter().any(|held| held.ripe_at <= now)
+        };
+        self.parties.iter().filter(is_passed_over).map(|(party, _)| *party).collect()
     }
 
     /// How long an append may wait for company before its upload begins, unless that would be late anyway.
@@ -98,7 +118,7 @@ impl Bypass {
         // It would otherwise keep all of its connection's read buffer, which may be thousands of times its size.
         held.pending.events = Bytes::copy_from_slice(&held.pending.events);
         self.held_bytes += held.pending.held_bytes();
-        self.has_large_news |= held.turn.is_some();
+        self.has_large_news |= held.needs_object;
         self.parties.entry(party).or_default().push_back(held);
     }
 
@@ -107,7 +127,8 @@ impl Bypass {
         of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
             bytes: sum.bytes + held.pending.events.len() as u64,
             is_ripe: sum.is_ripe || held.ripe_at <= now,
-            turn: sum.turn.into_iter().chain(held.turn).min(),
+            arrived: sum.arrived.into_iter().chain([held.arrived]).min(),
+            needs_object: sum.needs_object || held.needs_object,
         })
     }
 
@@ -151,13 +172,18 @@ impl Bypass {
         stored
     }
 
-    /// The parties that must take the log: an upload is late, or should have begun and has not. A piece is given
-    /// back only if its stream is gone, and a large event also if it is late and is within `room_bytes`.
-    pub fn overdue(&self, now: Instant, room_bytes: u64, exists: impl Fn(StreamId) -> bool) -> Vec<Party> {
+    /// The parties whose object is too late. A piece is given back only if its stream is gone, and so is a participant
+    /// that `must_wait`. A large event is given back only if it is within `room_bytes`.
+    pub fn overdue(
+        &self,
+        now: Instant,
+        must_wait: bool,
+        room_bytes: u64,
+        exists: impl Fn(StreamId) -> bool,
+    ) -> Vec<Party> {
         let is_overdue = |(stream, sender): Party, all: &VecDeque<Held>| match sender {
-            Sender::Participant(..) => {
-                all.iter().any(|held| held.due <= now || (all[0].place.is_none() && held.ripe_at <= now))
-            }
+            Sender::Participant(..) if must_wait => !exists(stream),
+            Sender::Participant(..) => all.iter().any(|held| held.due <= now),
             Sender::Piece(_) => !exists(stream),
             Sender::LargeWrite(..) | Sender::LargeShadow(_) => {
                 !exists(stream) || (all[0].due <= now && all[0].pending.events.len() as u64 <= room_bytes)

@@ -4,6 +4,8 @@ pub mod admission;
 pub mod bypass;
 pub mod fair_queue;
 pub mod group_commit;
+pub mod overload;
 pub mod pending;
 pub mod throttle;
 pub mod window;
+pub mod writers_share;

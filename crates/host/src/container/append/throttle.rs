@@ -4,6 +4,9 @@
 //! So it settles where it equals the rate at which tiering frees room, without having to measure that, and it reaches
 //! zero gently, with room to spare, if tiering stops.
 //!
+//! Room comes free in steps, as uploads end. The longer they take, the lower the whole curve, so that what is left
+//! lasts until the next step and writers are slowed, not stopped.
+//!
 //! The room that counts is what tiering can free. What snapshots hold stays taken however slowly writers go.
 //!
 //! Stages that are catching up want all the room that tiering frees, for as long as that takes. So most of the rate is
@@ -19,8 +22,8 @@ use anabranch_ledger::LogSpace;
 
 use super::admission::Class;
 use crate::tuning::{
-    HORIZON_S, LEAST_EVENTS_SHARE, LIMITED_BELOW, POLL_INTERVAL, SNAPSHOTS_IN_A_LOG, STOPPED_BELOW,
-    TIMER_GRAIN, WRITERS_SHARE, WRITERS_SHARE_BESIDE_PULLS,
+    LEAST_EVENTS_SHARE, LIMITED_BELOW, LONGEST_HORIZON, POLL_INTERVAL, SHORTEST_HORIZON, SNAPSHOTS_IN_A_LOG,
+    STOPPED_BELOW, TIMER_GRAIN, UPLOADS_PER_HORIZON, WRITERS_SHARE, WRITERS_SHARE_BESIDE_PULLS,
 };
 
 /// For each class, the size of the append whose turn it is, if any is waiting.
@@ -32,16 +35,27 @@ pub(crate) struct Throttle {
     saved_bytes: [f64; 2],
     updated: Instant,
     pub is_pull_waiting: bool,
+    pub upload_time: Duration,
 }
 
 impl Throttle {
     pub fn new(now: Instant) -> Self {
-        Self { bytes_per_s: None, saved_bytes: [0.0; 2], updated: now, is_pull_waiting: false }
+        Self {
+            bytes_per_s: None,
+            saved_bytes: [0.0; 2],
+            updated: now,
+            is_pull_waiting: false,
+            upload_time: Duration::ZERO,
+        }
     }
 
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
     pub fn update(&mut self, now: Instant, room: LogSpace, index_use: f64, wanted: Wanted) -> bool {
-        let rate = allowed_rate(room, index_use);
+        let rate = allowed_rate(
+            room,
+            index_use,
+            (self.upload_time * UPLOADS_PER_HORIZON).clamp(SHORTEST_HORIZON, LONGEST_HORIZON),
+        );
         match rate {
             // Limiting begins with full savings. A sender that waited before an answer had told it why would make a detour.
             Some(rate) if !self.is_limiting() => self.earn(rate, Duration::MAX, wanted),
@@ -103,7 +117,7 @@ impl Throttle {
 }
 
 /// In bytes a second, or `None` if there is no limit.
-fn allowed_rate(room: LogSpace, index_use: f64) -> Option<f64> {
+fn allowed_rate(room: LogSpace, index_use: f64, horizon: Duration) -> Option<f64> {
     let (free_bytes, total_bytes) = (room.free_bytes as f64, (room.total_bytes as f64).max(1.0));
     let index_free = 1.0 - index_use;
     if (free_bytes / total_bytes).min(index_free) < STOPPED_BELOW {
@@ -112,7 +126,7 @@ fn allowed_rate(room: LogSpace, index_use: f64) -> Option<f64> {
     let events_bytes =
         (total_bytes - SNAPSHOTS_IN_A_LOG * room.snapshot_bytes as f64).max(total_bytes * LEAST_EVENTS_SHARE);
     let curve = |bytes: f64, free: f64| {
-        (free < LIMITED_BELOW).then(|| bytes * free / HORIZON_S * free / LIMITED_BELOW)
+        (free < LIMITED_BELOW).then(|| bytes * free / horizon.as_secs_f64() * free / LIMITED_BELOW)
     };
     let rates = [curve(events_bytes, free_bytes / events_bytes), curve(total_bytes, index_free)];
     rates.into_iter().flatten().reduce(f64::min)

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anabranch_ledger::SpaceClass;
-use anabranch_model::{EventHeader, Lsn};
-use anabranch_wire::calls::events::Source;
+use anabranch_model::{Error, EventHeader, Lsn};
+use anabranch_wire::calls::events::{Append, Source};
 
 use super::{Core, load_of};
 use crate::container::Pending;
+use crate::container::append::admission::Class;
 use crate::container::append::bypass::{Held, Party, Sender};
 use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
@@ -18,14 +19,24 @@ impl Core {
         if let (_, Sender::Piece(_)) = party {
             return self.hold_pulled(party, pending);
         }
-        if max_defer.is_zero() {
+        let avoids_log = self.avoids_log();
+        let is_bulk = self.bypass.holds(party) || pending.events.len() as u64 >= SMALL_BYTES;
+        if max_defer.is_zero() && !(avoids_log && is_bulk) {
             return Some(pending);
         }
-        let now = self.env.now();
+        // It may use the memory in which it would otherwise have waited for the log.
+        if avoids_log
+            && self.bypass.held_bytes() >= self.settings.bypass_bytes() + self.settings.queue_bytes()
+        {
+            self.env.count("append_turned_away");
+            pending.slot.fail(Error::Throttled);
+            return None;
+        }
+        let (now, arrived) = (self.env.now(), self.durable());
         let wait = self.bypass.time_to_ripen(max_defer);
-        let has_time = self.bypass.holds(party) || wait.is_some();
-        let has_room =
-            !self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes();
+        let has_time = avoids_log || self.bypass.holds(party) || wait.is_some();
+        let has_room = avoids_log
+            || (!self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes());
         // The answer is how a participant hears of a seal.
         let is_unsealed =
             self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
@@ -35,9 +46,17 @@ impl Core {
         else {
             return Some(pending);
         };
-        let (ripe_at, due) = (now + wait.unwrap_or_default(), now + max_defer);
-        self.bypass.hold(party, Held { pending, keys, ripe_at, due, turn: None, place: None });
+        let (ripe_at, due) =
+            (now + wait.unwrap_or(if avoids_log { max_defer / 2 } else { Duration::ZERO }), now + max_defer);
+        self.bypass
+            .hold(party, Held { pending, keys, ripe_at, due, arrived, needs_object: false, place: None });
         None
+    }
+
+    /// Whether transactions' appends wait for their objects however late those are. An event must not cost more just when
+    /// there is least to spare.
+    fn avoids_log(&self) -> bool {
+        self.overload.is_behind() && !self.bypass.is_storage_stalled && !self.throttle.is_stopped()
     }
 
     /// If it is given back, the log refuses it, and it is pulled again.
@@ -51,8 +70,10 @@ impl Core {
             return Some(pending);
         };
         let now = self.env.now();
-        self.bypass
-            .hold(party, Held { pending, keys, ripe_at: now, due: now, turn: Some(Lsn(0)), place: None });
+        self.bypass.hold(
+            party,
+            Held { pending, keys, ripe_at: now, due: now, arrived: Lsn(0), needs_object: true, place: None },
+        );
         None
     }
 
@@ -77,8 +98,16 @@ impl Core {
             self.propose(Record::ExpectDetours, SpaceClass::Data);
         }
         self.env.count("large_event_held");
-        let (now, turn) = (self.env.now(), Some(self.durable()));
-        let held = Held { pending, keys, ripe_at: now, due: now + LARGE_EVENT_PATIENCE, turn, place: None };
+        let (now, arrived) = (self.env.now(), self.durable());
+        let held = Held {
+            pending,
+            keys,
+            ripe_at: now,
+            due: now + LARGE_EVENT_PATIENCE,
+            arrived,
+            needs_object: true,
+            place: None,
+        };
         self.bypass.hold((stream, sender), held);
         None
     }
@@ -112,6 +141,29 @@ impl Core {
         self.machine.allowance().filter(|_| is_short).map(|it| it.max(SMALL_BYTES))
     }
 
+    /// Sends through the log what is too little for an object, or cannot wait for one. Gives whether there was anything.
+    pub fn divert_overdue(&mut self, could_upload: bool) -> bool {
+        let (now, must_wait) = (self.env.now(), self.avoids_log());
+        let exists = |stream| self.state().shelves().contains_key(&stream);
+        let mut parties = self.bypass.overdue(now, must_wait, self.room_bytes(), exists);
+        if could_upload || !must_wait {
+            parties.extend(self.bypass.passed_over(now));
+        }
+        parties.iter().for_each(|party| _ = self.divert(*party));
+        !parties.is_empty()
+    }
+
+    /// Transactions and pulls earn writers their share.
+    pub(super) fn record_bulk_stored(&mut self, append: &Append) {
+        if let Ok((stream, _)) = self.state().destination(append) {
+            self.writers_share.on_transaction_stored(
+                stream,
+                append.bytes.into(),
+                self.admission.streams(Class::Writers),
+            );
+        }
+    }
+
     /// Sends what a party has held through the log. Gives whether there was anything.
     pub fn divert(&mut self, party: Party) -> bool {
         let was_held = self.bypass.holds(party);
@@ -128,11 +180,11 @@ impl Core {
         let lsn = self.propose(Record::Tiered(tiered), SpaceClass::Reclaim);
         // The room must be freed by this entry alone, since the next may be waiting for it.
         self.expect_oldest_body(lsn.next(), lsn);
-        for Held { pending, keys, turn, place, .. } in stored.into_iter().flatten() {
+        for Held { pending, keys, needs_object, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
             let verdict =
                 self.state().judge_bypassing(&pending.append, keys.len() as u64, place, &self.limits);
-            let has_room = if turn.is_some() {
+            let has_room = if needs_object || self.avoids_log() {
                 self.machine.allowance().is_some()
             } else {
                 !self.throttle.is_limiting()
@@ -142,6 +194,7 @@ impl Core {
                 continue;
             };
             self.env.count("log_bypassed");
+            self.record_bulk_stored(&pending.append);
             if let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append) {
                 keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);

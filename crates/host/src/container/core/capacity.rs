@@ -7,19 +7,23 @@ use crate::container::Pending;
 use crate::container::append::admission::Class;
 use crate::container::append::throttle::Throttle;
 use crate::container::append::window::Window;
+use crate::container::append::writers_share::WritersShare;
 use crate::state::{Limits, State};
 
 pub(super) struct Capacity<'a> {
     pub machine: &'a Replicated<State>,
     pub throttle: &'a Throttle,
     pub window: &'a Window,
+    pub writers_share: &'a WritersShare,
     pub limits: &'a Limits,
 }
 
 impl Capacity<'_> {
     pub fn has_room_for(&self, class: Class, pending: &Pending) -> bool {
         let fits = match class {
-            Class::Writers => flying_bytes(self.machine) < self.window.direct_bytes(),
+            Class::Writers => {
+                self.writers_share.allows_writers() && flying_bytes(self.machine) < self.window.direct_bytes()
+            }
             Class::Bulk => self.window.has_room(flying_bytes(self.machine)),
         };
         fits && self

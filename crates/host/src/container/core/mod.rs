@@ -34,8 +34,11 @@ use super::load::Load;
 use super::read::cache::Cache;
 use super::read::tails::Tails;
 use crate::Settings;
+use crate::container::append::overload::OverloadDetector;
+use crate::container::append::writers_share::WritersShare;
 use crate::container::{Pending, Slot};
 use crate::state::{AppendDecision, Limits, Record, State};
+use crate::tuning::POLL_INTERVAL;
 
 pub(super) struct Core {
     id: ContainerId,
@@ -48,6 +51,8 @@ pub(super) struct Core {
     admission: Admission,
     throttle: Throttle,
     window: Window,
+    overload: OverloadDetector,
+    writers_share: WritersShare,
     /// `None` while no log server is in touch.
     largest_event_bytes: Option<u64>,
     pub bypass: Bypass,
@@ -110,6 +115,8 @@ impl Core {
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes),
+            overload: OverloadDetector::new(env.now()),
+            writers_share: WritersShare::new(settings.object_bytes, env.now()),
             largest_event_bytes: None,
             bypass: Bypass::default(),
             waiters: VecDeque::new(),
@@ -164,6 +171,11 @@ impl Core {
 
     pub fn is_throttled(&self) -> bool {
         self.throttle.is_stopped() || (self.throttle.is_limiting() && !self.admission.is_empty())
+    }
+
+    /// Tells the throttle how long the room that is left must last.
+    pub fn set_upload_time(&mut self, time: Duration) {
+        self.throttle.upload_time = time;
     }
 
     pub fn bytes_allowed_in(&self, time: Duration) -> u64 {
@@ -247,7 +259,7 @@ impl Core {
                 let diverted = self.divert(party).then_some(News::Work);
                 self.take_in(pending).or(diverted)
             }
-            None => (!was_holding).then_some(News::Held),
+            None => (!was_holding || max_defer.is_zero()).then_some(News::Held),
         }
     }
 
@@ -331,6 +343,9 @@ impl Core {
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
+                self.writers_share.on_writer_stored(stored_bytes);
+            } else {
+                self.record_bulk_stored(&append);
             }
             lsn
         } else {
@@ -379,7 +394,7 @@ impl Core {
         outcome
     }
 
-    /// Does all that time and the log's progress allow, and says when the throttle will next let a waiting call in.
+    /// Does all that time and the log's progress allow, and says when time alone may next let a waiting call in.
     pub fn step(&mut self, now: Instant, progress: &Progress, cache: &Mutex<Cache>) -> Option<Instant> {
         cache.lock().add_entries(self.machine.take_bodies());
         self.release(progress.acknowledged);
@@ -391,6 +406,7 @@ impl Core {
         }
 
         self.update_throttle(now, progress.room);
+        self.update_overload(now, progress.acknowledged);
         self.write_number_pages();
         for stream in Vec::from_iter(self.admission.unopened().filter(|&it| !self.state().is_closed(it))) {
             self.admission.take_unopened(stream).into_iter().for_each(|pending| _ = self.take_in(pending));
@@ -398,7 +414,8 @@ impl Core {
         while let Some((turn, pending)) = self.admission.pop(|class, next| {
             let (machine, throttle, window, limits) =
                 (&self.machine, &self.throttle, &self.window, &self.limits);
-            Capacity { machine, throttle, window, limits }.has_room_for(class, next)
+            Capacity { machine, throttle, window, writers_share: &self.writers_share, limits }
+                .has_room_for(class, next)
         }) {
             let stored_bytes = self.admit(turn.class, pending);
             self.admission.charge(turn, stored_bytes);
@@ -406,7 +423,21 @@ impl Core {
         self.compact(progress.acknowledged);
         cache.lock().drop_entries_before(self.oldest_body);
 
-        self.throttle.allows_at(self.wanted())
+        self.throttle.allows_at(self.wanted()).or(self.overload.is_behind().then(|| now + POLL_INTERVAL))
+    }
+
+    fn update_overload(&mut self, now: Instant, durable: Lsn) {
+        if self.overload.update(now, durable, self.env.awake_for()) {
+            self.env.count("container_fell_behind");
+        }
+        let is_behind = self.overload.is_behind();
+        // A throttled log is shared out by the throttle.
+        let wait_for_log = !self.throttle.is_limiting() && self.admission.next(Class::Bulk).is_some();
+        self.writers_share.update(
+            now,
+            &self.overload,
+            is_behind && (wait_for_log || self.bypass.is_late(now)),
+        );
     }
 
     /// They come before any append that waits for room, so few numbers are left waiting when the log fills.
@@ -429,6 +460,7 @@ impl Core {
             machine: &self.machine,
             throttle: &self.throttle,
             window: &self.window,
+            writers_share: &self.writers_share,
             limits: &self.limits,
         }
     }
@@ -459,6 +491,7 @@ impl Core {
             self.expect_oldest_body(next, next);
         }
         let log = self.machine.log();
+        self.overload.on_sent(log.next(), self.env.now());
         self.window.note_sent(log.next(), log.unacknowledged_bytes(), self.env.now());
         self.gathering.end(&self.env)
     }

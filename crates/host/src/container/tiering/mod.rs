@@ -38,7 +38,7 @@ use crate::Settings;
 use crate::state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MANIFEST_PATIENCE, MOST_EARLINESS, POLL_INTERVAL,
-    SMALLEST_OBJECT_SHARE, SPOT_CHECK_LASTS,
+    SMALLEST_OBJECT_SHARE, SPOT_CHECK_LASTS, STORAGE_STALLED_AFTER,
 };
 
 /// How far one stream's uploads have been planned.
@@ -113,12 +113,16 @@ pub(super) async fn tier(container: Arc<Container>) {
         // The records that wait for the manifest are an index too, and cannot be paged out.
         while uploads.has_room()
             && uploaded_runs < settings.max_logged_extents()
-            && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
+            && let Some(ingredients) = plan_next(&container, &log, &mut cursors, uploads.object_bytes())
         {
             let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
             uploads.begin(stream, bytes, upload(container.clone(), ingredients));
         }
-        let is_holding = divert_overdue(&container, now);
+        container.core.lock().set_upload_time(uploads.upload_time());
+        let could_upload = uploads.has_room() && uploaded_runs < settings.max_logged_extents();
+        let waited =
+            uploaded.front().map_or(uploads.stalled_for(), |it| now.saturating_duration_since(it.ended));
+        let is_holding = divert_overdue(&container, could_upload, waited > STORAGE_STALLED_AFTER);
         let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
         if !is_idle {
             container.claim.expect_puts();
@@ -166,12 +170,10 @@ fn limit_index(container: &Container, cursors: &mut BTreeMap<StreamId, Cursor>) 
 }
 
 /// Sends through the log what no object will store in time. Gives whether anything is still held.
-fn divert_overdue(container: &Container, now: Instant) -> bool {
+fn divert_overdue(container: &Container, could_upload: bool, is_stalled: bool) -> bool {
     let mut core = container.core.lock();
-    for party in
-        core.bypass.overdue(now, core.room_bytes(), |stream| core.state().shelves().contains_key(&stream))
-    {
-        core.divert(party);
+    core.bypass.is_storage_stalled = is_stalled;
+    if core.divert_overdue(could_upload) {
         container.work.notify_one();
     }
     core.bypass.held_bytes() > 0
@@ -183,10 +185,11 @@ fn plan_next(
     container: &Container,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
+    object_bytes: u64,
 ) -> Option<Ingredients> {
     let mut core = container.core.lock();
-    let (entries, stream, _) =
-        due(container, &core, log, cursors).min_by_key(|(entries, _, turn)| (*turn, entries.start))?;
+    let (entries, stream, _) = due(container, &core, log, cursors, object_bytes)
+        .min_by_key(|(entries, _, turn)| (*turn, entries.start))?;
     let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
     let must_page = cursor.must_page;
     let page_extents =
@@ -196,7 +199,7 @@ fn plan_next(
     let maker = container.makers.current(&mut core);
     let plan = core.state().plan(stream, &entries, (object, maker), page_extents, has_more);
     let held_at = (plan.event_bytes + plan.pages.len() as u64) as u32;
-    let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
+    let held = core.bypass.place(stream, object, held_at, object_bytes * 3 / 2);
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
     let is_paging = cursor.is_paging || plan.record.has_pages();
     let held_bytes: usize = held.iter().map(Bytes::len).sum();
@@ -216,6 +219,7 @@ fn due(
     core: &Core,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
+    object_bytes: u64,
 ) -> impl Iterator<Item = (Range<Lsn>, StreamId, Lsn)> {
     let (settings, state, now) = (&container.settings, core.state(), container.env.now());
     // Servers are shared, so a shortage of room may be another log's doing.
@@ -227,7 +231,7 @@ fn due(
             .entry(stream)
             .or_insert_with(|| Cursor::at((Lsn(0), tiering_queue.next_object()), &container.env));
         let held = core.bypass.waiting(stream, now);
-        let logged = tiering_queue.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes);
+        let logged = tiering_queue.next_batch(cursor.next.0..log.acknowledged, object_bytes);
         let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
             let is_old = now
                 >= *cursor.waiting_since.get_or_insert(now)
@@ -241,14 +245,14 @@ fn due(
         let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
         let enough_bytes = match held.is_ripe {
             true => settings.object_bytes / SMALLEST_OBJECT_SHARE,
-            false => (settings.object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
+            false => (object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
         };
         let is_due = is_pressing
-            || held.turn.is_some()
+            || held.needs_object
             || cursor.must_page
             || logged_bytes + held.bytes >= enough_bytes.max(1);
         let turn =
-            if cursor.must_page { Lsn(0) } else { entries.start.min(held.turn.unwrap_or(entries.start)) };
+            if cursor.must_page { Lsn(0) } else { entries.start.min(held.arrived.unwrap_or(entries.start)) };
         is_due.then_some((entries, stream, turn))
     })
 }

@@ -2,6 +2,8 @@
 //!
 //! What bypasses the log makes small objects, which are in a hurry. So more of those go at once, and one that is slow
 //! holds up only its own stream's.
+//!
+//! A log's room comes free only as uploads end. So on slow storage objects shrink, and less is under way at once.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -12,12 +14,14 @@ use anabranch_platform::{Env, Task};
 use futures::FutureExt;
 
 use crate::Settings;
-use crate::tuning::SMALL_OBJECT_SHARE;
+use crate::tuning::{LONGEST_WANTED_UPLOAD, SMALL_OBJECT_SHARE, SMALLEST_OBJECT_SHARE};
 
 pub(crate) struct Uploads<T> {
     env: Env,
     most_large: usize,
+    usual_object_bytes: u64,
     object_bytes: u64,
+    last_took: Duration,
     /// Oldest first.
     all: Vec<Upload<T>>,
 }
@@ -31,13 +35,47 @@ struct Upload<T> {
 
 impl<T: Send + 'static> Uploads<T> {
     pub fn new(env: &Env, &Settings { uploads, object_bytes, .. }: &Settings) -> Self {
-        Self { env: env.clone(), most_large: uploads, object_bytes, all: Vec::new() }
+        Self {
+            env: env.clone(),
+            most_large: uploads,
+            usual_object_bytes: object_bytes,
+            object_bytes,
+            last_took: Duration::ZERO,
+            all: Vec::new(),
+        }
     }
 
     pub fn has_room(&self) -> bool {
         let bytes: u64 = self.all.iter().map(|upload| upload.bytes).sum();
-        let large_would_fit = bytes + self.object_bytes <= self.most_large as u64 * self.object_bytes;
+        let object_bytes = self.object_bytes();
+        let large_would_fit = bytes + object_bytes <= self.most_large as u64 * object_bytes;
         self.all.len() < self.most_large * if large_would_fit { SMALL_OBJECT_SHARE } else { 1 }
+    }
+
+    /// How long the oldest upload has taken so far.
+    pub fn stalled_for(&self) -> Duration {
+        self.all.first().map_or(Duration::ZERO, |oldest| self.env.now() - oldest.began)
+    }
+
+    pub fn upload_time(&self) -> Duration {
+        self.last_took.max(self.stalled_for())
+    }
+
+    /// How large the next object should be. An upload shows that storage is slow well before it ends.
+    pub fn object_bytes(&self) -> u64 {
+        let after_oldest =
+            self.all.first().map(|oldest| self.object_bytes_after(oldest.bytes, self.stalled_for()));
+        self.object_bytes.min(after_oldest.unwrap_or(u64::MAX))
+    }
+
+    fn object_bytes_after(&self, bytes: u64, took: Duration) -> u64 {
+        let fitting_bytes = (bytes as f64 * LONGEST_WANTED_UPLOAD.div_duration_f64(took)) as u64;
+        let bytes = if took > LONGEST_WANTED_UPLOAD {
+            fitting_bytes
+        } else {
+            fitting_bytes.clamp(self.object_bytes, 2 * self.object_bytes)
+        };
+        bytes.clamp(self.usual_object_bytes.div_ceil(SMALLEST_OBJECT_SHARE), self.usual_object_bytes)
     }
 
     pub fn begin(&mut self, stream: StreamId, bytes: u64, upload: impl Future<Output = T> + Send + 'static) {
@@ -60,8 +98,10 @@ impl<T: Send + 'static> Uploads<T> {
         })
         .await;
         let Upload { bytes, began, .. } = self.all.remove(index);
-        let in_small_ones = (bytes * SMALL_OBJECT_SHARE as u64) as f64 / self.object_bytes as f64;
-        (output, (self.env.now() - began).div_f64(in_small_ones.max(1.0)))
+        self.last_took = self.env.now() - began;
+        self.object_bytes = self.object_bytes_after(bytes, self.last_took);
+        let in_small_ones = (bytes * SMALL_OBJECT_SHARE as u64) as f64 / self.usual_object_bytes as f64;
+        (output, self.last_took.div_f64(in_small_ones.max(1.0)))
     }
 }
 

@@ -1,0 +1,96 @@
+//! Tells whether a container is *behind*: for most of the last second, its thread had no idle moment or its log was late.
+//!
+//! The log is the quicker way to store a transaction's events, and by far the dearer: three more copies, and an object
+//! afterwards all the same. It uses the thread, the network and the log servers' disks, and when any of those is
+//! exhausted it shows here. So a container buys time with the log only while it is not behind. Slow long-term storage
+//! does not show here, and the log goes on absorbing that.
+
+use std::time::{Duration, Instant};
+
+use anabranch_model::Lsn;
+
+use crate::tuning::{
+    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, EASING_BELOW_SHARE, OVERLOAD_SPAN,
+    STANDING_DELAY,
+};
+
+pub struct OverloadDetector {
+    /// The log's best time. It drifts upwards, since the log may move to more distant servers.
+    best_latency: Duration,
+    /// The entries before this were sent then, and are not yet durable.
+    timed: Option<(Lsn, Instant)>,
+    /// A moving average of the share of time that was overloaded.
+    share: f64,
+    updated: Instant,
+    is_behind: bool,
+}
+
+impl OverloadDetector {
+    pub fn new(now: Instant) -> Self {
+        Self { best_latency: Duration::MAX, timed: None, share: 0.0, updated: now, is_behind: false }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    pub fn is_easing(&self) -> bool {
+        self.share < EASING_BELOW_SHARE
+    }
+
+    pub fn on_sent(&mut self, until: Lsn, now: Instant) {
+        self.timed.get_or_insert((until, now));
+    }
+
+    /// The thread was last idle `awake_for` ago. Returns whether the container has just fallen behind.
+    pub fn update(&mut self, now: Instant, durable: Lsn, awake_for: Duration) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        let waited = self.timed.map_or(Duration::ZERO, |(_, sent)| now - sent);
+        self.best_latency = self.best_latency.saturating_add(elapsed.mul_f64(BEST_LATENCY_DRIFT));
+        if self.timed.take_if(|(until, _)| *until <= durable).is_some() {
+            self.best_latency = self.best_latency.min(waited);
+        }
+        // An entry may have to wait for one sync before its own.
+        let queued = waited.saturating_sub(self.best_latency.saturating_mul(2));
+        let overloaded = queued.max(awake_for).saturating_sub(STANDING_DELAY).min(elapsed);
+        let decay = |span: Duration| (-span.div_duration_f64(OVERLOAD_SPAN)).exp();
+        self.share = self.share * decay(elapsed) + 1.0 - decay(overloaded);
+        let was_behind = self.is_behind;
+        self.is_behind = self.share > if was_behind { BEHIND_UNTIL_SHARE } else { BEHIND_FROM_SHARE };
+        self.is_behind && !was_behind
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+
+    use super::*;
+
+    /// Whether it is behind after each spell: its length, each entry's time and the time between idle moments, in ms.
+    fn is_behind_after<const N: usize>(spells: [(u64, u64, u64); N]) -> [bool; N] {
+        let mut now = World::run(0, async |world| world.env().now());
+        let mut detector = OverloadDetector::new(now);
+        spells.map(|(length_ms, entry_ms, awake_ms)| {
+            for at_ms in (0..length_ms).step_by(entry_ms as usize) {
+                detector.on_sent(Lsn(1), now);
+                now += Duration::from_millis(entry_ms);
+                detector.update(now, Lsn(1), Duration::from_millis(at_ms % awake_ms));
+            }
+            detector.is_behind()
+        })
+    }
+
+    #[test]
+    fn a_busy_thread_or_a_late_log_counts_only_if_it_lasts() {
+        let (calm, expected) = ((3000, 2, 8), [false, false, true, false]);
+        assert_eq!(is_behind_after([calm, (300, 2, 300), (2000, 2, 300), calm]), expected);
+        assert_eq!(is_behind_after([calm, (300, 100, 1), (2000, 100, 1), calm]), expected);
+    }
+
+    #[test]
+    fn a_distant_log_is_not_late() {
+        assert_eq!(is_behind_after([(5000, 100, 1)]), [false]);
+        assert_eq!(is_behind_after([(1000, 2, 1), (60_000, 100, 1)]), [false, false]);
+    }
+}
