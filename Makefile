@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -98,6 +98,12 @@ squeeze: build
 	@scripts/require etcd ip tc nft
 	failed=0; for choke in '' '--choke leader' '--choke 5'; do \
 		scripts/squeeze target/release $$choke $(SQUEEZE) || failed=1; done; exit $$failed
+
+# Offers the pipeline 1, 2, 4 and 10 times what two cores carry. It fails if the far end gets under 90% of its best rate, a log
+# changes hands, or latency is not normal 10 s after the backlog. It takes ten minutes, and 15 GB under TMPDIR. BENCH may give flags.
+bench-overload: build
+	@scripts/require etcd
+	scripts/bench-overload $(BENCH)
 
 # How soon five partial failures of the network heal. It fails over 3 s, or 10 s for storage. It needs root.
 bench-partial:

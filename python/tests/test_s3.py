@@ -69,6 +69,7 @@ def test_a_restarted_host_reads_back_what_it_tiered_to_s3(
         host = "host --name a --long-term s3://history/cluster --tier-after 200ms"
 
         with node(host) as address:
+            subprocess.run([BINARY, "init"], check=True)
             client = anabranch.connect(address)
             client.create_stream("events", segments=4)
             with client.writer("events") as writer:

@@ -33,6 +33,8 @@ pub struct TimedProbe {
     pub observer: u64,
     /// How much of the last probe's wait neither distance nor work explains.
     pub lateness: Duration,
+    /// The observer has found long-term storage failing or replaced, so the host should probe it too.
+    pub doubts_storage: bool,
 }
 
 /// Has a host probe its peers several times as often for so long, since the leader has a suspicion to confirm.
@@ -47,9 +49,10 @@ pub struct Load {
     pub cpu_percent: u32,
 }
 
-/// What a node says of itself while it is busy, and all its observers find it late. See [`crate::pressure`].
+/// What a node says of itself while it is busy, and most of its observers find it late. See [`crate::pressure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
+    /// As its quickest observer finds it.
     pub delay: Duration,
     /// Neither it nor most of its peers have lately carried as much promptly. Or it leads, and most hosts are about as late.
     pub is_overloaded: bool,
