@@ -35,11 +35,12 @@ impl Terminals {
         let (env, mut rng, written) = (node.env(), cluster.world.rng_for("terminals"), events.clone());
         let (origin, began) = (env.now(), cluster.world.elapsed());
         let writing = node.env().spawn(async move {
-            for (number, stream) in (0_u32..).zip(streams.iter().cycle()) {
+            let mut writers = Vec::from_iter(streams.iter().map(Stream::writer));
+            for number in 0_u32.. {
                 env.sleep_until(origin + SECOND * number / (EVENTS_PER_SECOND * count)).await;
                 let (clock, sent) = (env.clone(), env.now());
-                let ack =
-                    stream.writer().write(rng.u64(..).to_le_bytes(), payload(number.into())).await.unwrap();
+                let writer = &mut writers[(number % count) as usize];
+                let ack = writer.write(rng.u64(..).to_le_bytes(), payload(number.into())).await.unwrap();
                 let wait =
                     async move { ack.await.map(|()| (began + (sent - origin), clock.now() - sent)).unwrap() };
                 written.lock().push(env.spawn(wait));
