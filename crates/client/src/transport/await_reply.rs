@@ -13,7 +13,7 @@ use super::health::Circuit;
 use super::routing::pick;
 use super::watches::{Connect, Interest};
 use super::{Hosts, Route, State};
-use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER, SILENT_OWNER_PAUSES, SLOW_PING};
+use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER, LEADERLESS_RETRY_PAUSE, SILENT_OWNER_PAUSES, SLOW_PING};
 
 /// What a long wait for a reply means.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,6 +101,9 @@ impl Hosts {
             return;
         }
         tracing::debug!(%error, %host, "a request failed");
+        if !is_lost && route.container.is_none() && self.env.now() >= sent + LEADERLESS_RETRY_PAUSE {
+            state.health.skip_ping(host, self.env.now());
+        }
         if is_lost {
             state.on_connection_lost(&route.peer, sent, &self.env);
         } else if !route.direct && state.routing.is_gateway(host) {

@@ -154,11 +154,11 @@ impl Budget {
     }
 
     /// For a check that is optional now, and essential if it is still wanted at `essential_at`. Returns whether it waited.
-    pub async fn spend_by(&self, purpose: Purpose, essential_at: Instant) -> bool {
+    pub async fn spend_by(&self, purpose: Purpose, essential_at: Instant, then: Priority) -> bool {
         let must_wait = !self.try_spend(purpose, Priority::Optional);
         if must_wait {
             self.env.sleep_until(essential_at).await;
-            self.spend(purpose, Priority::Normal).await;
+            self.spend(purpose, then).await;
         }
         must_wait
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Hosts;
-use super::budget::{Purpose, jittered};
+use super::budget::{Priority, Purpose, jittered};
 use super::datagram_client::SentDatagram;
 use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING};
 
@@ -81,7 +81,7 @@ impl Hosts {
                 self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await;
                 continue;
             }
-            if self.budget.spend_by(Purpose::Enquiry, last + timeout).await {
+            if self.budget.spend_by(Purpose::Enquiry, last + timeout, Priority::Normal).await {
                 // The answers that have earned it may be the first of a backlog that is clearing.
                 self.env.sleep(LATE_FLOOR).await;
             }

@@ -229,6 +229,11 @@ impl Health {
         is_due
     }
 
+    /// The host has just answered something else, which shows as much.
+    pub fn skip_ping(&mut self, host: &Address, now: Instant) {
+        self.host(host).last_ping = Some(now);
+    }
+
     pub fn end_ping(&mut self, host: &Address) {
         self.host(host).is_pinged = false;
     }

@@ -53,7 +53,7 @@ impl Hosts {
     }
 
     /// Returns once the host has been sent a ping since `wanted_at`, for this request or for another.
-    async fn ping_once(self: &Arc<Self>, Route { peer, direct, .. }: &Route, wanted_at: Instant) {
+    async fn ping_once(self: &Arc<Self>, Route { peer, direct, is_watched, .. }: &Route, wanted_at: Instant) {
         // All workers wait at the same slow owner, while each gateway has only its share of the clients.
         let delay = if *direct { self.state.lock().health.longest_pause() } else { SLOW_PING };
         loop {
@@ -61,7 +61,9 @@ impl Hosts {
             if self.env.now() < due {
                 self.env.sleep_until(due).await;
             } else {
-                self.budget.spend_by(Purpose::Ping, wanted_at + jittered(delay, &self.env)).await;
+                // Nothing else makes a client with one connection, and no datagrams, look elsewhere.
+                let priority = if *is_watched { Priority::Normal } else { Priority::Vital };
+                self.budget.spend_by(Purpose::Ping, wanted_at + jittered(delay, &self.env), priority).await;
                 self.begin_paid_ping(peer);
             }
         }

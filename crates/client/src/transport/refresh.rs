@@ -28,6 +28,9 @@ impl Hosts {
             Ok((RouteRefresh { routes, stamp }, _)) => {
                 state.health.on_connection_answered(peer.address());
                 state.clock = StoreClock::new(stamp, sent);
+                if routes.is_some() {
+                    state.watches.informant = Some(peer.address().clone());
+                }
                 drop(state);
                 routes.iter().for_each(|routes| self.learn(routes));
                 self.state.lock().adopt_if_without_gateway(peer);

@@ -51,6 +51,8 @@ pub struct Watches {
     next_at: Option<Instant>,
     /// From when to when watches have been needed without a break.
     needed: Option<(Instant, Instant)>,
+    /// The host that has just sent later routes, and so is neither frozen nor cut off. It is the best to dial next.
+    pub informant: Option<Address>,
 }
 
 struct Watch {
@@ -150,6 +152,7 @@ impl Hosts {
         if !self.budget.try_spend(if needs_dial { Purpose::Dial } else { Purpose::Watch }, priority) {
             return now + SLOW_PING;
         }
+        state.watches.informant.take_if(|it| *it == host);
         self.env.count("routes_watched");
         tracing::trace!(%host, %suspect, needs_dial, "leaving a watch");
         let lasts = match needs_dial && connect == Connect::ForThisWatch {
@@ -242,6 +245,9 @@ impl State {
         let others = self.routing.hosts().filter(|host| *host != suspect).filter(is_free);
         let unconnected = others.clone().filter(|_| connect != Connect::Never);
         pick(others.filter(is_at_hand), dice)
+            .or_else(|| {
+                unconnected.clone().find(|host| self.watches.informant.as_ref() == Some(host)).cloned()
+            })
             .or_else(|| pick(unconnected.clone().filter(is_sound), dice))
             .or_else(|| {
                 Some(suspect).filter(|_| !has_datagrams).filter(is_free).filter(is_connected).cloned()
