@@ -27,7 +27,7 @@ Only those marked as built were measured. The others were judged by arithmetic.
 | | The host hands out times to return | It needs a figure for the host's capacity, and a silent host hands out nothing |
 | | **Pauses of half the trouble's age, up to a limit that grows with the cluster** (built) | Over the second 20 s, a silent owner gets 0.09 of its usual datagrams at 10 hosts, and 1.33 at 80. Over the first 20 s it gets 0.69 and 3.41 |
 | A new controller | Clients retry every 100 ms | That is 13 tries a second from each caller |
-| | **The gateway holds calls, and looks for a leader for all** (built) | About 3 messages a second from each caller, and all are answered within 150 ms of the election |
+| | **The gateway holds calls, and looks for a leader for all** (built) | About 3 messages a second from each caller, and all are answered within 50 ms of the election |
 
 ## Wrong guesses
 
@@ -36,6 +36,7 @@ Only those marked as built were measured. The others were judged by arithmetic.
 - **That a floor is small.** Two tokens a second is a quarter of what Fenwick's terminal sends, but two thirds of what one in the squeeze does.
 - **That the budget would stop enquiries at a congested host.** With one such host among twelve it got two for each write, which was a quarter of all its packets. Clients now remember that a host was slow, and do not ask it early.
 - **That every detour should cost a token.** A client with a dead container then had none left for detours, and its other keys stopped. A detour is free while the other containers answer promptly.
+- **That any host will do for the next watch.** With three hosts of five frozen, changes came in quick succession, and a client without datagrams spent its budget on dials to frozen ones. It now dials the host that last brought news first.
 - **That a call which its gateway has held should pay for its next try.** Commits then came back up to a second after the controller had. It is renewed for free, as a long poll.
 
 ## Runs of the squeeze

@@ -138,7 +138,8 @@ impl Budget {
     /// For what is of use only at once.
     pub fn try_spend(&self, purpose: Purpose, priority: Priority) -> bool {
         let (Account { savings, floor, .. }, now) = (&mut *self.account.lock(), self.env.now());
-        if priority.overdraft().is_some_and(|overdraft| floor.tokens(now) + overdraft >= purpose.tokens()) {
+        // One token is enough to begin with, or cheap requests would take each before a dial could be afforded.
+        if priority.overdraft().is_some_and(|overdraft| floor.tokens(now) + overdraft >= 1.0) {
             floor.take(purpose.tokens(), now);
             return true;
         }

@@ -16,7 +16,7 @@ use anabranch_wire::rpc::Peer;
 use super::budget::{Priority, Purpose, jittered};
 use super::watches::{Connect, Interest};
 use super::{Hosts, Route, Wait};
-use crate::tuning::{CRAWL_CHECK_INTERVAL, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{CRAWL_CHECK_INTERVAL, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {
     pub(super) async fn keep_checking(
@@ -153,7 +153,13 @@ impl Hosts {
     async fn watch_elsewhere_if_silent(self: &Arc<Self>, peer: &Peer) -> Infallible {
         let (since, suspect) = (self.env.now(), peer.address());
         let loss_timeout = self.state.lock().health.loss_timeout(since);
-        self.env.sleep(loss_timeout).await;
+        // A timeout may have made that long. But if a host has sent news since, the network works, and more news may follow.
+        let has_informant = async {
+            self.env.sleep(self.settings.patience / ENQUIRIES_PER_TIMEOUT).await;
+            self.until_routes_show(|it| it.watches.informant.as_ref().filter(|it| *it != suspect).map(drop))
+                .await;
+        };
+        self.env.timeout(loss_timeout, has_informant).await;
         loop {
             // If connecting takes long, the network may be congested, and more connections would not help.
             if peer.has_connected() {

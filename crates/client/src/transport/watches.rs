@@ -87,6 +87,7 @@ impl Watches {
     /// Later routes use them all up.
     pub fn end_all(&mut self) {
         self.live.clear();
+        self.next_at = None;
     }
 
     /// Notes that they are needed now, and gives for how long they have been.
@@ -143,8 +144,9 @@ impl Hosts {
         let would_hear = state.watches.live.iter().any(would_tell)
             || (connect != Connect::ForGood && state.is_served_elsewhere(suspect, now));
         let priority = match (would_hear, connect) {
+            (false, _) if host == *suspect => Priority::Fresh,
             (false, _) => Priority::Vital,
-            (true, Connect::ForThisWatch) if !has_datagrams => Priority::Fresh,
+            (true, Connect::ForThisWatch) if !has_datagrams => Priority::Normal,
             (true, _) => Priority::Optional,
         };
         let cluster = state.health.cluster_by_datagram(&host).filter(|_| has_datagrams);
@@ -152,7 +154,9 @@ impl Hosts {
         if !self.budget.try_spend(if needs_dial { Purpose::Dial } else { Purpose::Watch }, priority) {
             return now + SLOW_PING;
         }
-        state.watches.informant.take_if(|it| *it == host);
+        // Changes often come in quick succession, and each would use up all the dials that had been made since the last.
+        let is_at_informant = state.watches.informant.take_if(|it| *it == host).is_some();
+        let pause = if is_at_informant && needs_dial { SLOW_PING } else { LATE_FLOOR };
         self.env.count("routes_watched");
         tracing::trace!(%host, %suspect, needs_dial, "leaving a watch");
         let lasts = match needs_dial && connect == Connect::ForThisWatch {
@@ -182,7 +186,7 @@ impl Hosts {
             is_at_silent_host: false,
             _task,
         });
-        *state.watches.next_at.insert(now + LATE_FLOOR)
+        *state.watches.next_at.insert(now + pause)
     }
 
     async fn watch_by_connection(self: Arc<Self>, peer: Peer, request: WatchRoutes, left_at: Instant) {
