@@ -84,3 +84,38 @@ These were compared by argument. A late request now raises a suspicion. One task
 A request is sent again if the member or etcd's term has changed. "Late" is twice the usual time, so an etcd that stays slow raises no suspicion at all.
 
 A watch that moves is listed again, and not resumed from its revision. etcd would catch it up by reading all its history since, for every key.
+
+## Results
+
+`scripts/idle-cost` ran 40 idle hosts with TLS, on eight cores of a machine that was busy with builds. Each row is one run.
+
+| build | etcd's requests a second | its replies, KB/s | its cores | hosts' cores | all cores |
+| --- | --- | --- | --- | --- | --- |
+| 9ec11a6, release | 437 | 246 | 0.61 | 1.49 | 2.40 |
+| this change alone, debug | 32 | 2.6 | 0.11 | not comparable | not comparable |
+| and without storage receipts, release | 24 | 0.9 | 0.09 | 1.25 | 1.61 |
+
+The last row also has the new confirmation of suspicions, and lacks the two changes to timers below. All of its 24 requests are keep-alives.
+
+In the simulator an idle cluster makes no request, at 10 hosts or at 80. Eighty busy log servers make 2.8 requests a second each, and 1.7 when the registry's answers are 750 ms late.
+Two of those requests are the embedded registry's way of following the total, which etcd does not need. That test also showed the total being published after every mark that a joining server asks for, so it now has a least interval.
+
+A zone with etcd's leader and two log servers was killed or frozen 17 times, and writes resumed unaided each time. Before, 5 runs of 12 stalled, and 3 of 3 with a longer election.
+The longest write took 1.1 to 3.5 s in the 13 runs with etcd's default election, and 3.6 to 5.5 s in the 4 with a timeout of 2.5 s. That includes starting the command, on a busy machine.
+
+## What else an idle host does
+
+The aim was a third of the idle CPU, and it is **not met**. A profile of a host showed no hot function. It is woken over 300 times a second, at about 110 µs each.
+By the timers in the code, about 180 of those are probes: three links every 50 ms, each with a timer, a call and a reply. The rest are reports to the leader, checks of the relay's links, and each connection's timers for silence.
+
+`Env::sleep_roughly` puts the timers of that last group on one grid of 50 ms. The guess was that it would save 100 wake-ups.
+It saved about 25: 337 fell to 315 and 303 in two runs of a debug build, and the hosts' cores from 1.75 to 1.64 and 1.59. An earlier pair of runs, one of them disturbed by a tracer, showed no gain.
+A host's probes now also share one timer, which has not been measured.
+
+To get further, peers must be probed less often while neither has clients. Every node of a secure cluster also makes a TLS handshake each second to exchange revocations.
+Skipping those while there is nothing to tell would lengthen a documented limit for a node with one link left, so that was left as it is.
+
+## What still grows with the square of the hosts
+
+Nothing that the registry is asked in the steady state. But a takeover or a roll reads all the marks several times, and a takeover asks every log server. So a failure of many hosts at once costs their number times the cluster's size, once.
+Each host also keeps a connection to every other, for the relay.
