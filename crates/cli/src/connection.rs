@@ -62,7 +62,8 @@ impl ClientArgs {
                 write_deadline: deadline,
                 ..Settings::default()
             };
-            let client = Client::connect_with(&env, &self.connect, settings).await?;
+            let client =
+                Client::connect_with(&env, &self.connect, settings).await.map_err(explain_silence)?;
             command(&env, client, Output { json: self.json }).await
         });
         // A thread may be waiting for input that never comes.
@@ -106,6 +107,7 @@ impl ClientArgs {
 
     /// The client would wait for a host to come back. Someone at a terminal would rather be told.
     async fn require_a_host(&self, env: &Env) -> Result<()> {
+        let addresses = self.connect.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
         let reached = select_ok(self.connect.iter().map(|address| Box::pin(env.connect(address))));
         let reason = match env.timeout(self.wait.unwrap_or(DEFAULT_WAIT), reached).await {
             Some(Ok(_)) => return Ok(()),
@@ -113,10 +115,23 @@ impl ClientArgs {
                 bail!("TLS failed ({error}). Check that the cluster is secure, and that --ca is its own")
             }
             Some(Err(error)) => error.to_string(),
-            None => "no answer".into(),
+            None => {
+                return Err(
+                    explain_silence(Error::Unavailable(format!("no host answers at {addresses}"))).into()
+                );
+            }
         };
-        let addresses = self.connect.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
+
         let advice = "Start a cluster with `anabranch up`, or name other hosts with --connect";
         Err(Error::Unavailable(format!("no host answers at {addresses}: {reason}. {advice}")).into())
+    }
+}
+
+/// A host takes connections as soon as it starts, but answers only once it has a cluster.
+fn explain_silence(error: Error) -> Error {
+    let advice = "A host's log says what it waits for, which in a new cluster is `anabranch init`";
+    match error {
+        Error::Unavailable(reason) => Error::Unavailable(format!("{reason}. {advice}")),
+        error => error,
     }
 }

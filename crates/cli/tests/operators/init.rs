@@ -63,6 +63,7 @@ fn first_start(secure: bool) -> Result<()> {
             Ok(node.last_words().contains("`anabranch init`").then_some(()))
         })?;
     }
+    expect("status --wait 3s", 3, "`anabranch init`")?;
     expect(
         "init --copies 5 --wait 60s",
         0,

@@ -1,5 +1,6 @@
 //! A whole cluster is copied from snapshots while it runs, and the copy is started where it can reach the original.
 
+mod claims;
 mod foreign;
 mod strays;
 
