@@ -43,6 +43,11 @@ So a backlog counts as use, and the first host's doubts pass round the ring of o
 Hosts that start together no longer each list every container. They skip those whose owner has changed, since they wait for that owner's verdict anyway.
 Two rare checks still grow with the square of the hosts, since each host must see its own storage: after a swap, and for containers whose owners give no verdict for 5 s.
 
+## Many file stores
+
+On 80 machines with a file store each, the cluster made 15,000 requests to storage a second. By count, probes made 6,400 of them, since each asked every file store twice. Most others were listings, since a container with few objects asked every file store before each put.
+A probe now asks two places in turn, and a container lists before puts only once in 2 s for each further place. A doubt carries its place. Otherwise the first host to meet a dead file store would be blamed, while the others were answered by live ones.
+
 ## The storm
 
 The simulator's `copies` scenario takes snapshots at a random moment, in a quarter of its seeds up to two seconds apart. Both clusters then run and crash, and the copy writes, truncates and deletes. Half of the seeds turn every alarm off (`Settings::looks_for_copies`).

@@ -101,11 +101,11 @@ impl Probes {
         async move {
             let (mut last, mut known_boot, mut round_trip) = (None, None, Duration::MAX);
             let is_peer = matches!(subject, Component::Host(_));
-            let mut probe = TimedProbe { observer, lateness: Duration::ZERO, doubts_storage: false };
+            let mut probe = TimedProbe { observer, lateness: Duration::ZERO, doubted_storage: None };
             loop {
                 if let Some(sample) = links.sample_probe(&subject) {
                     let sent = env.now();
-                    probe.doubts_storage = storage_schedule.has_doubts();
+                    probe.doubted_storage = storage_schedule.doubted().map(|place| place as u32);
                     match peer.call_with(&probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
                         Ok((reply, _)) => {
                             let (now, cpu_times) = (env.now(), [reply.cpu_time, env.cpu_time()]);
@@ -183,8 +183,8 @@ impl Host {
         match call {
             HealthCall::Probe(probe) => answer_probe(probe),
             HealthCall::TimedProbe(probe) => {
-                if probe.request.doubts_storage {
-                    probes.storage_schedule.probe_soon();
+                if let Some(place) = probe.request.doubted_storage {
+                    probes.storage_schedule.suspect(place as usize);
                 }
                 gauge.answer_probe(env, probes.routes_summary(self.boot), probe)
             }

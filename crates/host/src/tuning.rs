@@ -245,6 +245,11 @@ pub const READ_FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 pub const READ_FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// Each look at long-term storage may be charged for.
 pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe asks so many places of the storage, and a listing of so many counts as one request. There may be as many places
+/// as hosts, so asking them all would cost the square of that.
+pub const PLACES_ASKED_FREELY: usize = 2;
+/// For each further place, a container makes its listings before puts so much less often.
+pub const LISTING_PAUSE_PER_PLACE: Duration = Duration::from_secs(2);
 /// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.
 pub const IDLE_STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.

@@ -39,7 +39,7 @@ use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STO
 
 const BADGES: &str = "badges/";
 /// It has the objects by which clusters find each other.
-const SLOT_PLACE: usize = 0;
+pub(super) const SLOT_PLACE: usize = 0;
 /// Only a badge's name counts.
 const CONTENTS: Bytes = Bytes::from_static(b"anabranch badge\n");
 
@@ -105,13 +105,15 @@ impl Badged {
         Ok(())
     }
 
-    /// Shows that every place can be reached, and is the cluster's.
+    /// Shows that the places whose turn it is can be reached, and are the cluster's.
     async fn read_badge(&self) -> Result<()> {
         let read = async |place: usize| {
             self.is_found[place].wait().await;
-            join(self.require_badge_in(place), self.follow_volume(place, self.latest())).await.0
+            let found = join(self.require_badge_in(place), self.follow_volume(place, self.latest())).await.0;
+            self.probe_schedule.on_outcome(place, found.is_ok());
+            found
         };
-        try_join_all(self.places().map(read)).await.map(drop)
+        try_join_all(self.probe_schedule.begin(self.places().len()).into_iter().map(read)).await.map(drop)
     }
 
     /// As [`Badged::read_badge`], and it also fails while any place refuses puts (`failed_puts`).
@@ -267,7 +269,7 @@ impl Badged {
         format!("{}{name}", self.folder)
     }
 
-    fn places(&self) -> Range<usize> {
+    pub fn places(&self) -> Range<usize> {
         0..self.is_found.len()
     }
 
@@ -322,6 +324,7 @@ impl LongTerm for Badged {
             }
         };
         let outcome = self.failed_puts[place].observe(parts.iter().map(Bytes::len).sum(), put).await;
+        let outcome = outcome.inspect_err(|_| self.probe_schedule.suspect(place));
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
         self.has_grown.notify_one();
         Ok(())

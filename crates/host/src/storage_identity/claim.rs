@@ -22,7 +22,7 @@ use anabranch_registry::{Registry, Watched};
 use anabranch_wire::calls::orders::{Assign, ClaimOutcome, Continuity};
 use tokio::sync::{SetOnce, watch};
 
-use super::badge::{Badged, Challenge};
+use super::badge::{Badged, Challenge, SLOT_PLACE};
 use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_READ_INTERVAL, CHALLENGE_READERS, POLL_INTERVAL};
 
 pub(crate) struct Claim {
@@ -161,6 +161,11 @@ impl Claim {
         }
     }
 
+    /// A listing asks each of them.
+    pub fn storage_places(&self) -> usize {
+        self.storage.places().len()
+    }
+
     /// A container has events that it will soon put.
     pub fn expect_puts(&self) {
         self.storage.probe_schedule.probe_soon();
@@ -209,7 +214,7 @@ impl Claim {
                 && let Err(error) = self.storage.answer_challenge(&self.registry, &mut known).await
             {
                 tracing::debug!(%error, "cannot look for a copy of the cluster on its storage just now");
-                self.storage.probe_schedule.probe_soon();
+                self.storage.probe_schedule.suspect(SLOT_PLACE);
             }
             self.env.sleep(CHALLENGE_READ_INTERVAL).await;
         }

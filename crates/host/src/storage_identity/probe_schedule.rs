@@ -3,19 +3,33 @@
 //! A host probes often while it uses the storage, has events for it, or has *doubts*: its last probe failed, or found the
 //! storage replaced. The few hosts that it observes then probe too. So the controller learns whether the storage answers
 //! others, and trouble that all share is passed round the cluster from the first host that meets it.
+//!
+//! Storage with many places is probed a few places at a time, in turn. A doubt names its place, which then comes first.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::BTreeSet;
 
 use anabranch_platform::Env;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::tuning::{IDLE_STORAGE_PROBE_INTERVAL, STORAGE_PROBE_INTERVAL};
+use crate::tuning::{IDLE_STORAGE_PROBE_INTERVAL, PLACES_ASKED_FREELY, STORAGE_PROBE_INTERVAL};
 
 #[derive(Default)]
 pub(crate) struct ProbeSchedule {
-    has_doubts: AtomicBool,
+    places: Mutex<Places>,
     wanted: Notify,
     due: Notify,
+}
+
+#[derive(Default)]
+struct Places {
+    next_in_turn: usize,
+    /// Those of the last probe that have failed, or have yet to answer.
+    unanswered: BTreeSet<usize>,
+    /// This host or an observer has met trouble there since the last probe.
+    suspect: Option<usize>,
+    last_suspect: usize,
+    doubted: Option<usize>,
 }
 
 impl ProbeSchedule {
@@ -28,14 +42,45 @@ impl ProbeSchedule {
         self.due.notify_one();
     }
 
-    pub fn has_doubts(&self) -> bool {
-        self.has_doubts.load(Relaxed)
+    /// As [`ProbeSchedule::probe_soon`], and the probe asks this place.
+    pub fn suspect(&self, place: usize) {
+        let mut places = self.places.lock();
+        (places.suspect, places.last_suspect) = (Some(place), place);
+        self.probe_soon();
+    }
+
+    /// The place that this host has doubts of.
+    pub fn doubted(&self) -> Option<usize> {
+        self.places.lock().doubted
+    }
+
+    /// Gives those of so many places that a probe should ask now.
+    pub fn begin(&self, count: usize) -> BTreeSet<usize> {
+        let mut places = self.places.lock();
+        let pressing = places.unanswered.first().copied().into_iter().chain(places.suspect.take());
+        let mut asked = BTreeSet::from_iter(pressing.filter(|it| *it < count));
+        while asked.len() < count.min(PLACES_ASKED_FREELY) {
+            places.next_in_turn = (places.next_in_turn + 1) % count;
+            asked.insert(places.next_in_turn);
+        }
+        places.unanswered.clone_from(&asked);
+        asked
+    }
+
+    /// A probe ends at its first failure.
+    pub fn on_outcome(&self, place: usize, is_answered: bool) {
+        self.places.lock().unanswered.retain(|it| if is_answered { *it != place } else { *it == place });
     }
 
     /// Takes the outcome of a probe, and returns when the next is due.
     pub async fn await_next(&self, env: &Env, has_doubts: bool) {
-        if self.has_doubts.swap(has_doubts, Relaxed) || has_doubts {
-            self.probe_soon();
+        {
+            let mut places = self.places.lock();
+            let doubted =
+                has_doubts.then(|| places.unanswered.first().copied().unwrap_or(places.last_suspect));
+            if std::mem::replace(&mut places.doubted, doubted).or(doubted).is_some() {
+                self.probe_soon();
+            }
         }
         let wanted = async {
             env.sleep(STORAGE_PROBE_INTERVAL).await;

@@ -1,4 +1,4 @@
-//! What an idle cluster asks of long-term storage, where every request may be charged for.
+//! What a cluster asks of long-term storage, where every request may be charged for.
 
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store;
@@ -10,29 +10,37 @@ use crate::rig::{Rig, SECOND, tiering_soon};
 const HOSTS: usize = 8;
 
 /// Every container has an object, and the hosts' challenges are over.
-async fn idle_cluster(world: &World) -> Rig {
-    let rig = Rig::start(world, Tuning { hosts: HOSTS, ..tiering_soon() }, HOSTS as u32).await;
+async fn idle_cluster(world: &World, file_stores: usize) -> Rig {
+    let rig = Rig::start(world, Tuning { hosts: HOSTS, file_stores, ..tiering_soon() }, HOSTS as u32).await;
     world.set_conditions(Default::default());
     rig.write(100, 10).await.unwrap();
     world.sleep(30 * SECOND).await;
     rig
 }
 
+/// Restarts the file stores, and gives a way to ask how many requests they have had since.
+async fn count_requests(rig: &Rig) -> impl Fn() -> u64 {
+    let mut servers = Vec::new();
+    for number in 0..rig.deployment.tuning.file_stores {
+        let store = rig.world.node(&format!("files-{number}"));
+        store.crash();
+        let (env, backend) = (store.env(), rig.deployment.backend.clone());
+        let (listener, served) = (env.listen(&store.address(7400)).await.unwrap(), env.clone());
+        let serve = async move { file_store::serve(&served, backend, Default::default(), listener).await };
+        servers.push((env.spawn(serve), env));
+    }
+    move || servers.iter().map(|(_, env)| env.metrics().examine().readings[0].value).sum()
+}
+
 /// A probe is two requests. Fifteen times a minute, the first host probes and the first three read the challenge.
 #[test]
 fn an_idle_host_makes_two_requests_a_minute_and_the_cluster_seventy_five_more() {
     World::run(0, async |world| {
-        let rig = idle_cluster(&world).await;
-        let store = world.node("files-0");
-        store.crash();
-        let (env, backend) = (store.env(), rig.deployment.backend.clone());
-        let (listener, served) = (env.listen(&store.address(7400)).await.unwrap(), env.clone());
-        let _server =
-            env.spawn(async move { file_store::serve(&served, backend, Default::default(), listener).await });
+        let rig = idle_cluster(&world, 1).await;
+        let count = count_requests(&rig).await;
         // By then the containers have long pauses between their looks for their latest objects.
         world.sleep(150 * SECOND).await;
 
-        let count = || env.metrics().examine().readings[0].value;
         let before = count();
         world.sleep(60 * SECOND).await;
         let requests = count() - before;
@@ -43,7 +51,7 @@ fn an_idle_host_makes_two_requests_a_minute_and_the_cluster_seventy_five_more() 
 #[test]
 fn the_only_busy_host_is_found_cut_off_from_storage_as_soon_as_if_all_were_busy() {
     World::run(0, async |world| {
-        let rig = idle_cluster(&world).await;
+        let rig = idle_cluster(&world, 1).await;
         let segment = rig.segments().await.into_iter().next_back().unwrap();
         let key = (0_u32..)
             .find(|it| segment.range.contains(anabranch_model::KeyHash::of(&it.to_le_bytes())))
@@ -58,5 +66,35 @@ fn the_only_busy_host_is_found_cut_off_from_storage_as_soon_as_if_all_were_busy(
             assert_eq!(verdicts, [(owner.name(), Verdict::CutOffFromStorage)]);
         }
         assert_eq!(rig.backlog_bytes().await, 0);
+    });
+}
+
+#[test]
+fn an_object_costs_fewer_requests_than_there_are_file_stores() {
+    const FILE_STORES: usize = 40;
+    World::run(0, async |world| {
+        let rig = idle_cluster(&world, FILE_STORES).await;
+        let (count, before) = (count_requests(&rig).await, world.count("object_tiered"));
+        for _ in 0..100 {
+            rig.write(100, 10).await.unwrap();
+            world.sleep(SECOND / 5).await;
+        }
+        let (requests, objects) = (count(), world.count("object_tiered") - before);
+        println!("{requests} requests for {objects} objects and {} badges", world.count("badge_renewed"));
+        assert!(requests < objects * FILE_STORES as u64, "{requests} requests for {objects} objects");
+    });
+}
+
+#[test]
+fn no_host_is_blamed_for_being_the_first_to_probe_a_file_store_that_is_down() {
+    World::run(0, async |world| {
+        let rig = idle_cluster(&world, 40).await;
+        world.node("files-17").crash();
+        for _ in 0..60 {
+            rig.write(100, 10).await.unwrap();
+            world.sleep(SECOND).await;
+            let hosts = rig.client.status().await.unwrap().hosts;
+            assert_eq!(hosts.iter().find_map(|it| it.verdict), None);
+        }
     });
 }

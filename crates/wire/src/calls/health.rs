@@ -33,8 +33,8 @@ pub struct TimedProbe {
     pub observer: u64,
     /// How much of the last probe's wait neither distance nor work explains.
     pub lateness: Duration,
-    /// The observer has found long-term storage failing or replaced, so the host should probe it too.
-    pub doubts_storage: bool,
+    /// The observer has found this place of long-term storage failing or replaced, so the host should probe it too.
+    pub doubted_storage: Option<u32>,
 }
 
 /// Has a host probe its peers several times as often for so long, since the leader has a suspicion to confirm.

@@ -52,7 +52,7 @@ impl Host {
             for (observer, lateness_ms) in (first_observer..).zip(lateness_ms) {
                 if let Some(lateness) = lateness_ms.map(Duration::from_millis) {
                     self.meter
-                        .record_probe(&TimedProbe { observer, lateness, doubts_storage: false }, self.now);
+                        .record_probe(&TimedProbe { observer, lateness, doubted_storage: None }, self.now);
                 }
             }
             self.meter.tick(self.work, self.now);

@@ -16,7 +16,8 @@ use super::object_set::{ObjectId, ObjectSet};
 use crate::container::Container;
 use crate::state::ObjectNumber;
 use crate::tuning::{
-    BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK, OBJECTS_LISTED_FREELY,
+    BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_PAUSE_PER_PLACE, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK,
+    OBJECTS_LISTED_FREELY, PLACES_ASKED_FREELY,
 };
 
 #[derive(Default)]
@@ -64,7 +65,8 @@ impl Container {
                 self.note_missing(unlisted(self, &in_use, &listed));
             }
         };
-        if self.sample.lock().is_few {
+        let further_places = self.claim.storage_places().saturating_sub(PLACES_ASKED_FREELY) as u32;
+        if further_places == 0 && self.sample.lock().is_few {
             return list().await;
         }
         // Other puts wait here for the outcome.
@@ -72,7 +74,8 @@ impl Container {
         let began = self.env.now();
         if began >= *due {
             list().await;
-            *due = began + (self.env.now() - began) * LISTING_SHARE;
+            *due =
+                began + (self.env.now() - began) * LISTING_SHARE + LISTING_PAUSE_PER_PLACE * further_places;
         }
     }
 

@@ -33,6 +33,7 @@ impl Badged {
                 "long-term storage has been replaced, so nothing is put until every object has been found there"
             );
             self.env.count("storage_replaced");
+            self.probe_schedule.suspect(place);
             self.swaps.send_modify(|swaps| *swaps += 1);
         }
         Ok(())
