@@ -105,8 +105,12 @@ pub const EASING_BELOW_SHARE: f64 = 0.25;
 pub const USUAL_RATE_SPAN: Duration = Duration::from_secs(10);
 /// They keep a little more than that rate, or its ordinary variation would hold them up.
 pub const USUAL_RATE_MARGIN: f64 = 1.1;
-/// The log's best time rises by this share of the time that passes, so a move of 50 ms further away is learnt in a minute.
-pub const BEST_LATENCY_DRIFT: f64 = 0.001;
+/// The log's best time rises by this share of the time that passes, so a move of 50 ms further away is learnt in four minutes.
+pub const BEST_LATENCY_DRIFT: f64 = 0.0002;
+/// On a container that is behind, small appends wait this long for each other even if they are in a hurry.
+pub const GATHERING_WHEN_BEHIND: Duration = Duration::from_millis(400);
+/// There an object is worth making from one part in this many of the usual size. The log would move three times as much.
+pub const SMALLEST_OBJECT_SHARE_WHEN_BEHIND: u64 = 64;
 /// Storage that takes this long over an upload is not waited for, however dear the log is.
 pub const STORAGE_STALLED_AFTER: Duration = Duration::from_secs(5);
 

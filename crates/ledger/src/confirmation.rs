@@ -9,9 +9,10 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
+use anabranch_model::OwnerEpoch;
 use anabranch_platform::Backoff;
 use anabranch_registry::records::Member;
-use anabranch_wire::calls::log_server::GetReplicaStatus;
+use anabranch_wire::calls::log_server::{GetReplicaStatus, Identity};
 
 use crate::Stopped;
 use crate::shared::Shared;
@@ -44,7 +45,7 @@ async fn check(log: &Shared) -> Result<bool, Stopped> {
         let confirms = |member: &&Member| {
             answers
                 .get(&member.server)
-                .is_some_and(|it| it.identity == member.identity && it.fence <= log.epoch)
+                .is_some_and(|it| would_take_append(member, log.epoch, it.identity, it.fence))
         };
         ledgers.iter().all(|ledger| members(ledger).filter(confirms).count() >= ledger.quorum)
     };
@@ -63,6 +64,10 @@ async fn check(log: &Shared) -> Result<bool, Stopped> {
     Ok(is_confirmed)
 }
 
+fn would_take_append(member: &Member, owner: OwnerEpoch, identity: Identity, fence: OwnerEpoch) -> bool {
+    identity == member.identity && fence <= owner
+}
+
 fn members(ledger: &OpenLedger) -> impl Iterator<Item = &Member> {
     ledger.followers.iter().map(|follower| &follower.member)
 }
@@ -77,5 +82,20 @@ fn record_failures(log: &Shared, ledger: &OpenLedger, answers: &Answers) {
         log.change_window(|window| {
             window.follower(ledger.number, &member.server).map(|it| it.set_health(health))
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::{BootId, Lineage};
+
+    use super::*;
+
+    #[test]
+    fn a_member_confirms_its_owner_only_until_it_is_fenced_or_restarts() {
+        let boot = |id| Identity { boot: BootId(id), lineage: Lineage(1) };
+        let member = Member { server: "a".parse().unwrap(), identity: boot(1) };
+        let confirms = |(id, fence)| would_take_append(&member, OwnerEpoch(3), boot(id), OwnerEpoch(fence));
+        assert_eq!([(1, 0), (1, 3), (1, 4), (2, 0)].map(confirms), [true, true, false, false]);
     }
 }

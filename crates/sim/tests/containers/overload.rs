@@ -121,6 +121,38 @@ fn a_stage_with_a_backlog_sends_little_of_it_through_a_log_that_is_late() {
     });
 }
 
+/// No append is large, and none says that it can wait.
+#[test]
+fn a_crowd_of_thin_transactions_shares_objects_while_the_log_is_late() {
+    World::run(0, async |world| {
+        let (rig, flushed_bytes) =
+            (start(&world, Tuning { hosts: 1, ..Tuning::default() }).await, Cell::new(0));
+        delay_log_disks(&rig, SECOND / 20);
+        let transact = async |number: u32| {
+            world.sleep(SECOND * number / 100).await;
+            let mut transaction = rig.client.begin(AGES).await.unwrap();
+            loop {
+                let next = world.sleep(2 * SECOND);
+                transaction.write(&rig.stream, number.to_le_bytes(), vec![0; 12_000]).await.unwrap();
+                transaction.flush().await.unwrap();
+                flushed_bytes.update(|bytes| bytes + 12_000);
+                next.await;
+            }
+        };
+        let measure = async {
+            world.sleep(15 * SECOND).await;
+            let before = (flushed_bytes.get(), logged_bytes(&rig));
+            world.sleep(10 * SECOND).await;
+            (flushed_bytes.get() - before.0, logged_bytes(&rig) - before.1)
+        };
+        let load =
+            join(join_all((0..200).map(transact)), write(&rig, &rig.stream, (4, 100), Duration::ZERO, drop));
+        let (flushed_bytes, logged_bytes) = beside(load, measure).await;
+        println!("{logged_bytes} of {flushed_bytes} bytes were logged");
+        assert!(flushed_bytes > 11_000_000 && logged_bytes < flushed_bytes / 10);
+    });
+}
+
 #[test]
 fn a_commit_on_a_host_that_is_behind_takes_the_log_after_all_if_storage_hangs() {
     World::run(0, async |world| {

@@ -34,6 +34,11 @@ impl OverloadDetector {
         self.is_behind
     }
 
+    /// It would fall behind now, if it were not already.
+    pub fn is_acute(&self) -> bool {
+        self.share > BEHIND_FROM_SHARE
+    }
+
     pub fn is_easing(&self) -> bool {
         self.share < EASING_BELOW_SHARE
     }
@@ -91,6 +96,6 @@ mod tests {
     #[test]
     fn a_distant_log_is_not_late() {
         assert_eq!(is_behind_after([(5000, 100, 1)]), [false]);
-        assert_eq!(is_behind_after([(1000, 2, 1), (60_000, 100, 1)]), [false, false]);
+        assert_eq!(is_behind_after([(1000, 2, 1), (300_000, 100, 1)]), [false, false]);
     }
 }

@@ -83,6 +83,10 @@ impl WritersShare {
         self.has_stages = all_bytes > (self.object_bytes / SMALL_OBJECT_SHARE as f64).max(1.0);
     }
 
+    pub fn transactions_bytes_per_s(&self, stream: StreamId) -> f64 {
+        self.transactions_bytes.get(&stream).map_or(0.0, |bytes| bytes / USUAL_RATE_SPAN.as_secs_f64())
+    }
+
     pub fn allows_writers(&self) -> bool {
         !self.is_contended || self.usual_credit_bytes > 0.0 || self.even_credit_bytes > 0.0
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_ledger::SpaceClass;
-use anabranch_model::{Error, EventHeader, Lsn};
+use anabranch_model::{Error, EventHeader, Lsn, StreamId};
 use anabranch_wire::calls::events::{Append, Source};
 
 use super::{Core, load_of};
@@ -11,7 +11,10 @@ use crate::container::Pending;
 use crate::container::append::admission::Class;
 use crate::container::append::bypass::{Held, Party, Sender};
 use crate::state::{AppendDecision, DETOURS, Record, Tiered};
-use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
+use crate::tuning::{
+    GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_OBJECT_SHARE,
+    SMALLEST_OBJECT_SHARE_WHEN_BEHIND,
+};
 
 impl Core {
     /// Keeps an append for an object, or gives it back if it should take the log.
@@ -20,8 +23,11 @@ impl Core {
             return self.hold_pulled(party, pending);
         }
         let avoids_log = self.avoids_log();
-        let is_bulk = self.bypass.holds(party) || pending.events.len() as u64 >= SMALL_BYTES;
-        if max_defer.is_zero() && !(avoids_log && is_bulk) {
+        let is_small = (pending.events.len() as u64) < LEAST_DIVIDED_BYTES;
+        let has_company = || self.bypass.holds(party) || self.gathers_small_appends(party.0);
+        if max_defer.is_zero()
+            && !(avoids_log && (pending.events.len() as u64 >= SMALL_BYTES || has_company()))
+        {
             return Some(pending);
         }
         // It may use the memory in which it would otherwise have waited for the log.
@@ -33,8 +39,10 @@ impl Core {
             return None;
         }
         let (now, arrived) = (self.env.now(), self.durable());
-        let wait = self.bypass.time_to_ripen(max_defer);
-        let has_time = avoids_log || self.bypass.holds(party) || wait.is_some();
+        let least_wait = if is_small { GATHERING_WHEN_BEHIND } else { Duration::ZERO };
+        let wait =
+            self.bypass.time_to_ripen(max_defer).max(avoids_log.then(|| least_wait.max(max_defer / 2)));
+        let has_time = self.bypass.holds(party) || wait.is_some();
         let has_room = avoids_log
             || (!self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes());
         // The answer is how a participant hears of a seal.
@@ -46,8 +54,7 @@ impl Core {
         else {
             return Some(pending);
         };
-        let (ripe_at, due) =
-            (now + wait.unwrap_or(if avoids_log { max_defer / 2 } else { Duration::ZERO }), now + max_defer);
+        let (ripe_at, due) = (now + wait.unwrap_or_default(), now + max_defer);
         self.bypass
             .hold(party, Held { pending, keys, ripe_at, due, arrived, needs_object: false, place: None });
         None
@@ -57,6 +64,20 @@ impl Core {
     /// there is least to spare.
     fn avoids_log(&self) -> bool {
         self.overload.is_behind() && !self.bypass.is_storage_stalled && !self.throttle.is_stopped()
+    }
+
+    /// Whether a stream's transactions make an object in a moment, however little each of them has, as those of
+    /// thousands of workers do. Their commits then wait longer, so this ends as soon as the worst is over.
+    fn gathers_small_appends(&self, stream: StreamId) -> bool {
+        let gathered_bytes =
+            self.writers_share.transactions_bytes_per_s(stream) * GATHERING_WHEN_BEHIND.as_secs_f64();
+        self.overload.is_acute() && gathered_bytes > self.smallest_object_bytes() as f64
+    }
+
+    /// Held appends that come to less take the log.
+    pub fn smallest_object_bytes(&self) -> u64 {
+        let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_OBJECT_SHARE };
+        self.settings.object_bytes / share
     }
 
     /// If it is given back, the log refuses it, and it is pulled again.

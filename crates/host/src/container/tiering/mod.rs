@@ -38,7 +38,7 @@ use crate::Settings;
 use crate::state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MANIFEST_PATIENCE, MOST_EARLINESS, POLL_INTERVAL,
-    SMALLEST_OBJECT_SHARE, SPOT_CHECK_LASTS, STORAGE_STALLED_AFTER,
+    SPOT_CHECK_LASTS, STORAGE_STALLED_AFTER,
 };
 
 /// How far one stream's uploads have been planned.
@@ -244,7 +244,7 @@ fn due(
         });
         let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
         let enough_bytes = match held.is_ripe {
-            true => settings.object_bytes / SMALLEST_OBJECT_SHARE,
+            true => core.smallest_object_bytes(),
             false => (object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
         };
         let is_due = is_pressing
