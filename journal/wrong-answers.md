@@ -32,6 +32,7 @@ So a group remembers what it was made with. The head is never refused: it is the
 `encoding_rs_io` drops a mark and decodes UTF-16, and leaves other bytes alone. A strict UTF-8 decoder would have refused Latin-1 lines, which were stored exactly before.
 UTF-16 without a mark, a lone CR and quoted keys are still stored as they are, since telling those would be a guess.
 The decoder waits for three bytes, which hung an older test that writes one letter and waits for it. So input that begins with an ASCII byte goes around it.
+[An independent check](review-wrong-answers.md) then replaced this with a strict decoder.
 
 ## Resuming
 

@@ -4,12 +4,11 @@
 //! same digest as it reads.
 //! Events that were saved then go to the writer at once, which skips them. Those that may not have been are held until the
 //! digests have matched. So an input that has changed stores nothing under numbers that had another meaning.
-
-use std::cmp::Ordering;
+//! A digest that another run records meanwhile is compared in the same way, before this run replaces it.
 
 use anabranch_client::{InputDigest, NamedWriter, Stream, WriteCounts};
 use anabranch_model::{Event, MAX_EVENT_BYTES, Sequence};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 
 use crate::output::note;
 
@@ -38,6 +37,12 @@ pub struct Import {
     /// New events, which wait for `batch_digest` to be recorded.
     batch: Batch,
     batch_digest: InputDigest,
+    /// Of the input before `batch`.
+    digest_before_batch: InputDigest,
+    /// The name's digests, as last seen.
+    recorded: Vec<InputDigest>,
+    /// Those that it had when this run began.
+    recorded_at_start: Vec<InputDigest>,
     /// Events that wait for a check. They follow any in `batch`.
     held: Batch,
     /// The last number that the writer was given.
@@ -61,13 +66,23 @@ struct Check {
 impl Import {
     pub async fn open(stream: &Stream, name: &str, resumes: bool) -> Result<Self> {
         let writer = stream.named_writer(name).await?;
-        let mut earlier = if resumes { writer.recorded_inputs().await? } else { Vec::new() };
-        // An input of which nothing was stored binds no one.
-        earlier.retain(|it| it.first <= it.saved || Some(it.first) <= writer.highest_stored());
-        let checks =
-            earlier.into_iter().map(|earlier| Check { earlier, now: InputDigest::default() }).collect();
-        let (input, batch, batch_digest, held, written, has_unchecked) = Default::default();
-        Ok(Self { writer, resumes, input, checks, batch, batch_digest, held, written, has_unchecked })
+        let recorded = writer.recorded_inputs().await?;
+        // Even an input of which nothing is stored is binding, since its run may be about to store it.
+        let earlier = recorded.iter().filter(|_| resumes);
+        Ok(Self {
+            writer,
+            resumes,
+            input: InputDigest::default(),
+            checks: earlier.map(|&earlier| Check { earlier, now: InputDigest::default() }).collect(),
+            batch: Batch::default(),
+            batch_digest: InputDigest::default(),
+            digest_before_batch: InputDigest::default(),
+            recorded_at_start: recorded.clone(),
+            recorded,
+            held: Batch::default(),
+            written: Sequence(0),
+            has_unchecked: false,
+        })
     }
 
     pub async fn write(&mut self, sequence: Sequence, event: Event) -> Result<()> {
@@ -83,6 +98,7 @@ impl Import {
             "this writer has stored events up to number {highest} already. If the input is the same as then, add \
              --resume to skip those. If it is new, use another name, or give it higher numbers with --first-sequence"
         );
+        let input_before = self.input;
         self.input.add(sequence, event.key(), event.payload());
         // An earlier input that began before this one cannot be compared with it.
         self.checks.retain(|check| check.earlier.first >= self.input.first);
@@ -94,7 +110,7 @@ impl Import {
             }
         }
         for check in self.checks.iter().filter(|check| check.earlier.last <= sequence) {
-            self.has_unchecked |= !check.compare()?;
+            check.compare()?;
         }
         self.checks.retain(|check| check.earlier.last > sequence);
 
@@ -104,6 +120,9 @@ impl Import {
         }
         self.release_held().await?;
         self.has_unchecked |= sequence <= highest;
+        if self.batch.events.is_empty() {
+            self.digest_before_batch = input_before;
+        }
         self.batch.push(sequence, event);
         self.batch_digest = self.input;
         if self.batch.events.len() >= BATCH_EVENTS || self.batch.bytes >= BATCH_BYTES {
@@ -131,12 +150,53 @@ impl Import {
             // Unchecked events that may all be skipped must not bind the input that did store those numbers.
             if Some(self.batch_digest.last) > self.writer.highest_stored() {
                 self.writer.flush().await?;
-                self.writer.record_input(InputDigest { saved: self.written, ..self.batch_digest }).await?;
+                self.record_batch().await?;
             }
             let batch = std::mem::take(&mut self.batch);
             self.send(batch).await?;
         }
         Ok(())
+    }
+
+    /// When it returns, the store has a digest that vouches for all that is left in `batch`, or has saved those numbers.
+    async fn record_batch(&mut self) -> Result<()> {
+        let ours = InputDigest { saved: self.written, ..self.batch_digest };
+        while !self.recorded.contains(&ours) {
+            for other in self.recorded.clone() {
+                let overlaps = other.first <= ours.last && other.last > self.digest_before_batch.last;
+                if !overlaps || self.recorded_at_start.contains(&other) {
+                    continue;
+                }
+                ensure!(
+                    self.resumes && other.first == ours.first && self.held.events.is_empty(),
+                    "another writer is using the same name and numbers"
+                );
+                let mut check = Check { earlier: other, now: self.digest_before_batch };
+                for (sequence, event) in self.batch.events.iter().take_while(|it| it.0 <= other.last) {
+                    check.now.add(*sequence, event.key(), event.payload());
+                }
+                if other.last > ours.last {
+                    self.hold_batch_for(check);
+                    return Ok(());
+                }
+                check.compare()?;
+            }
+            self.recorded = self.writer.record_input(ours).await?;
+        }
+        Ok(())
+    }
+
+    /// Another run is further on, so the two can be compared only when more has been read.
+    fn hold_batch_for(&mut self, check: Check) {
+        for (sequence, event) in std::mem::take(&mut self.batch).events {
+            let part = if sequence <= check.earlier.saved { &mut self.batch } else { &mut self.held };
+            part.push(sequence, event);
+        }
+        self.checks.push(check);
+    }
+
+    fn require_no_open_check(&self) -> Result<(), InputChanged> {
+        self.checks.iter().find(|check| check.now.events > 0).map_or(Ok(()), |check| Err(check.changed()))
     }
 
     async fn send(&mut self, batch: Batch) -> Result<()> {
@@ -149,10 +209,9 @@ impl Import {
 
     /// Waits until every event so far is saved.
     pub async fn finish(&mut self) -> Result<()> {
-        if let Some(check) = self.checks.iter().find(|check| check.now.events > 0) {
-            bail!(check.changed());
-        }
+        self.require_no_open_check()?;
         self.send_batch().await?;
+        self.require_no_open_check()?;
         self.writer.flush().await?;
         ensure!(self.written == self.input.last, "the writer has stopped");
         if self.has_unchecked && self.counts().skipped > 0 {
@@ -181,12 +240,11 @@ impl Batch {
 }
 
 impl Check {
-    /// Gives `false` if the two cannot be compared, since this input fills in numbers that the earlier one passed over.
-    fn compare(&self) -> Result<bool, InputChanged> {
-        match self.now.events.cmp(&self.earlier.events) {
-            Ordering::Greater => Ok(false),
-            Ordering::Equal if self.now.hash == self.earlier.hash => Ok(true),
-            Ordering::Equal | Ordering::Less => Err(self.changed()),
+    fn compare(&self) -> Result<(), InputChanged> {
+        if self.now.hash == self.earlier.hash && self.now.events == self.earlier.events {
+            Ok(())
+        } else {
+            Err(self.changed())
         }
     }
 

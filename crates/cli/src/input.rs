@@ -3,7 +3,7 @@
 //! Lines are text, so a file gives the same records however it was saved: with or without a byte order mark, with LF or
 //! CRLF, and with or without empty lines at its end. With `--zero` or `--raw`, every byte is kept.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufReader, Read};
 
 use anabranch_model::{MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 use anabranch_platform::text;
@@ -35,9 +35,8 @@ impl<'a> Input<'a> {
     pub fn stdin(format: &'a Format<'a>) -> Self {
         let ((sender, mut chunks), is_text) = (mpsc::channel(CHUNKS_READ_AHEAD), format.is_text());
         std::thread::spawn(move || {
-            let mut stdin = io::stdin().lock();
-            // The decoder waits for three bytes, which would hold back a first line of one letter. No mark begins so.
-            match is_text && !stdin.fill_buf().is_ok_and(|start| start.first().is_none_or(u8::is_ascii)) {
+            let stdin = BufReader::with_capacity(CHUNK_BYTES, io::stdin().lock());
+            match is_text {
                 true => send_chunks(text::decode(stdin), &sender),
                 false => send_chunks(stdin, &sender),
             }
@@ -74,13 +73,15 @@ impl<'a> Input<'a> {
             Some(terminator) => input.read_until(terminator, record).await?,
             None => input.read_to_end(record).await?,
         };
+        if self.format.is_text() {
+            text::strip_line_end(record, self.lines_read == 0)?;
+        } else {
+            record.pop_if(|last| Some(*last) == terminator);
+        }
         ensure!(
             bytes < MAX_RECORD_BYTES,
             "it is far over the limit of {MAX_PAYLOAD_BYTES} bytes for a payload"
         );
-        if record.pop_if(|last| Some(*last) == terminator) == Some(b'\n') {
-            record.pop_if(|last| *last == b'\r');
-        }
         self.lines_read += 1;
         Ok(if terminator.is_some() { bytes > 0 } else { self.lines_read == 1 })
     }

@@ -24,7 +24,8 @@ use crate::units;
 #[derive(Args)]
 #[command(
     after_help = r#"Lines may end in LF or CRLF. A byte order mark is dropped, and UTF-16 that has one is stored as UTF-8. Empty lines
-at the end are ignored, and so are all blank lines with --json or --key-separator. --zero and --raw keep every byte.
+at the end are ignored, and so are all blank lines with --json or --key-separator. Any other encoding is refused, and so are
+zero bytes and lines that end in CR alone. --zero and --raw take any bytes, and keep every one.
 
 With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
 null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.

@@ -28,10 +28,32 @@ fn lines_give_the_same_events_however_they_were_saved() {
             assert_eq!(String::from_utf8_lossy(&stored(&shell, &input, flags)), events, "{input:?}");
         }
     }
-    assert_eq!(stored(&shell, b"caf\xe9\r\n", ""), b"=caf\xe9\0");
     assert_eq!(stored(&shell, "\u{feff}", ""), b"");
     shell.run("stream create s");
     shell.fails_with(&[4], "a,1\n\nbad\n", "write s --key-separator ,", "line 3: it has no key separator");
+}
+
+#[test]
+fn text_in_any_other_form_is_refused_by_name_and_nothing_garbled_is_stored() {
+    let shell = Shell::with_streams(&["s"]);
+    for (input, cause) in [
+        (&b"a\0\n\0b\0\n\0"[..], "UTF-16 without a byte order mark"),
+        (b"\0a\0\n\0b\0\n", "UTF-16 without a byte order mark"),
+        (b"\xff\xfe\0\0a\0\0\0\n\0\0\0", "UTF-32"),
+        (b"caf\xe9\r\n", "not valid UTF-8"),
+        (b"\xff\xfea\0b", "not valid UTF-8, or UTF-16"),
+        (b"a\rb\r", "CR alone"),
+    ] {
+        let output = shell.output(input, "write s");
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains(cause), "{input:?}: {output:?}");
+    }
+    assert_eq!(shell.output(b"a\nb\xe9\n", "write s").status.code(), Some(4));
+    // Its characters lie across the ends of chunks.
+    let long = "€😀\n".repeat(50_000);
+    shell.pipe(forms_of(&long).pop().unwrap(), "write s");
+    shell.pipe(format!("b\n{long}"), "write s");
+    assert!(shell.run("read s") == format!("a\n{long}b\n{long}").trim_end());
 }
 
 #[test]

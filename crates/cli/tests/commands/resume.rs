@@ -1,5 +1,7 @@
 //! `write --resume` with an input that has changed.
 
+use std::io::Write;
+
 use anabranch_client::{Client, InputDigest, Sequence};
 use anabranch_platform::Env;
 use anabranch_processes::Role;
@@ -69,4 +71,45 @@ async fn numbers_that_a_crash_left_unused_are_filled_only_from_the_same_input() 
     assert_eq!(shell.run("read s"), "a");
     assert_eq!(shell.pipe("a\nb\nc\nd\n", RESUME), b"wrote 3 events, and skipped 1 as stored already\n");
     assert_eq!(shell.run("read s"), "a\nb\nc\nd");
+}
+
+#[test]
+fn a_run_that_another_has_overtaken_goes_on_only_if_their_inputs_agree() {
+    let shell = Shell::with_streams(&[]);
+    for (rest, code, stored) in [
+        ("x\ny\nz\n".into(), 4, 0..3),
+        ("x\n".into(), 4, 0..3),
+        (numbers(1..5), 0, 0..3),
+        // The other run is ahead by more than a batch.
+        (numbers(1..150_002), 0, 0..150_000),
+        (numbers(2..150_003), 4, 0..150_000),
+    ] {
+        shell.run("stream create s");
+        let mut overtaken = shell.start(RESUME);
+        let mut input = overtaken.0.stdin.take().unwrap();
+        input.write_all(b"0\n").unwrap();
+        shell.run("read s --follow --count 1");
+        shell.pipe(numbers(stored.clone()), RESUME);
+        // A command that fails need not read it all.
+        input.write_all(rest.as_bytes()).ok();
+        drop(input);
+        let said: String = overtaken.complaints().collect();
+        assert_eq!(overtaken.0.wait().unwrap().code(), Some(code), "{said}");
+        assert_eq!(said.contains("the input has changed"), code != 0, "{said}");
+        let all = numbers(0..stored.end + if code == 0 { 2 } else { 0 });
+        assert!(shell.run("read s") == all.trim_end());
+        shell.pipe(all, RESUME);
+        shell.run("stream delete s");
+    }
+}
+
+#[test]
+fn a_line_that_fills_a_gap_does_not_hide_changes_to_the_others() {
+    let (shell, resume) = (Shell::with_streams(&["s"]), format!("{RESUME} --json"));
+    let line = |(sequence, data)| format!("{{\"sequence\": {sequence}, \"data\": \"{data}\"}}\n");
+    shell.pipe([(1, "a"), (3, "c")].map(line).concat(), &resume);
+    let changed = [(1, "x"), (2, "y"), (3, "z")].map(line).concat();
+    shell.fails_with(&[1], changed, &resume, "the input has changed");
+    shell.pipe(line((2, "b")), &resume);
+    assert_eq!(shell.run("read s"), "a\nc\nb");
 }

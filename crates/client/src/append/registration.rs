@@ -213,23 +213,16 @@ impl Named {
         self.inputs_in(self.name.query(|| self.name.registration(self.name.primary)).await?)
     }
 
-    /// Gives the version of the name's inputs, to be `seen` next time. It stores no event, so it is never in doubt.
-    pub async fn record_input(&self, input: InputDigest, mut seen: u64) -> Result<u64> {
+    /// Records `input` if the name's inputs still have the version `seen`, and gives them as they then are. It stores no
+    /// event, so it is never in doubt.
+    pub async fn record_input(&self, input: InputDigest, seen: u64) -> Result<RecordedInputs> {
         let (name, generation) = (&self.name, self.generation);
         let Hosts { settings, waits, .. } = &**name.hosts();
-        loop {
-            let change = WriterChange::RecordInput { generation, seen, input };
-            let record = retry_query(
-                self.name.hosts().retries(Some(self.name.primary.0)),
-                settings.write_deadline,
-                || name.change(name.primary, change),
-            );
-            let found = self.inputs_in(waits.watch(Awaited::Writes, |_| true, record).await?)?;
-            if found.digests.contains(&input) {
-                return Ok(found.version);
-            }
-            seen = found.version;
-        }
+        let change = WriterChange::RecordInput { generation, seen, input };
+        let record = retry_query(name.hosts().retries(Some(name.primary.0)), settings.write_deadline, || {
+            name.change(name.primary, change)
+        });
+        self.inputs_in(waits.watch(Awaited::Writes, |_| true, record).await?)
     }
 
     fn inputs_in(&self, found: Registration) -> Result<RecordedInputs> {

@@ -133,9 +133,13 @@ impl NamedWriter {
 
     /// Has the store keep a digest of this writer's input, against which a replay can be checked. Call it before writing
     /// the events that it covers. It replaces any digest that begins within it.
-    pub async fn record_input(&mut self, input: InputDigest) -> Result<()> {
-        self.inputs_version = self.named.record_input(input, self.inputs_version).await?;
-        Ok(())
+    ///
+    /// It gives the name's digests. They lack `input` if any was recorded that this writer has not been given here before,
+    /// so that none is replaced unseen. Compare the input with those, and call it again.
+    pub async fn record_input(&mut self, input: InputDigest) -> Result<Vec<InputDigest>> {
+        let found = self.named.record_input(input, self.inputs_version).await?;
+        self.inputs_version = found.version;
+        Ok(found.digests)
     }
 
     fn is_undivided(&self) -> bool {

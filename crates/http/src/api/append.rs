@@ -1,6 +1,5 @@
 //! Appends. A request is checked whole before any of it is written, and answered once all of it is saved.
 
-use std::io::{BufRead, BufReader};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -70,7 +69,7 @@ pub async fn batch(
 ) -> Answer {
     let bytes = body.receive_events(target.require(Right::Write)).await?;
     let mut batch = Batch::new(options)?;
-    for (number, line) in (1..).zip(BufReader::new(text::decode(&bytes[..])).split(b'\n')) {
+    for (number, line) in (1..).zip(text::lines(&bytes[..])) {
         let pushed = line.map_err(invalid).and_then(|line| match line.trim_ascii() {
             [] => Ok(()),
             _ => batch.push(&gateway, &target.admitted, json::parse_event(&line)?),
