@@ -129,9 +129,17 @@ impl NodeArgs {
             let (host, port) = address.as_str().rsplit_once(':').expect("an address is host:port");
             (host.to_owned(), port.to_owned())
         };
-        let (host, port) = split(self.advertise.as_ref().unwrap_or(&bound));
+        let is_certified =
+            |host: &str| self.certs.as_ref().is_none_or(|it| it.names(host.trim_matches(['[', ']'])));
+        let own = if is_certified(bound.host()) { &bound } else { &self.listen };
+        let (host, port) = split(self.advertise.as_ref().unwrap_or(own));
         if ["0.0.0.0", "[::]"].contains(&host.as_str()) {
             bail!("other nodes cannot reach this one at {host}; give its name or address with --advertise");
+        }
+        if !is_certified(&host) {
+            bail!(
+                "other nodes would reach this one at {host}, which its certificate does not name; give --advertise a name that it has, or renew it with `anabranch certs`"
+            );
         }
         Ok(format!("{host}:{}", if port == "0" { split(&bound).1 } else { port }).parse()?)
     }

@@ -1,6 +1,7 @@
 //! Real clusters against callers that lack rights, or mean harm.
 
 mod abuse;
+mod advertised;
 mod cases;
 mod clients;
 mod containers;
