@@ -64,7 +64,7 @@ impl Maintenance {
         self.step(format!("undrain {name}"), |site| {
             site.cluster.node(launched_as(role), index).restart()?;
             site.run(site.client.undrain_node(role, &name))?;
-            site.wait_until_whole()
+            wait_until_whole_but_for_an_outage(site)
         })
     }
 
@@ -72,9 +72,26 @@ impl Maintenance {
         let name = launched_as(role).node_name(index);
         self.step(format!("remove {name}"), |site| {
             site.run(site.client.remove_node(role, &name, |_| {}))?;
-            site.wait_until_whole()
+            wait_until_whole_but_for_an_outage(site)
         })
     }
+}
+
+/// A test may have put long-term storage out on purpose, so that events stay in the logs.
+fn wait_until_whole_but_for_an_outage(site: &Site) -> Result<()> {
+    let (rest_is_whole, controllers) = (tokio::sync::Notify::new(), site.nodes(Role::Controller).count() as u32);
+    let whole = site.client.wait_until_whole(controllers, |pending| {
+        if pending.iter().all(|it| it.contains("the file store is having an outage")) {
+            rest_is_whole.notify_one();
+        }
+    });
+    site.run(async {
+        tokio::select! {
+            biased;
+            whole = whole => whole,
+            () = rest_is_whole.notified() => Ok(()),
+        }
+    })
 }
 
 fn launched_as(role: NodeRole) -> Role {

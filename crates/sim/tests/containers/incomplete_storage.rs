@@ -169,7 +169,8 @@ fn a_copy_that_does_not_answer_at_first_is_not_called_whole_and_one_that_stays_s
         restart_hosts_without(&rig, &objects[1..2]).await;
         let whole = world.env().timeout(9 * SECOND, rig.client.wait_until_whole(1, |_| {})).await;
         assert_eq!(whole, None, "the cluster is called whole");
-        await_whole(&rig).await;
+        let whole = world.env().timeout(60 * SECOND, rig.client.wait_until_whole(1, |_| {})).await;
+        assert_eq!(whole, None, "the cluster is called whole without its storage");
         assert!(rig.containers().await.iter().any(|it| matches!(it.object_check, ObjectCheck::Failing(_))));
 
         rig.deployment.set_storage(Conditions::default()).await;
