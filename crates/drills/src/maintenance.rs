@@ -79,7 +79,8 @@ impl Maintenance {
 
 /// A test may have put long-term storage out on purpose, so that events stay in the logs.
 fn wait_until_whole_but_for_an_outage(site: &Site) -> Result<()> {
-    let (rest_is_whole, controllers) = (tokio::sync::Notify::new(), site.nodes(Role::Controller).count() as u32);
+    let (rest_is_whole, controllers) =
+        (tokio::sync::Notify::new(), site.nodes(Role::Controller).count() as u32);
     let whole = site.client.wait_until_whole(controllers, |pending| {
         if pending.iter().all(|it| it.contains("the file store is having an outage")) {
             rest_is_whole.notify_one();

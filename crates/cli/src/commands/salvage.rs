@@ -79,7 +79,7 @@ async fn read_segment(
     };
     let open = |offset| {
         let (from, until) = (Start::At(at(offset)), Some(at(Subscribe::ALL_THAT_IS_LEFT)));
-        stream.reader(ReadOptions { from, until, ..ReadOptions::default() })
+        stream.reader(ReadOptions { from, until, keys: segment.range, ..ReadOptions::default() })
     };
     let mut reader = open(Offset(0)).await?;
     loop {

@@ -38,10 +38,17 @@ async fn begin(gateway: &Gateway, target: &str, copies: usize) -> Vec<Connection
 
 async fn follow_from(gateway: &Gateway, stream: &Stream, segment: Segment, places: u64) -> Vec<Connection> {
     let segment = Segment { range: KeyRange::new(0, 2 * places).unwrap(), ..segment };
-    let place =
-        |index| Place { range: KeyRange::new(2 * index, 2 * index + 1).unwrap(), segment, offset: Offset(0) };
+    // Neighbours differ, so that they cannot be read as one.
+    let offsets = [Offset(0), stream.tail().await.unwrap().places[0].offset];
+    let place = |index| Place {
+        range: KeyRange::new(2 * index, 2 * index + 2).unwrap(),
+        segment,
+        offset: offsets[index as usize % 2],
+    };
+    let shares = KeyRange::ALL.width() / segment.range.width();
     let position = Position { cluster: None, stream: stream.id(), places: (0..places).map(place).collect() };
-    begin(gateway, &format!("GET /v1/streams/s/follow?from={}", Token::from(position)), 16).await
+    begin(gateway, &format!("GET /v1/streams/s/follow?share=0/{shares}&from={}", Token::from(position)), 16)
+        .await
 }
 
 #[test]

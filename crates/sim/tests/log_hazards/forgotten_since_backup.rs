@@ -27,7 +27,7 @@ async fn salvage(stream: &Stream, segments: &[Segment]) -> Result<u32> {
         };
         let open = |offset| {
             let (from, until) = (Start::At(at(offset)), Some(at(Subscribe::ALL_THAT_IS_LEFT)));
-            stream.reader(ReadOptions { from, until, ..ReadOptions::default() })
+            stream.reader(ReadOptions { from, until, keys: segment.range, ..ReadOptions::default() })
         };
         let mut reader = open(Offset(0)).await?;
         loop {

@@ -25,7 +25,8 @@ pub async fn salvage(stream: &Stream) -> Result<u32> {
             places: vec![Place { range: segment.range, segment, offset }],
         };
         let (from, until) = (Start::At(at(Offset(0))), Some(at(Subscribe::ALL_THAT_IS_LEFT)));
-        let mut reader = stream.reader(ReadOptions { from, until, ..ReadOptions::default() }).await?;
+        let mut reader =
+            stream.reader(ReadOptions { from, until, keys: segment.range, ..ReadOptions::default() }).await?;
         while let Some(batch) = reader.next_batch().await? {
             events += batch.len() as u32;
         }
