@@ -23,3 +23,4 @@ No cluster starts by itself any more ([why](../init.md)). No limit or seed was c
 | `servers_that_first_start_at_nearly_the_same_time_all_join`, `racks::`, `members_are_witnesses_by_their_own_connections_…` | They run `init`, the first beside the servers' starts |
 | `a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty` | It uses a container's log, since the controller's now always has a ledger |
 | `a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_returned_is_still_lost` | Its setup declared a server lost in the instant of its crash. That now coincides with a mark on its way, so the command rightly refuses, and says to run it again. The setup does that, once |
+- `everyone_gets_the_same_cluster_id` raced eight implicit creations. It now races eight explicit ones with different ids, and then eight reads.

@@ -188,7 +188,10 @@ async fn a_swap_whose_reply_is_lost_is_written_once(deployment: &mut Deployment)
 
 async fn everyone_gets_the_same_cluster_id(deployment: &mut Deployment) {
     let registries: Vec<_> = (0..8).map(|_| Registry::new(&deployment.env, deployment.connect())).collect();
-    let ids = join_all(registries.iter().map(Registry::cluster)).await;
+    let creations =
+        registries.iter().zip(1..).map(|(it, id)| it.create_cluster(anabranch_model::ClusterId(id), None));
+    let mut ids = join_all(creations).await;
+    ids.extend(join_all(registries.iter().map(Registry::cluster)).await);
     assert!(ids[0].is_ok() && ids.iter().all(|id| *id == ids[0]), "{ids:?}");
 }
 
