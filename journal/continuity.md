@@ -27,3 +27,9 @@ A model has the original's controller and one of three log servers stray to a co
 - **A leader that runs through a break takes its own log over again.** The model has no such case. A snapshot may know the objects of the leader's own epoch, so that epoch no longer counts, and new objects would be held for as long as it led.
   It waits with that while two log servers are silent, since the takeover might then wait too.
 - **A claim that another cluster opposes is cancelled.** Left in place, it would take effect whenever that cluster was next down.
+
+## What the storms found
+
+A claim at first needed a majority of all the listed log servers to answer. Seed 212 of `pipeline` lost two servers of four for good, and its claim never counted, so its objects stayed.
+A claim now also counts while it names every listed boot and two of those answer. A copy cannot have a leader without starting log servers, and each of those replaces a listed boot.
+Counting a majority of only those that answer was rejected, since two strays could then outvote one server of a copy.

@@ -1,8 +1,9 @@
 //! Acts on `anabranch node claim-storage`, which releases the objects from before a break.
 //!
-//! A claim counts only while a majority of the log servers answer under the boots that it names, so one that a copy finds in
-//! its snapshot does nothing. A host then asks, through the storage, whether another cluster is running there. If one is,
-//! the claim is cancelled, or it would take effect whenever that cluster was next down.
+//! A claim counts only while a majority of the log servers answer under the boots that it names, or while no log server
+//! has started since it was made. So one that a copy finds in its snapshot does nothing. A host then asks, through the
+//! storage, whether another cluster is running there. If one is, the claim is cancelled, or it would take effect whenever
+//! that cluster was next down.
 
 use std::convert::Infallible;
 
@@ -22,7 +23,10 @@ impl Findings {
     }
 
     fn admits(&self, claim: &DeletionClaim) -> bool {
-        self.holds_objects() && 2 * self.answering.intersection(&claim.boots).count() > self.log_servers
+        let running = self.answering.intersection(&claim.boots).count();
+        // Half of the servers may be gone for good. A copy needs servers of its own, and those would not be named.
+        let none_has_started_since = running > 1 && self.log_servers.is_subset(&claim.boots);
+        self.holds_objects() && (2 * running > self.log_servers.len() || none_has_started_since)
     }
 }
 

@@ -53,9 +53,9 @@ struct Findings {
     unbroken_since: Option<OwnerEpoch>,
     /// The hosts and log servers that were listed before the incarnation was last found to last. No other is told.
     checked: BTreeSet<BootId>,
-    /// Of `log_servers` in all, those that answered when they were last asked.
+    /// Those of `log_servers` that answered when they were last asked.
     answering: BTreeSet<BootId>,
-    log_servers: usize,
+    log_servers: BTreeSet<BootId>,
 }
 
 impl ContinuityTracker {
@@ -107,7 +107,7 @@ impl ContinuityTracker {
     /// A takeover may have to wait while two log servers are silent, and a leader that works is worth more than deletions.
     async fn await_break_in(&self, context: &ControllerContext, epoch: OwnerEpoch) {
         let is_due =
-            |it: &Findings| it.unbroken_since > Some(epoch) && it.answering.len() + 1 >= it.log_servers;
+            |it: &Findings| it.unbroken_since > Some(epoch) && it.answering.len() + 1 >= it.log_servers.len();
         let mut findings = self.findings.subscribe();
         loop {
             findings.wait_for(is_due).await.map(drop).expect("this holds the sender");

@@ -108,7 +108,8 @@ impl<'a> Session<'a> {
             })
         };
         let answers = join_all(servers.iter().map(ask)).await;
-        (self.findings.answering, self.findings.log_servers) = (BTreeSet::new(), servers.len());
+        self.findings.log_servers = servers.iter().map(|it| it.identity.boot).collect();
+        self.findings.answering.clear();
         for (server, answer) in servers.iter().zip(answers) {
             let Ok(value) = answer else { continue };
             self.findings.answering.insert(server.identity.boot);
@@ -140,7 +141,7 @@ impl<'a> Session<'a> {
 
     /// A leader that has had a break in its own time knows of no epoch that counts, up to and including its own.
     fn publish(&mut self, leading: Option<OwnerEpoch>) {
-        let has_heard_most = 2 * self.findings.answering.len() > self.findings.log_servers;
+        let has_heard_most = 2 * self.findings.answering.len() > self.findings.log_servers.len();
         self.findings.unbroken_since =
             self.value.or(leading.filter(|_| has_heard_most).map(OwnerEpoch::next));
         self.tracker.findings.send_if_modified(|it| std::mem::replace(it, self.findings.clone()) != *it);

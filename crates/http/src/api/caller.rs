@@ -74,7 +74,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if let Some(caller) = callers.lock().get(&token) {
             return Ok(caller.clone());
         }
-        let unknown = || Error::Unavailable("the host has not reached the registry yet".into());
+        let unknown =
+            || Error::Unavailable("the host waits for the registry, or for `anabranch init`".into());
         let cluster = gateway.env.timeout(DEADLINE, gateway.cluster.clone()).await.ok_or_else(unknown)??;
         let settings = Settings {
             cluster: Some(cluster),

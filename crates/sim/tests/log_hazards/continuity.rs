@@ -6,6 +6,7 @@ use anabranch_model::{BootId, LogId, OwnerEpoch};
 use anabranch_registry::records::{DeletionClaim, LogRecord};
 use anabranch_registry::{Location, Registry};
 use anabranch_sim::Process;
+use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::orders::Report;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Node, World};
@@ -127,6 +128,23 @@ fn a_break_lasts_through_rolling_restarts_until_a_claim_and_the_claim_then_does(
         require_unbroken_since(rig, 0).await;
         restart_one_by_one(rig).await;
         require_unbroken_since(rig, 0).await;
+    });
+}
+
+#[test]
+fn a_claim_counts_though_half_of_the_log_servers_are_gone() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.shape.log_servers = 4;
+        let rig = Rig::start(&world, tuning, 3).await;
+        for server in &rig.deployment.cluster.log_servers[2..] {
+            server.lose_for_good();
+            world.sleep(30 * SECOND).await;
+            rig.deployment.cluster.declare_lost(server).await.unwrap();
+        }
+        power_cut(&rig).await;
+        DeletionClaim::make(&registry_on(&world, "registry"), false).await.unwrap();
+        require_unbroken_since(&rig, 0).await;
     });
 }
 
