@@ -27,6 +27,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 - [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
+- [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
@@ -113,6 +114,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [review-log](review-log.md): the same for the log, its servers and the registry.
 - [review-controller](review-controller.md): the same for the controller.
 - [review-host](review-host.md): the same for the host.
+- [review-wrong-answers](review-wrong-answers.md): an independent check of the fixes for wrong answers, with real processes.
 - [suspected-client](suspected-client.md): faults of the clients that reviews suspected from reading, and what became of each.
 - [suspected-controller](suspected-controller.md): what a review of the controller concluded only from reading, and what became of it.
 - [suspected-host](suspected-host.md): faults that reading the host suggested, and what became of each.

@@ -8,6 +8,7 @@ No cluster starts by itself any more ([why](../init.md)). No limit or seed was c
 - The `ledger` scenario's first log is the controller's, and no longer a container's. That log now always exists, and the final check of copies needs every log to have an owner. Seeds with two or three logs have the same ones as before.
 - The client's and the controller's test clusters, `Plan::start`, the audit, the benchmark and `log_faults` run `init`. The rigs that try one log server alone write the cluster's record themselves.
 - Controllers first start once the hosts have registered, or after 250 ms. They used to wait as long for the log servers, and tests rely on each container having its host's number.
+- `a_gateway_does_not_serve_another_cluster_that_has_its_hosts_address` starts log servers and runs `init`, since its host would otherwise have no cluster to compare.
 - The audit's `late-log-server` scenario runs `init` on the two servers that are there.
 
 ## In `log_hazards`
@@ -23,3 +24,4 @@ No cluster starts by itself any more ([why](../init.md)). No limit or seed was c
 | `servers_that_first_start_at_nearly_the_same_time_all_join`, `racks::`, `members_are_witnesses_by_their_own_connections_…` | They run `init`, the first beside the servers' starts |
 | `a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty` | It uses a container's log, since the controller's now always has a ledger |
 | `a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_returned_is_still_lost` | Its setup declared a server lost in the instant of its crash. That now coincides with a mark on its way, so the command rightly refuses, and says to run it again. The setup does that, once |
+- `everyone_gets_the_same_cluster_id` raced eight implicit creations. It now races eight explicit ones with different ids, and then eight reads.

@@ -105,8 +105,12 @@ pub const EASING_BELOW_SHARE: f64 = 0.25;
 pub const USUAL_RATE_SPAN: Duration = Duration::from_secs(10);
 /// They keep a little more than that rate, or its ordinary variation would hold them up.
 pub const USUAL_RATE_MARGIN: f64 = 1.1;
-/// The log's best time rises by this share of the time that passes, so a move of 50 ms further away is learnt in a minute.
-pub const BEST_LATENCY_DRIFT: f64 = 0.001;
+/// The log's best time rises by this share of the time that passes, so a move of 50 ms further away is learnt in four minutes.
+pub const BEST_LATENCY_DRIFT: f64 = 0.0002;
+/// On a container that is behind, small appends wait this long for each other even if they are in a hurry.
+pub const GATHERING_WHEN_BEHIND: Duration = Duration::from_millis(400);
+/// There an object is worth making from one part in this many of the usual size. The log would move three times as much.
+pub const SMALLEST_OBJECT_SHARE_WHEN_BEHIND: u64 = 64;
 /// Storage that takes this long over an upload is not waited for, however dear the log is.
 pub const STORAGE_STALLED_AFTER: Duration = Duration::from_secs(5);
 
@@ -245,6 +249,11 @@ pub const READ_FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 pub const READ_FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// Each look at long-term storage may be charged for.
 pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe asks so many places of the storage, and a listing of so many counts as one request. There may be as many places
+/// as hosts, so asking them all would cost the square of that.
+pub const PLACES_ASKED_FREELY: usize = 2;
+/// For each further place, a container makes its listings before puts so much less often.
+pub const LISTING_PAUSE_PER_PLACE: Duration = Duration::from_secs(2);
 /// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.
 pub const IDLE_STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.
