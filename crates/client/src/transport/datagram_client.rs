@@ -134,6 +134,10 @@ impl DatagramClient {
         self.awaited.lock().by_id.get_mut(&sent.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
     }
 
+    pub fn are_all_silent(&self) -> bool {
+        self.awaited.lock().silences.are_all_silent()
+    }
+
     /// See [`Silences::asked_again`].
     pub fn asked_again(&self, host: &Address) -> Option<Instant> {
         self.awaited.lock().silences.asked_again(host)

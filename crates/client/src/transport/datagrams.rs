@@ -133,7 +133,7 @@ impl Hosts {
                                 watches.discount(owner, now);
             health.set_congested(owner, true, now);
                                 health.on_timeout(owner, health.timeout(now), now);
-                                match self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
+                                match self.post.are_all_silent() || self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
                                     true => health.stop_datagrams(owner, now),
                                     false => health.on_datagram_lost(owner, sent, now),
                                 }

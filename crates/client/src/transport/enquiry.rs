@@ -48,6 +48,10 @@ impl Silences {
         self.of_all = None;
     }
 
+    pub fn are_all_silent(&self) -> bool {
+        self.of_all.is_some_and(|it| it.asked_again.is_some())
+    }
+
     /// When an enquiry was sent that confirms the host's silence if it stays unanswered.
     pub fn asked_again(&self, host: &Address) -> Option<Instant> {
         self.by_host.get(host).into_iter().chain(&self.of_all).filter_map(|it| it.asked_again).min()
