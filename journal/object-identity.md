@@ -25,7 +25,7 @@ The model had one container, two events and two takeovers, and no alarm. The cho
 - **A maker has a number of its own, and not the owner's epoch.** An owner that outlives a break needs a second maker. With a number, the index and its records keep their size, and the 64 bits are stored once, in a table. A number that is not in the table is a maker of the last release.
 - **One nonce for each owner is not enough.** The surviving owner could log its old maker again under the new leader. But a host can survive into a *copy's* history, and would then release objects that the original refers to.
 - **A new maker is logged only when the old one is held,** and not at each change of leader. Each maker costs two header reads for each stream in every later check.
-- **An owner logs its maker at once, and not before its first put.** Otherwise a stale copy that is restarted often enough would grow its log past the foreign object's position, and the alarm would stop. The record uses the log's reserve only when a put waits for it.
+- **An owner logs its maker at once, and not before its first put.** Otherwise a stale copy that is restarted often enough would grow its log past the foreign object's position, and the alarm would stop. Only a full log puts that off.
 - **The header keeps its 24 bytes.** The cache computes an event's block without knowing the object's name, so a longer header would have had to reach all of that code. Both sizes now have 32 bits, which places in an object had already. Only differences of the running total are used, so it may wrap.
 - **A manifest names the foreign makers, and not its own.** Its own would add nine bytes for each takeover to every write, within a rate that all containers share. A replaced owner's leftover can still pass for a missing object in another host's check, as before. The owner's own check is exact.
 - **A foreign object stops the host only if the container has not tiered since the break.** If every first listing did, each takeover in a running original would stop one more host, until none was left.
@@ -57,3 +57,6 @@ A seed takes about a quarter of a CPU second in a development build.
 
 A challenge at first remembered which boots were its own cluster's, to save reads of the registry. But a cluster also objects to the earlier boot of a host of its own that has restarted. A third host took that for another cluster's objection, and stopped.
 `the_manifests_list_just_the_objects_that_retention_keeps_while_nodes_fail` found it. An objection is now checked against the registry as it is.
+
+A maker was at first logged in the reserve whenever a put waited for it. While storage was out, each takeover then left one more entry that nothing could free, and five tests of the reserve failed. On a full log, an owner now first shows that the storage takes a tiny put.
+Storage that takes tiny puts and no objects still costs an entry for each takeover.

@@ -96,6 +96,10 @@ impl Makers {
         self.logged.last_key_value().map(|(&number, it)| (number, it.leader))
     }
 
+    pub fn next_number(&self, owner: OwnerEpoch) -> MakerNumber {
+        MakerNumber(self.latest().map_or(owner.0, |(last, _)| owner.0.max(last.0 + 1)))
+    }
+
     /// For a number that the log has recorded with an object.
     pub fn get(&self, number: MakerNumber) -> Maker {
         Maker { number, nonce: self.logged.get(&number).map(|it| it.nonce) }
@@ -134,10 +138,9 @@ impl Makers {
     }
 
     pub(super) fn add(&mut self, NewMaker { owner, nonce, leader, position }: NewMaker) {
-        let mut number = MakerNumber(owner.0);
+        let number = self.next_number(owner);
         if let Some(mut last) = self.logged.last_entry() {
             last.get_mut().end = Some(position);
-            number = number.max(MakerNumber(last.key().0 + 1));
         }
         self.first.get_or_insert(number);
         self.logged.insert(number, LoggedMaker { nonce, leader, end: None });

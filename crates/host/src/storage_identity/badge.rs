@@ -141,6 +141,18 @@ impl Badged {
         self.env.spawn(trial).detach();
     }
 
+    /// Shows that the place of this object takes a put, by putting its badge again.
+    pub async fn require_puts(&self, object: &str) -> Result<()> {
+        let place = self.storage.place_of(&self.full_name(object));
+        self.is_found[place].wait().await;
+        let put = async {
+            let name = self.object_of(self.require_badge_in(place).await?, place);
+            self.storage.put_beside(&name, &name, vec![CONTENTS], &[]).await
+        };
+        let outcome = self.failed_puts[place].observe(CONTENTS.len(), put).await;
+        outcome.inspect_err(|_| self.probe_schedule.suspect(place))
+    }
+
     /// Gives the latest badge, or else a later one, since this host may be out of touch with the registry.
     /// With neither, it is `Error::NotFound`.
     async fn badge_in(&self, place: usize) -> Result<Badge> {

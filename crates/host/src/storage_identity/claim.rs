@@ -166,6 +166,12 @@ impl Claim {
         self.storage.places().len()
     }
 
+    /// See [`Badged::require_puts`].
+    pub async fn require_puts(&self, object: &str) -> Result<()> {
+        self.require_home()?;
+        self.storage.require_puts(object).await
+    }
+
     /// A container has events that it will soon put.
     pub fn expect_puts(&self) {
         self.storage.probe_schedule.probe_soon();

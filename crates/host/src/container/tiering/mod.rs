@@ -264,7 +264,7 @@ async fn upload(
 ) -> (Tiered, Vec<Bytes>) {
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
-    let maker = container.inspect(|state| state.makers().get(maker));
+    let maker = container.inspect(|state| container.makers.get(state, maker));
     let name = ObjectName { container: container.id, stream, number, maker };
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
@@ -272,7 +272,7 @@ async fn upload(
         let attempt = async {
             may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
             container.has_heard_others.wait().await;
-            container.makers.await_logged(&container).await?;
+            container.makers.await_logged(&container, &name.to_string()).await?;
             container
                 .claim
                 .await_unopposed(|| container.inspect(|state| container.makers.has_resumed(state)))

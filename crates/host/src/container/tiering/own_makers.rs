@@ -2,6 +2,8 @@
 //!
 //! An owner's first record is its maker, so the log also shows exactly where the last owner's entries end. An owner that
 //! outlives a break logs another, since whatever it made under the first is held from then on.
+//!
+//! A full log must last through any number of takeovers. There a maker is logged only once the storage takes puts.
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Lsn, OwnerEpoch, Result};
@@ -20,6 +22,8 @@ pub(crate) struct OwnMakers {
     continuity: watch::Receiver<Continuity>,
     /// Every earlier one is an earlier owner's.
     pub first: MakerNumber,
+    /// One that plans may name already, with how much of the log was acknowledged when it was drawn.
+    unlogged: Mutex<Option<(Maker, Lsn)>>,
     /// The entry that has the latest.
     logged_in: Mutex<Lsn>,
 }
@@ -32,44 +36,59 @@ impl OwnMakers {
         core: &mut Core,
         is_read_only: bool,
     ) -> Self {
-        let mut makers = Self {
-            env: env.clone(),
-            owner,
-            continuity,
-            first: MakerNumber(u64::MAX),
-            logged_in: Mutex::default(),
-        };
+        let (env, first) = (env.clone(), core.state().makers().next_number(owner));
+        let makers =
+            Self { env, owner, continuity, first, unlogged: Mutex::default(), logged_in: Mutex::default() };
         if !is_read_only {
-            makers.first = makers.log_another(core);
+            makers.draw(core);
         }
         makers
     }
 
     /// The maker of an object that is planned now.
     pub fn current(&self, core: &mut Core) -> MakerNumber {
-        let continuity = *self.continuity.borrow();
-        match core.state().makers().latest() {
-            Some((number, leader))
+        let (continuity, unlogged) = (*self.continuity.borrow(), *self.unlogged.lock());
+        match (unlogged, core.state().makers().latest()) {
+            (Some((maker, _)), _) => maker.number,
+            (_, Some((number, leader)))
                 if continuity.covers(leader) || !continuity.covers(continuity.leader.epoch) =>
             {
                 number
             }
-            _ => self.log_another(core),
+            _ => self.draw(core),
         }
     }
 
-    fn log_another(&self, core: &mut Core) -> MakerNumber {
+    /// For a number that [`OwnMakers::current`] has given.
+    pub fn get(&self, state: &State, number: MakerNumber) -> Maker {
+        let unlogged = self.unlogged.lock().map(|(maker, _)| maker);
+        unlogged.filter(|it| it.number == number).unwrap_or_else(|| state.makers().get(number))
+    }
+
+    fn draw(&self, core: &mut Core) -> MakerNumber {
         // A copy of a machine may repeat its random numbers, but not the operating system's.
-        let (nonce, leader) = (self.env.secret(), self.continuity.borrow().leader.epoch);
-        let maker = NewMaker { owner: self.owner, nonce, leader, position: core.durable() };
-        *self.logged_in.lock() = core.propose(Record::Maker(maker), SpaceClass::Control);
-        // A container that has halted has no state left.
-        core.state().makers().latest().unwrap_or_default().0
+        let (number, nonce) = (core.state().makers().next_number(self.owner), Some(self.env.secret()));
+        *self.unlogged.lock() = Some((Maker { number, nonce }, core.durable()));
+        if core.require_room_for_data().is_ok() {
+            self.log(core, SpaceClass::Data);
+        }
+        number
+    }
+
+    fn log(&self, core: &mut Core, class: SpaceClass) {
+        let Some((Maker { nonce: Some(nonce), .. }, position)) = self.unlogged.lock().take() else { return };
+        let maker =
+            NewMaker { owner: self.owner, nonce, leader: self.continuity.borrow().leader.epoch, position };
+        *self.logged_in.lock() = core.propose(Record::Maker(maker), class);
     }
 
     /// A put must wait for this, or a crash could leave an object that the next owner takes for another cluster's.
-    /// The put will free room in the log, so the record may now use the reserve.
-    pub async fn await_logged(&self, container: &Container) -> Result<()> {
+    /// Once the put is likely to free room in the log, the record may use the reserve.
+    pub async fn await_logged(&self, container: &Container, object: &str) -> Result<()> {
+        if self.unlogged.lock().is_some() {
+            container.claim.require_puts(object).await?;
+            self.log(&mut *container.serving()?, SpaceClass::Reclaim);
+        }
         let logged_in = *self.logged_in.lock();
         if container.core.lock().durable() > logged_in {
             return Ok(());
