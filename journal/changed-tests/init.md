@@ -6,7 +6,7 @@ No cluster starts by itself any more ([why](../init.md)). No limit or seed was c
 
 - The simulator's `Cluster::start` runs `init` before it returns, so storms no longer strike a server before its first mark. `init::a_power_cut_at_any_step_of_init_leaves_one_cluster_that_works` covers that time step by step.
 - The `ledger` scenario's first log is the controller's, and no longer a container's. That log now always exists, and the final check of copies needs every log to have an owner. Seeds with two or three logs have the same ones as before.
-- The client's and the controller's test clusters, `Plan::start`, the audit, the benchmark and `log_faults` run `init`. The rigs that try one log server alone write the cluster's record themselves.
+- The client's and the controller's test clusters, `Plan::start`, the audit and the benchmark run `init`. `log_faults` and the rigs that try one log server alone have no controller, and write the cluster's record themselves.
 - Controllers first start once the hosts have registered, or after 250 ms. They used to wait as long for the log servers, and tests rely on each container having its host's number.
 - `a_gateway_does_not_serve_another_cluster_that_has_its_hosts_address` starts log servers and runs `init`, since its host would otherwise have no cluster to compare.
 - The audit's `late-log-server` scenario runs `init` on the two servers that are there.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anabranch_ledger::Parts;
-use anabranch_model::{Lsn, OwnerEpoch, codec};
+use anabranch_model::{ClusterId, Lsn, OwnerEpoch, codec};
 use anabranch_platform::Env;
 use anabranch_processes::{Etcd, Flags, Launcher, Node, Port, Role, wait_for};
 use anabranch_registry::records::LogRecord;
@@ -63,11 +63,13 @@ impl Rig {
             )]),
             port_as_group: false,
         };
+        let registry = etcd.location().parse::<Location>()?.connect(&env);
+        // `anabranch init` would also begin the controller's log, which nothing here would own and repair.
+        registry.create_cluster(ClusterId(env.secret()), None).await?;
         let ports = (0..copies).map(|_| Port::reserve()).collect::<Result<Vec<_>>>()?;
         let servers = (0..copies).map(|index| launcher.start(Role::LogServer, index, ports[index].address()));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         servers.iter_mut().try_for_each(Node::wait_until_serving)?;
-        launcher.init(&["--share-storage", &format!("--copies={copies}")])?;
         let orders = Orders {
             registry: etcd.location(),
             epoch: OwnerEpoch(0),
@@ -77,7 +79,6 @@ impl Rig {
             body_bytes: 0..4096,
             notes: folder.path().into(),
         };
-        let registry = etcd.location().parse::<Location>()?.connect(&env);
         Ok(Self { orders, writers: Vec::new(), servers, etcd, env, registry, _ports: ports, folder })
     }
 
