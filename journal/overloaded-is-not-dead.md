@@ -49,6 +49,7 @@ Each was found by a test in `crates/sim/tests/pipeline/health/overload.rs`.
 | Overloaded hosts are given containers last of all | Three containers went to the one host that was not yet overloaded | The number of guests comes first |
 | An overload ends when the load has fallen | The backlog kept the host late, and it was found slow 3 s afterwards | It lasts half as long again, unless the host has been prompt |
 | A node is under pressure if all its observers find it late | A new owner was found slow 0.1 s before it said that it was overloaded, and passed on two containers | Most observers are enough, as for a verdict. Complaints that a general overload explains are forgotten |
+| A node's word holds for a time that follows its quickest observer's delay | The leader's quickest observer was on its own machine. Three lost beacons probably ended its excuse, and it was deposed at four times the capacity | An overloaded node gives the delay that most observers find |
 
 The first machines in those tests were overloaded before any fault, since the simulator's logs all lie on the first three servers. The tests now check that no packet is dropped under the usual load.
 

@@ -52,7 +52,7 @@ pub struct Load {
 /// What a node says of itself while it is busy, and most of its observers find it late. See [`crate::pressure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
-    /// As its quickest observer finds it.
+    /// As most of its observers find it if it is overloaded, and otherwise as the quickest does.
     pub delay: Duration,
     /// Neither it nor most of its peers have lately carried as much promptly. Or it leads, and most hosts are about as late.
     pub is_overloaded: bool,

@@ -43,8 +43,9 @@ struct Tick {
     work: Work,
     /// Over the [`LOAD_SPAN`] that ends here.
     load: Load,
+    /// As most observers find it, which is enough for a verdict, and as the quickest does.
     delay: Duration,
-    is_late: bool,
+    least_delay: Duration,
 }
 
 impl Observer {
@@ -105,18 +106,20 @@ impl LoadMeter {
     pub fn tick(&mut self, work: Work, now: Instant) {
         let mut delays = Vec::from_iter(self.observers.values().map(|it| it.delay(now)));
         delays.sort_unstable();
-        // Most observers are enough for a verdict. But they may be at fault themselves, so the quickest gives the delay.
-        let is_late = delays.get(delays.len().saturating_sub(1) / 2) > Some(&TOLERATED_DELAY);
-        let delay = delays.first().copied().unwrap_or_default();
-        self.ticks.push_back(Tick { at: now, work, load: self.load(work, now), delay, is_late });
+        let [least_delay, delay] =
+            [0, delays.len().saturating_sub(1) / 2].map(|at| delays.get(at).copied().unwrap_or_default());
+        self.ticks.push_back(Tick { at: now, work, load: self.load(work, now), delay, least_delay });
         while self.ticks.get(1).is_some_and(|it| it.at + PROOF_SPAN <= now) {
             self.ticks.pop_front();
         }
         let delay = self.ticks.iter().map(|it| it.delay).max().unwrap_or_default();
         let peak = self.ticks.iter().map(|it| it.load).fold(Load::default(), Load::max);
-        let is_late = self.ticks.iter().any(|it| it.is_late);
+        let least_delay = self.ticks.iter().map(|it| it.least_delay).max().unwrap_or_default();
+        let is_late = delay > TOLERATED_DELAY;
         let is_common = delay < self.common_delay;
         let is_overloaded = is_common || peak.exceeds(self.proven().max(self.proven_by_most_peers()));
+        // Without an overload to explain it, the observers that find it late may be at fault themselves.
+        let delay = if is_overloaded { delay } else { least_delay };
         // Once requests have filled its queue, few may get through among the packets that are sent again.
         let has_cause = is_common || peak.is_busy() || self.pressure.is_some();
         self.pressure = (is_late && has_cause).then_some(Pressure { delay, is_overloaded });

@@ -8,7 +8,7 @@ use anabranch_world::{Impairment, Node};
 use futures::StreamExt;
 use futures::future::join_all;
 
-use super::crowd::{Crowd, HOST_CAPACITY_PER_S};
+use super::crowd::{Crowd, HOST_CAPACITY_PER_S, PACKETS_PER_S};
 use super::trial::{MACHINES, Trial, at_seeds, ms};
 use crate::rig::SECOND;
 
@@ -25,6 +25,19 @@ fn require_at_most(trial: &Trial, moves: u64, changes_of_leader: u64) {
 
 fn require_overload(trial: &Trial) {
     trial.require(trial.dropped_packets() > 100, || "no machine was overloaded".into());
+}
+
+#[test]
+fn nothing_moves_when_the_cluster_is_offered_two_four_or_ten_times_its_capacity() {
+    at_seeds(3, async |trial| {
+        let crowd = Crowd::gather(trial, SEGMENTS, CAPACITY_PER_S / 2).await;
+        crowd.offer([2, 4, 10][trial.world.seed() as usize % 3] * CAPACITY_PER_S);
+        trial.world.sleep(8 * SECOND).await;
+        crowd.offer(CAPACITY_PER_S / 2);
+        trial.world.sleep(10 * SECOND).await;
+        require_overload(trial);
+        require_at_most(trial, 0, 0);
+    });
 }
 
 #[test]
@@ -72,6 +85,25 @@ fn an_overloaded_host_that_fails_is_replaced_in_time() {
         trial.world.sleep(3 * SECOND).await;
         trial.require(trial.world.count("container_moved") == 1, || "its container has not moved".into());
         host.start();
+    });
+}
+
+/// The seeds take turns at the machines, and so at the leader's, each standby's, and those without a controller.
+#[test]
+fn latency_is_normal_within_five_seconds_after_any_machine_was_choked() {
+    at_seeds(MACHINES as u64, async |trial| {
+        let _crowd = Crowd::gather(trial, SEGMENTS, CAPACITY_PER_S * 2 / 5).await;
+        // Each machine gets its log server too, and as many packets again for that.
+        trial.limit_machines(2 * PACKETS_PER_S);
+        (0..MACHINES).for_each(|number| _ = trial.machine(number).add(&trial.log_server(number)));
+        trial.machine(trial.victim()).limit_packets(400);
+        trial.world.sleep(4 * SECOND).await;
+        trial.limit_machines(2 * PACKETS_PER_S);
+        let normal_from = trial.world.elapsed() + 5 * SECOND - trial.began;
+        trial.world.sleep(10 * SECOND).await;
+        trial.require_normal(&trial.since(normal_from));
+        // Its own container may leave and come back, and the lead may leave it.
+        require_at_most(trial, 2, 1);
     });
 }
 
