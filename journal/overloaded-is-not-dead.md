@@ -53,6 +53,26 @@ Each was found by a test in `crates/sim/tests/pipeline/health/overload.rs`.
 
 The first machines in those tests were overloaded before any fault, since the simulator's logs all lie on the first three servers. The tests now check that no packet is dropped under the usual load.
 
+## What each rule gains
+
+Each row is a simulated test, with the rule switched off and then on.
+
+| rule | scenario | without | with |
+| --- | --- | --- | --- |
+| A node's word that it is overloaded | the leader's calls overload it for 15 s | 6 changes of leader | none |
+| the same | one container's load surges | 4 moves, and a change of leader | none |
+| the same | a host dies, and the others are 90% full | 3 moves, and a change of leader | the one move |
+| Confirming that a host is down | the only controller is choked for 10 s | 2 to 8 moves | none |
+| Confirming that the leader is silent | a standby is choked | a change of leader in 4 seeds of 6 | none |
+| Grace after needless changes | each controller stops for 0.5 s in every 6, for a minute | 19 or 20 changes | 3 at most |
+
+## On real processes
+
+With 4,000 packets a second for each of twelve machines, and the leader's choked for 4 s, the first run failed. Clients' retries left six hosts overloaded, which is one short of most. Two other hosts and two log servers were found slow, though they were no later than those six probably were.
+Eight seconds later, when successors were ready at last, both containers went to one host that also ran etcd. Their takeovers took 8 and 9 s, and latency was not normal again while the load lasted.
+
+Two rules came of that. A node is slow only if it is far later than a delay which more hosts have than could be relieved. And a move for slowness is called off once the host looks well or overloaded, and never goes to an overloaded host.
+
 ## Work that grew with the square of the hosts
 
 The leader went through every observer for each report, and sorted every link for each report that had a late one. Both are now done once in a tick. Each host compared every host with every other for each assignment.
@@ -63,5 +83,6 @@ A host whose links were overdue reported up to 50 times a second, even when its 
 - An assignment lists all hosts and goes to all of them, so its bytes still grow with the square. It is sent only when the placement changes.
 - A new owner that is slow for a reason of its own, from within 2 s of the takeover, is taken for overloaded. It keeps both containers until the guest can go home.
 - An overloaded host that has not heard of a new leader sends its beacons to the old one, and may be declared down.
+- An owner still rolls its log away from a log server that is only overloaded, which adds to the load of the next.
 - A client on a node's own machine shares that node's line for being accepted.
 - A host that freezes while it is overloaded is replaced up to 2 s later than one that is not.

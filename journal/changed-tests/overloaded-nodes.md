@@ -12,3 +12,6 @@ They add a rate of requests, and require that the node counts as overloaded, whi
 | `a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link` | The first half is `an_overloaded_host_is_not_blamed_and_accuses_no_one_then_or_afterwards`, in the controller. The second is `a_node_is_under_no_pressure_if_it_has_little_to_do_or_if_most_observers_find_it_prompt`. **That is weaker on purpose:** a surge does now excuse a delay on most of a node's links, since that is how a full packet queue looks |
 
 The rig of `policy/tests/health.rs` fills in the new counts of answers. No assertion there changed. The tests of bugs 144 and 147 lost their marks, and nothing else.
+
+Two new tests were changed after they had failed, before they were first committed. The machines of `health/crowd.rs` were overloaded before any fault, so their limits were set anew, and the test of a choked machine got twice the packets.
+The test of two late observers was cut from 60 s to 20 s, since a node misses an observer for 30 s at most.

@@ -56,8 +56,10 @@ impl Leader {
         let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
         let impartial = (!placement.sick.is_empty()).then(|| evidence.without_sick_observers());
         let impartial = impartial.as_ref().unwrap_or(&evidence);
+        hosts.placer.recovered.clear();
         for (node, standing) in &placement.sick {
             let (verdict, votes) = (impartial.verdict(node), impartial.votes(node));
+            hosts.placer.recovered.extend((verdict.is_none() && votes.are_in_favour()).then(|| node.clone()));
             if verdict.is_some()
                 || to_vacate.contains(node)
                 || matches!(node, Component::Host(host) if placement.is_down(host))

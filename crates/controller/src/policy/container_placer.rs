@@ -36,6 +36,8 @@ pub struct ContainerPlacer {
     pub doubted: BTreeSet<Component>,
     /// See [`super::overload`]. They keep their containers.
     pub overloaded: BTreeSet<Component>,
+    /// The nodes that look well, though their verdicts still stand.
+    pub recovered: BTreeSet<Component>,
     /// The hosts that may soon be found cut off from long-term storage. A new owner needs that to serve readers.
     pub without_storage: BTreeSet<Component>,
     /// How many log servers each host is known not to reach. Those with the fewest are given containers first.
@@ -127,6 +129,7 @@ impl ContainerPlacer {
             suspects,
             doubted,
             overloaded: BTreeSet::new(),
+            recovered: BTreeSet::new(),
             without_storage: BTreeSet::new(),
             lost_log_servers: BTreeMap::new(),
             shortage_grace: Duration::ZERO,

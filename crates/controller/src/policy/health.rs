@@ -120,7 +120,8 @@ impl Health {
             for link in links.iter_mut().filter(|it| !it.complaints.is_empty()) {
                 let is_explained =
                     [observer, &link.report.subject].iter().any(|it| overload.nodes.contains(it));
-                link.complaints.retain(|&(_, delay)| !is_explained && delay > overload.grace);
+                let stands_out = |delay| delay > overload.grace && is_late(delay, overload.widespread_delay);
+                link.complaints.retain(|&(_, delay)| !is_explained && stands_out(delay));
             }
         }
         self.overload = overload;

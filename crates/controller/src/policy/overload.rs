@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::health::{Component, Pressure, TOLERATED_DELAY};
 
+use super::most_slow_nodes;
 use crate::tuning::{
     COMMON_PRESSURE_FACTOR, LONGEST_BELIEF, LONGEST_OUTAGE_BY_OVERLOAD, LONGEST_SHORTAGE_GRACE,
     SHORTEST_BELIEF,
@@ -37,6 +38,8 @@ pub struct Overload {
     pub nodes: BTreeSet<Component>,
     /// How much longer any node may keep others waiting, because most hosts are under pressure.
     pub grace: Duration,
+    /// More hosts are this late than could be relieved at once. So a node is slow only if it is far later.
+    pub widespread_delay: Duration,
     /// When each node last gave a sign of life.
     pub heard: BTreeMap<Component, Instant>,
 }
@@ -76,6 +79,7 @@ impl Pressures {
         let of_hosts = self.0.iter().filter(|(node, _)| matches!(node, Component::Host(_)));
         let mut delays = Vec::from_iter(of_hosts.filter_map(|(_, it)| Some(it.believed(now)?.delay)));
         delays.sort_unstable();
+        let widespread_delay = delays.iter().copied().nth_back(most_slow_nodes(hosts)).unwrap_or_default();
         let common_delay =
             delays.into_iter().nth_back(hosts / 2).filter(|it| *it > TOLERATED_DELAY).unwrap_or_default();
         let grace = allowance(common_delay).min(LONGEST_SHORTAGE_GRACE);
@@ -86,6 +90,7 @@ impl Pressures {
                 .filter_map(|(node, it)| it.is_overloaded(grace, now).then(|| node.clone()))
                 .collect(),
             grace,
+            widespread_delay,
             heard: self.0.iter().map(|(node, it)| (node.clone(), it.heard)).collect(),
         }
     }

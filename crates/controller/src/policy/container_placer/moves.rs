@@ -69,6 +69,10 @@ pub(super) fn is_fit(placement: &Placement, host: &NodeName) -> bool {
     !placement.draining.contains(host) && placement.verdict_on(host).is_none()
 }
 
+fn is_only_slow(placement: &Placement, host: &NodeName) -> bool {
+    matches!(placement.verdict_on(host), Some(Verdict::Slow { .. })) && !placement.draining.contains(host)
+}
+
 fn has_failed(placement: &Placement, host: &NodeName) -> bool {
     placement.verdict_on(host).is_some_and(|it| !it.still_serves())
 }
@@ -146,6 +150,16 @@ impl ContainerPlacer {
                     !self.is_sick_without_storage(it, placement) && !placement.draining.contains(it)
                 };
                 self.replacement(container, seat, placement, spread, now, will_do).map(Plan::HandOver)
+            }
+            // A slow host serves. So the move is off if that is over by the time a successor is ready, or none has room.
+            Some(Phase::Serving) if is_only_slow(placement, &seat.host) && may_leave => {
+                let is_still_slow = !self.recovered.contains(&Component::Host(seat.host.clone()))
+                    && !self.is_overloaded(&seat.host);
+                let will_do =
+                    |it: &NodeName| (is_still_slow || *it == seat.preferred_host) && !self.is_overloaded(it);
+                self.replacement(container, seat, placement, spread, now, will_do)
+                    .filter(is_fit)
+                    .map(Plan::HandOver)
             }
             Some(Phase::Serving) if !is_fit(&seat.host) && may_leave => {
                 other().filter(is_fit).map(Plan::HandOver)

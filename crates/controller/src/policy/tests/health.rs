@@ -159,6 +159,16 @@ fn an_overloaded_host_is_not_blamed_and_accuses_no_one_then_or_afterwards() {
 }
 
 #[test]
+fn a_node_is_slow_only_if_it_is_far_later_than_a_widespread_delay() {
+    for (delay_ms, found) in [(150, vec![]), (400, vec![host(2), log_server(5)])] {
+        let mut ring = Ring::new();
+        ring.overload.widespread_delay = STEP;
+        let link = |_, to: &Component| Some(if [host(2), log_server(5)].contains(to) { delay_ms } else { 0 });
+        assert_eq!(nodes(ring.run(10 * SECOND, link)), found);
+    }
+}
+
+#[test]
 fn host_that_watches_three_slow_hosts_is_not_blamed_for_them() {
     let link = |_, to: &Component| Some(if [3, 4, 5].map(host).contains(to) { 40 } else { 0 });
     assert!(!nodes(Ring::new().run(10 * SECOND, link)).contains(&host(2)));

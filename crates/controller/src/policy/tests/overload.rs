@@ -53,6 +53,17 @@ fn late_hosts_are_overloaded_only_if_their_load_is_new_or_most_are_about_as_late
 }
 
 #[test]
+fn a_delay_is_widespread_once_more_hosts_have_it_than_could_be_relieved() {
+    let widespread_ms = |said: &[_]| {
+        let mut cluster = Cluster::new();
+        cluster.run(1, said);
+        cluster.pressures.assess(HOSTS, cluster.now).widespread_delay.as_millis()
+    };
+    assert_eq!(widespread_ms(&[late(500), flooded(300)]), 0);
+    assert_eq!(widespread_ms(&[late(500), flooded(300), late(100)]), 100);
+}
+
+#[test]
 fn an_overloaded_host_that_says_no_more_is_believed_for_two_seconds_at_most() {
     for (delay_ms, steps) in [(10, 3), (60_000, 20)] {
         let mut cluster = Cluster::new();

@@ -107,6 +107,23 @@ fn latency_is_normal_within_five_seconds_after_any_machine_was_choked() {
     });
 }
 
+/// No successor can prepare while the registry is away.
+#[test]
+fn a_slow_host_that_has_recovered_before_a_successor_is_ready_keeps_its_container() {
+    at_seeds(1, async |trial| {
+        let (world, late) = (&trial.world, Impairment { delay: ms(50), ..Impairment::default() });
+        world.node("registry").pause();
+        trial.impair_sending(&trial.host(0).node, late);
+        world.sleep(3 * SECOND).await;
+        world.heal();
+        world.sleep(7 * SECOND).await;
+        trial.mend().await;
+        world.sleep(5 * SECOND).await;
+        trial.require(world.count("host_found_sick") == 1, || "it was not found slow".into());
+        require_at_most(trial, 0, 0);
+    });
+}
+
 #[test]
 fn a_standby_whose_machine_is_choked_does_not_depose_the_leader() {
     at_seeds(6, async |trial| {
