@@ -71,7 +71,10 @@ Each row is a simulated test, with the rule switched off and then on.
 With 4,000 packets a second for each of twelve machines, and the leader's choked for 4 s, the first run failed. Clients' retries left six hosts overloaded, which is one short of most. Two other hosts and two log servers were found slow, though they were no later than those six probably were.
 Eight seconds later, when successors were ready at last, both containers went to one host that also ran etcd. Their takeovers took 8 and 9 s, and latency was not normal again while the load lasted.
 
-Two rules came of that. A node is slow only if it is far later than a delay which more hosts have than could be relieved. And a move for slowness is called off once the host looks well or overloaded, and never goes to an overloaded host.
+Two rules came of that. A node is slow only if it is far later than a delay which more hosts have than could be relieved. And a move for slowness is called off once the host looks well, and never goes to an overloaded host.
+
+On 80 machines, before those two rules, the peak no longer collapsed. It had 4 moves and 2 changes of leader, with no fault. No host's verdict caused those changes, and the first leader logged nothing for 1.8 s before its end.
+So its thread had probably stalled. The wait that an overloaded cluster is given applied only to hosts' verdicts on the leader, and now applies to a standby's own too.
 
 ## Work that grew with the square of the hosts
 

@@ -93,9 +93,10 @@ pub async fn confirm_silence(
     leader: &Peer,
     lacks_log_servers: impl Fn(),
 ) -> bool {
-    let ControllerContext { env, settings, needless_changes, .. } = context;
+    let ControllerContext { env, settings, needless_changes, overload_grace, .. } = context;
     let control = async {
-        env.sleep(needless_changes.grace(env.now())).await;
+        let grace = needless_changes.grace(env.now()).max(*overload_grace.borrow());
+        env.sleep(grace).await;
         unless_overloaded(context, leader.address(), || std::future::ready(())).await;
         let asked = env.now();
         while !reaches_log_servers(context).await {

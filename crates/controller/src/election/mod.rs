@@ -135,6 +135,7 @@ pub async fn run(
         beacons: BeaconInbox::new(env),
         gauge: PressureGauge::default(),
         needless_changes: Default::default(),
+        overload_grace: Default::default(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
         serves_all: Arc::default(),
@@ -497,6 +498,9 @@ impl Candidate {
                     is_confirmed = confirm_silence(&self.context, &leader, lacks_log_servers) => is_confirmed,
                 };
                 if has_failed {
+                    if !was_refused {
+                        tracing::warn!("the leader at {} does not answer", owner.address);
+                    }
                     return;
                 }
                 is_heard.send_replace(false);
@@ -535,7 +539,7 @@ impl Candidate {
                 tokio::select! {
                     biased;
                     is_connected = hear_of_change => if !is_connected { break },
-                    () = replace => return,
+                    () = replace => return tracing::warn!(?present, "the leader at {} is in trouble", owner.address),
                 }
             }
         }

@@ -155,6 +155,7 @@ async fn hear_witnesses(
         let is_excused = (overload.nodes.remove(&leader) || is_overloaded(context, address))
             && now < answered_at + LONGEST_OUTAGE_BY_OVERLOAD;
         overload.nodes.extend(is_excused.then(|| leader.clone()));
+        context.overload_grace.send_replace(overload.grace);
         health.record_overload(overload);
         let rpc_timeout = settings.rpc_timeout + health.shortage_grace();
         let silent = heard_at.iter().filter(|(_, at)| now > **at + rpc_timeout);

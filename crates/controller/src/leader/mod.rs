@@ -86,6 +86,8 @@ pub struct ControllerContext {
     pub beacons: BeaconInbox,
     pub gauge: PressureGauge,
     pub needless_changes: NeedlessChanges,
+    /// How much longer the leader may be silent, because most of a standby's witnesses are under pressure.
+    pub overload_grace: watch::Sender<Duration>,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.

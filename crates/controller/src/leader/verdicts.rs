@@ -37,7 +37,9 @@ impl Leader {
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
-        let overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
+        let mut overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
+        // A load that came after a host was found slow does not explain that.
+        overload.nodes.retain(|it| !matches!(placement.sick.get(it), Some(Verdict::Slow { .. })));
         for node in overload.nodes.difference(&hosts.placer.overloaded) {
             tracing::info!("{node} is overloaded, and keeps its containers");
             env.count("host_found_overloaded");

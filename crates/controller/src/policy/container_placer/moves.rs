@@ -153,8 +153,7 @@ impl ContainerPlacer {
             }
             // A slow host serves. So the move is off if that is over by the time a successor is ready, or none has room.
             Some(Phase::Serving) if is_only_slow(placement, &seat.host) && may_leave => {
-                let is_still_slow = !self.recovered.contains(&Component::Host(seat.host.clone()))
-                    && !self.is_overloaded(&seat.host);
+                let is_still_slow = !self.recovered.contains(&Component::Host(seat.host.clone()));
                 let will_do =
                     |it: &NodeName| (is_still_slow || *it == seat.preferred_host) && !self.is_overloaded(it);
                 self.replacement(container, seat, placement, spread, now, will_do)

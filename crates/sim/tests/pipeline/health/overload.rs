@@ -40,6 +40,23 @@ fn nothing_moves_when_the_cluster_is_offered_two_four_or_ten_times_its_capacity(
     });
 }
 
+/// It can send no beacon meanwhile, as when it writes a snapshot with a small share of a CPU.
+#[test]
+fn the_leader_of_an_overloaded_cluster_may_stall_for_two_seconds() {
+    at_seeds(1, async |trial| {
+        let crowd = Crowd::gather(trial, SEGMENTS, CAPACITY_PER_S / 2).await;
+        let leader = trial.rig.leader().await.node.clone();
+        trial.all("controller").iter().for_each(|it| _ = trial.world.machine("unlimited").add(it));
+        leader.pause();
+        crowd.offer(2 * CAPACITY_PER_S);
+        trial.world.sleep(2 * SECOND).await;
+        leader.resume();
+        crowd.offer(0);
+        trial.world.sleep(3 * SECOND).await;
+        require_at_most(trial, 0, 0);
+    });
+}
+
 #[test]
 fn a_container_whose_load_surges_stays_on_its_host() {
     at_seeds(2, async |trial| {
