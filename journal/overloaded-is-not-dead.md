@@ -83,6 +83,7 @@ A host whose links were overdue reported up to 50 times a second, even when its 
 
 ## What is left
 
+- **At ten times its packet capacity, the simulated cluster does not recover.** Nothing moves during the 8 s of load or the 10 s after it. But the stage's output never catches up, and an earlier build moved containers from 25 s after the load. The cause is not traced. At four times, most of the packets were terminals' writes by connection.
 - An assignment lists all hosts and goes to all of them, so its bytes still grow with the square. It is sent only when the placement changes.
 - A new owner that is slow for a reason of its own, from within 2 s of the takeover, is taken for overloaded. It keeps both containers until the guest can go home.
 - An overloaded host that has not heard of a new leader sends its beacons to the old one, and may be declared down.
