@@ -16,6 +16,7 @@ Lost packets strike by chance, and a cluster of three has few links to strike, s
 ## Fix
 
 A verdict on fewer complaints would move more sound hosts' containers, which is bug 144. So after one late answer, the hosts of a small cluster probe ten times as often for 2 s ([overloaded-is-not-dead](../overloaded-is-not-dead.md)).
+At first only a late probe started that, and one seed failed after the simulator's draws had shifted. A late append now starts it too, so the first sign comes sooner.
 They do so at most once in 10 s, so a host that begins to lose packets just after some other hiccup can still be found late.
 
 ## Test

@@ -88,7 +88,7 @@ impl Health {
                 link.report.subject == report.subject && link.report.samples <= report.samples
             };
             let mut link = before.extract_if(.., is_same).next().unwrap_or_else(|| Link::new(report, now));
-            self.has_suspicion |= report.subject.link_kind() == LinkKind::Probes
+            self.has_suspicion |= matches!(report.subject.link_kind(), LinkKind::Probes | LinkKind::Appends)
                 && report.answers.since(&link.report.answers, SUSPICIOUS_DELAY) > 0;
             (link.report, link.overdue) = (report.clone(), report.overdue(reports));
             let is_stalled = report.unanswered_age >= Some(self.report_interval);
