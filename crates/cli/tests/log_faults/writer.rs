@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings, Node, SpaceClass};
-use anabranch_model::{LogId, Lsn, OwnerEpoch, codec};
+use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch, codec};
 use anabranch_platform::Env;
 use anabranch_processes::{Process, wait_for};
 use anabranch_registry::{Location, Registry};
@@ -19,8 +19,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// `anabranch init` creates this one. With no owner to repair it, it would keep servers that lose their disks from joining.
-pub const LOG: LogId = LogId::Controller;
+pub const LOG: LogId = LogId::Container(ContainerId(0));
 const ORDERS_VARIABLE: &str = "LOG_WRITER_ORDERS";
 const TICK: Duration = Duration::from_millis(2);
 const ENTRIES_PER_TICK: usize = 2;
@@ -66,7 +65,7 @@ impl Orders {
         };
         let node = Node { name: "writer".parse()?, machine: "apart".parse()?, address: "apart:1".parse()? };
         let client = LogClient::new(env, registry, registry.cluster().await?, node, settings);
-        Ok(Log::take_over(&client, LOG, self.epoch, IfMissing::RegistryIsStale, &|_| {}).await?)
+        Ok(Log::take_over(&client, LOG, self.epoch, IfMissing::Create, &|_| {}).await?)
     }
 
     async fn carry_out(&self) -> Result<()> {
