@@ -37,7 +37,9 @@ impl Leader {
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
-        let overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
+        let mut overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
+        // A load that came after a host was found slow does not explain that.
+        overload.nodes.retain(|it| !matches!(placement.sick.get(it), Some(Verdict::Slow { .. })));
         for node in overload.nodes.difference(&hosts.placer.overloaded) {
             tracing::info!("{node} is overloaded, and keeps its containers");
             env.count("host_found_overloaded");
@@ -56,8 +58,10 @@ impl Leader {
         let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
         let impartial = (!placement.sick.is_empty()).then(|| evidence.without_sick_observers());
         let impartial = impartial.as_ref().unwrap_or(&evidence);
+        hosts.placer.recovered.clear();
         for (node, standing) in &placement.sick {
             let (verdict, votes) = (impartial.verdict(node), impartial.votes(node));
+            hosts.placer.recovered.extend((verdict.is_none() && votes.are_in_favour()).then(|| node.clone()));
             if verdict.is_some()
                 || to_vacate.contains(node)
                 || matches!(node, Component::Host(host) if placement.is_down(host))
