@@ -36,8 +36,11 @@ After the first fix, three runs were started together 40 times, with 5 to 90,000
 | Health | Storage, the registry and two log servers, each frozen and killed; two hosts killed; a full etcd; S3's 403 and 404 | The cause was named, but for the cases above, and the cluster became whole unaided |
 | An upgrade by `up` | Five folders of the last release, each killed four times at random | Events, an open transaction, a named writer and a position were whole. The old program then refused the folder |
 | Copied folders | A stopped and a running folder, beside the original, and the latter in its place | Each had the right events |
+| A copy on the original's bucket | An older copy of all disks took the stopped original's place | Its host refused to serve, no object changed, and the original then read every event |
+| A worker's `start` | In Python, after a scale and a restart of the controller | Another start, or one share's position, was refused. The same start and the head went on with a warning |
+| Python and HTTP under one name | Each filled the other's gap, and repeated one of its numbers | Each event was stored once |
 
 ## Not reached
 
-A worker's `start`, the Python and Rust clients, secure clusters, the page in a browser, a real S3, and copies that share the original's storage.
+The Rust client by itself, secure clusters, the page in a browser, and a real S3.
 The mutant `resume-ignores-other-runs` has not been run.
