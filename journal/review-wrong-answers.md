@@ -44,3 +44,9 @@ After the first fix, three runs were started together 40 times, with 5 to 90,000
 
 The Rust client by itself, secure clusters, the page in a browser, and a real S3.
 The mutant `resume-ignores-other-runs` has not been run.
+The check missed that the refusal of partial positions had broken `anabranch salvage`, which that command's older tests showed.
+
+## Changed tests
+
+Each test function and helper of 9ec11a6 was compared with its namesake at fc8aab1c, apart from renamed words. The verdicts end the files in [changed-tests](changed-tests).
+The mutants `stored-formats-unchecked` and `ticket-of-a-revoked-token` had been dropped without a record. They are back, and fit the tree, but have not been run.

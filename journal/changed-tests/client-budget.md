@@ -17,3 +17,7 @@ Their terminals first used a new writer for every event, and up to four of the c
 The same run with no choke at all had seconds of 62 and 106 ms, so the test was wrong. Each terminal now keeps one writer, as a real one does. The limits, the rates, the caps, the timing and the seeds are unchanged.
 
 The bounds on messages were set after the first measurements, just above them. The first guesses were tighter: a third of the usual traffic in an outage, and less than the usual traffic at a silent owner among 80.
+
+## An independent check
+
+The list matches the changes. The replacement for the test of probes is weaker by itself, since it bounds no rate, and relies on the budget's tests for that. The test of a stuck probe now reopens the window directly, so it no longer shows that a change of routes does. The rest are as strict.

@@ -4,3 +4,7 @@
 - `a_copy_that_does_not_answer_at_first_is_not_called_whole_and_one_that_stays_silent_is_called_unchecked` waited for a cluster to be called whole while its storage was out. It now requires that this does not happen, and keeps its other assertions.
 - `events_outlive_all_the_log_servers_that_first_held_them` keeps storage out on purpose, and waited for a whole cluster between its steps. Those steps now wait until that outage is all that is pending.
 - `a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room` starts its own log servers in place of the simulator's cluster, with the same budget and files.
+
+## An independent check
+
+All four are as strict or stricter. The wait in `events_outlive_…` recognises the outage by the text of its message. That test no longer shows that `node wait` returns while storage is out, since it no longer does.

@@ -25,3 +25,12 @@ No cluster starts by itself any more ([why](../init.md)). No limit or seed was c
 | `a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty` | It uses a container's log, since the controller's now always has a ledger |
 | `a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_returned_is_still_lost` | Its setup declared a server lost in the instant of its crash. That now coincides with a mark on its way, so the command rightly refuses, and says to run it again. The setup does that, once |
 - `everyone_gets_the_same_cluster_id` raced eight implicit creations. It now races eight explicit ones with different ids, and then eight reads.
+
+## An independent check
+
+The final assertions for bugs 73 and 149 are unchanged. Two tests are weaker:
+
+- `a_new_server_waits_for_two_absent_ones_…` began a log after the new servers had joined. Now an existing owner only appends, so nothing is taken over in that state.
+- Storms no longer strike a server before its first mark. A power cut at each step is narrower than their mix of faults.
+
+The setup that repeats `declare_lost` leaves its assertions as they were. The rest are as strict. One harmless change is not listed: `python/tests/test_s3.py` runs `init`.

@@ -12,3 +12,7 @@
 | The hosts of `Deployment` | One may stop with `Error::Damaged` once a scenario has said that it started a copy. | No older scenario says that. |
 | Unit tests of objects, plans and the inventory | They build a `Maker` where they built an `OwnerEpoch`. A block under another nonce must also count as damage. | The types changed. |
 | `freeze_the_owner`, in `frozen_owner.rs` | Its setup finds the second owner's objects by `-2_` in their names, and not by `-2` at the end. | The nonce follows. |
+
+## An independent check
+
+The final assertions for bugs 74 and 114 are unchanged. `await_empty_store` is weaker, as the design is: it claims the storage after any restarts of half the log servers, even one at a time, so a storm no longer notices objects that are held without a break. The rest are as strict, and nothing is unlisted.

@@ -16,3 +16,8 @@ The rig of `policy/tests/health.rs` fills in the new counts of answers. No asser
 Two new tests were changed after they had failed, before they were first committed. The machines of `health/crowd.rs` were overloaded before any fault, so their limits were set anew, and the test of a choked machine got twice the packets.
 The test of two late observers was cut from 60 s to 20 s, since a node misses an observer for 30 s at most.
 The test of the whole cluster under overload runs two of its three seeds. The third, at ten times the capacity, still fails, and takes eight minutes to do so.
+
+## An independent check
+
+The test of a surge is weaker, as stated. The other four replacements use a new model of a host, and are as strict within it. The probe test with `delay_of_a_busy_node` changed only in how it is built.
+The changes to the new tests are not accepted. Limits and a duration were changed after failures, and a failing seed was left out without a test that is expected to fail. The cluster still does not recover from ten times its capacity.

@@ -16,3 +16,9 @@ Two more relied on the entries that reads wrote, to bring about the state that t
 | `no_event_is_lost_though_log_servers_lose_power_while_they_compact_their_files` | A deletion writes fewer entries, so 60 of them had only 8 files compacted. It makes 120, and still requires 10 |
 
 `run_without_faults_has_no_takeover_even_on_a_slow_network` was expected to fail for bug 144 at one seed. Its draws shifted, and it is now required to pass. That does not fix the bug.
+
+## An independent check
+
+`an_administrator_who_keeps_listing_…` is weaker. It went on until a call was not answered, which showed that the administrator's room was used up. It now ignores the outcomes of its thousand deletions, and requires only that the reserve was used.
+`no_event_is_lost_though_log_servers_lose_power_…` is a fault test whose workload was doubled, but that keeps its own check of coverage, and is as strict. So are the rest.
+The tests of bugs 150 and 151 lost their marks, which is not listed, and is stricter.

@@ -12,3 +12,8 @@
 | `a_witness_in_a_copy_of_a_bucket_does_not_count_once_a_volume_is_kept_to` | Moved to `s3/tests.rs`, against a server on loopback. Its assertions are unchanged | A bucket is no longer any `ObjectStore` |
 
 Tests that build a `JoinGroup` or a `ContainerReport` by hand give `None` for the new field of each.
+
+## An independent check
+
+They are as strict, and nothing is unlisted.
+The check itself changed one test that is newer than 9ec11a6. `lines_give_the_same_events_however_they_were_saved` required a Latin-1 line to be stored as it is, and `text_in_any_other_form_is_refused_by_name_and_nothing_garbled_is_stored` now requires its refusal.
