@@ -69,6 +69,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let mut cluster = settings.plan()?.start_with(super::upgrade::upgrade_if_released)?;
 
     let (hosts, certs) = (cluster.addresses(Role::Host), cluster.certs.clone());
+    let registry = cluster.launcher.registry.clone();
     let scheme = if settings.secure { "https" } else { "http" };
     let urls = [Role::Host, Role::Controller].map(|role| cluster.node(role, 0).http.clone());
     let urls = urls.map(|address| format!("{scheme}://{}", address.expect("the plan has HTTP")));
@@ -81,7 +82,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         };
         drop(client);
         // No one need be reading.
-        stdout().write_all(settings.greeting(&hosts, &urls, &exports).as_bytes()).ok();
+        stdout().write_all(settings.greeting(&hosts, &urls, &registry, &exports).as_bytes()).ok();
         std::future::pending::<Result<Infallible>>().await
     };
     run_until_stopped(Builder::new_current_thread(), async |env| {
@@ -131,7 +132,13 @@ impl Settings {
         })
     }
 
-    fn greeting(&self, hosts: &[Address], [api, page]: &[String; 2], exports: &str) -> String {
+    fn greeting(
+        &self,
+        hosts: &[Address],
+        [api, page]: &[String; 2],
+        registry: &str,
+        exports: &str,
+    ) -> String {
         let (address, export) = match self.listens_as_usual() {
             true => (joined(self.listen.iter().take(hosts.len()), ","), String::new()),
             false => (
@@ -142,7 +149,7 @@ impl Settings {
         let program = std::env::args().next().unwrap_or_else(|| "anabranch".into());
         format!(
             "Anabranch is ready at {address}\nIts HTTP API is at {api}/v1/streams, and its status page at {page}\n\
-             Its data and logs are in {}. Ctrl-C stops it. In another terminal, try:\n\n\
+             Its data and logs are in {}, and its registry is at {registry}. Ctrl-C stops it. In another terminal, try:\n\n\
              {export}{exports}  {program} stream create greetings\n  echo hello | {program} write greetings\n  \
              {program} read greetings\n  {program} status\n\n",
             self.data_dir.display()
