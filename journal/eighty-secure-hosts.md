@@ -9,3 +9,20 @@ Release 0.1.0 collapsed on 80 machines within ten seconds, with no fault. Client
 3. Where do the packets and the CPU go, on machines where each packet is costly?
 
 The collapse did not show with 80 hosts on one machine, so no smaller cluster would answer the first.
+
+The machines were virtual: 80 of three cores for storage and 80 of two for clients, 3 ms apart. Their traffic goes through tunnels that use the same cores, and processors differ by up to a factor of two. Each row below is one run, of a build without link-time optimisation.
+
+## The first machines, at 2d65b9da
+
+**The secure cluster did not start.** Each node listened on its name but advertised its IP address, which its certificate lacked. The controller said only that no log server had answered. The first guess, that 80 handshakes outlasted a survey's timeout, was wrong: the controller was at 9% of a core. A node now advertises what its certificate names, or says why it cannot.
+
+| workload | outcome | ack p50, p99 | commit p99 | log bytes for each byte | storage requests for each GB |
+| --- | --- | --- | --- | --- | --- |
+| `fenwick-peak`, no TLS | no collapse; all 8.4 million verified; 6 takeovers | 48 ms, 1.2 s | 12 s | 15.7 | 163,000 |
+| `fenwick-wide`, TLS | writers kept up through all three faults, but the stages had delivered 9.6 of 37 million at 190 s. Stopped, and not judged | | | | |
+
+A host sent 49 MB/s to its log servers, 17 to storage and 12 to clients, and the median machine was 92% busy. So transactions were not bypassing the log. Each probe of storage and each listing before a put also asked all 80 file stores. In the first run the leader was deposed twice, and workers timed out of their groups 2,359 times.
+
+## The next question
+
+Lateness no longer sends a transaction through the log, and storage is no longer asked at every instance. Neither shows at its true size with twelve hosts. Is that enough for a secure `fenwick-peak`, and if not, what binds next?
