@@ -35,6 +35,7 @@ Only those marked as built were measured. The others were judged by arithmetic.
   and a ping from the budget finds silence. The price is that a reader of a quiet stream takes up to 8 s to notice a link that only it has lost.
 - **That a floor is small.** Two tokens a second is a quarter of what Fenwick's terminal sends, but two thirds of what one in the squeeze does.
 - **That the budget would stop enquiries at a congested host.** With one such host among twelve it got two for each write, which was a quarter of all its packets. Clients now remember that a host was slow, and do not ask it early.
+  In the one run since, that about halved the enquiries at the leader's machine, but a host that had just been given a second container still got 1,000 a second. No gain in latency has been shown.
 - **That every detour should cost a token.** A client with a dead container then had none left for detours, and its other keys stopped. A detour is free while the other containers answer promptly.
 - **That any host will do for the next watch.** With three hosts of five frozen, changes came in quick succession, and a client without datagrams spent its budget on dials to frozen ones. It now dials the host that last brought news first.
 - **That a call which its gateway has held should pay for its next try.** Commits then came back up to a second after the controller had. It is renewed for free, as a long poll.
@@ -51,6 +52,7 @@ Each row is one run, on eight cores, with a cap of 4,000 packets a second each w
 | and confirmed verdicts (2d65b9da) | none | 1.3 s | 1 | 59 s |
 | the same | the leader's | 7.3 s | 0 | 59 s |
 | the same | machine 5 | 15.8 s | 2 | 61 s |
+| and no early enquiries at a congested host (cb25b944) | none | 8.0 s | 3 | 64 s |
 
 A run without a cap takes 53 s. On 80 real machines 2d65b9da did not collapse, and the median host received at most 4,448 datagrams a second for 3,750 events.
 

@@ -259,6 +259,19 @@ mod tests {
     }
 
     #[test]
+    fn only_its_own_move_or_the_loss_of_the_gateway_gives_a_request_a_new_way() {
+        let mut routing = routing();
+        routing.replace_gateway(Some(address("a")));
+        let new_ways =
+            [(2, &["a", "b", "c"][..]), (3, &["a", "c"]), (4, &["b", "c"])].map(|(version, hosts)| {
+                routing.learn(version, &routing.routes().changes_to(&routes(version, hosts)));
+                [None, Some(FIRST), Some(ContainerId(1))]
+                    .map(|target| routing.has_new_way(target, version - 1))
+            });
+        assert_eq!(new_ways, [[false; 3], [false, false, true], [true; 3]]);
+    }
+
+    #[test]
     fn older_routes_are_ignored() {
         let mut routing = routing();
         let later = routing.routes().changes_to(&routes(3, &["b"]));

@@ -33,12 +33,12 @@ macro_rules! at_10_and_80_hosts {
         mod $scenario {
             #[test]
             fn at_10_hosts() {
-                crate::cluster::run_with(true, 10, 1, super::$scenario);
+                crate::cluster::run_with(true, 10, 1, async |cluster| _ = super::$scenario(cluster).await);
             }
 
             #[test]
             fn at_80_hosts() {
-                crate::cluster::run_with(true, 80, 1, super::$scenario);
+                crate::cluster::run_with(true, 80, 1, async |cluster| _ = super::$scenario(cluster).await);
             }
         }
     )*};

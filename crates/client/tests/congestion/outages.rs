@@ -4,7 +4,8 @@ use anabranch_client::NodeRole;
 use anabranch_world::Node;
 use futures::future::join_all;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, run, run_with};
+use crate::events::write;
 use crate::terminals::{EVENTS_PER_SECOND, Terminals};
 use crate::{MILLISECOND, SECOND, at_10_and_80_hosts, traffic_of};
 
@@ -53,8 +54,8 @@ async fn an_event_takes_two_messages_and_at_most_three_when_every_write_is_late(
     terminals.finish().await;
 }
 
-/// Once the trouble has lasted for 10 s.
-async fn require_little_traffic(cluster: &Cluster, terminals: &Terminals) {
+/// Gives the share of their usual traffic that they send once the trouble has lasted for 40 s.
+async fn require_little_traffic(cluster: &Cluster, terminals: &Terminals) -> f64 {
     cluster.world.sleep(10 * SECOND).await;
     let (sent, _) = traffic_of(&cluster.world, &terminals.node, 10).await;
     let share = sent.messages() as f64 / (10 * USUAL_PER_SECOND) as f64;
@@ -65,33 +66,38 @@ async fn require_little_traffic(cluster: &Cluster, terminals: &Terminals) {
     let later_share = sent.messages() as f64 / (10 * USUAL_PER_SECOND) as f64;
     println!("and then {later_share:.2}: {sent:?}");
     assert!(share < 1.0 && later_share < 0.4, "{share}, {later_share}");
+    later_share
 }
 
-async fn terminals_that_no_host_can_serve_send_under_two_fifths_of_their_usual_traffic(cluster: Cluster) {
+async fn terminals_that_no_host_can_serve_send_under_two_fifths_of_their_usual_traffic(
+    cluster: Cluster,
+) -> f64 {
     let terminals = terminals_on_every_host(&cluster).await;
     log_servers(&cluster).iter().for_each(Node::pause);
-    require_little_traffic(&cluster, &terminals).await;
+    let share = require_little_traffic(&cluster, &terminals).await;
     log_servers(&cluster).iter().for_each(Node::resume);
     let ended = cluster.world.elapsed();
     terminals.finish().await;
     println!("the backlog took {:?}", cluster.world.elapsed() - ended);
+    share
 }
 
-async fn terminals_that_reach_no_host_send_under_two_fifths_of_their_usual_traffic(cluster: Cluster) {
+async fn terminals_that_reach_no_host_send_under_two_fifths_of_their_usual_traffic(cluster: Cluster) -> f64 {
     let (terminals, world) = (terminals_on_every_host(&cluster).await, &cluster.world);
     cluster.hosts.iter().for_each(|host| world.cut(&terminals.node, host));
-    require_little_traffic(&cluster, &terminals).await;
+    let share = require_little_traffic(&cluster, &terminals).await;
     world.heal();
     let healed = world.elapsed();
     let caught_up = terminals.finish().await.into_iter().map(|(at, wait)| at + wait).max().unwrap() - healed;
     println!("the backlog took {caught_up:?}");
     assert!(caught_up < 12 * SECOND, "{caught_up:?}");
+    share
 }
 
 /// Only the controllers and the log servers hear it, so it keeps its container.
 async fn a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other_routes_change(
     cluster: Cluster,
-) {
+) -> f64 {
     cluster.leave_load_on_sick_hosts().await;
     let (terminals, admin) = (terminals_on_every_host(&cluster).await, cluster.client("admin").await);
     let (world, owner) = (&cluster.world, &cluster.hosts[5]);
@@ -127,11 +133,12 @@ async fn a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other
     assert!(sent.messages() < 40 * USUAL_PER_SECOND * 4 / 3, "{sent:?}");
     world.heal();
     terminals.finish().await;
+    (at_first + later) / 2.0
 }
 
 async fn calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_there_is_one(
     cluster: Cluster,
-) {
+) -> f64 {
     const CALLERS: u64 = 200;
     let world = &cluster.world;
     let clients = join_all((0..CALLERS).map(|_| cluster.client("callers"))).await;
@@ -149,4 +156,70 @@ async fn calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_t
     let (each_per_s, took) = (sent.messages() as f64 / (10 * CALLERS) as f64, world.elapsed() - elected_at);
     println!("{each_per_s:.2} messages a second from each caller, and all were answered within {took:?}");
     assert!(each_per_s < 4.0 && took < 200 * MILLISECOND, "{each_per_s}, {took:?}");
+    each_per_s
+}
+
+#[test]
+fn a_container_that_refuses_gets_at_most_13_probes_in_the_first_second_and_then_two_a_second() {
+    run(2, async |cluster| {
+        let (stream, world) = (cluster.stream("events", 1).await, &cluster.world);
+        write(&stream, 0..1).await;
+        log_servers(&cluster).iter().for_each(Node::pause);
+        let failures_in = async |span| {
+            let before = world.count("client_append_failed");
+            world.sleep(span).await;
+            world.count("client_append_failed") - before
+        };
+        let outage = async {
+            while world.next_count().await.1 != "client_append_failed" {}
+            let probes = (failures_in(SECOND).await, failures_in(10 * SECOND).await);
+            log_servers(&cluster).iter().for_each(Node::resume);
+            probes
+        };
+        let (at_first, later) = futures::join!(outage, write(&stream, 1..2)).0;
+        assert!((1..=13).contains(&at_first) && (1..=20).contains(&later), "{at_first}, {later}");
+    });
+}
+
+fn require_under(limit: f64, hosts: usize, scenario: impl AsyncFn(Cluster) -> f64) {
+    run_with(true, hosts, 1, async |cluster| {
+        let traffic = scenario(cluster).await;
+        assert!(traffic < limit, "more traffic than the aim: {traffic}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "more traffic than the aim")] // Known bug 176
+fn a_silent_owner_among_80_hosts_is_sent_less_than_usual() {
+    require_under(
+        1.0,
+        80,
+        a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other_routes_change,
+    );
+}
+
+#[test]
+#[should_panic(expected = "more traffic than the aim")] // Known bug 176
+fn terminals_that_reach_none_of_80_hosts_send_under_a_third_of_their_usual_traffic() {
+    require_under(1.0 / 3.0, 80, terminals_that_reach_no_host_send_under_two_fifths_of_their_usual_traffic);
+}
+
+#[test]
+#[should_panic(expected = "more traffic than the aim")] // Known bug 176
+fn terminals_that_none_of_80_hosts_can_serve_send_under_a_third_of_their_usual_traffic() {
+    require_under(
+        1.0 / 3.0,
+        80,
+        terminals_that_no_host_can_serve_send_under_two_fifths_of_their_usual_traffic,
+    );
+}
+
+#[test]
+#[should_panic(expected = "more traffic than the aim")] // Known bug 176
+fn a_call_that_waits_for_a_leader_costs_under_three_messages_a_second() {
+    require_under(
+        3.0,
+        10,
+        calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_there_is_one,
+    );
 }
