@@ -40,6 +40,21 @@ Only those marked as built were measured. The others were judged by arithmetic.
 - **That any host will do for the next watch.** With three hosts of five frozen, changes came in quick succession, and a client without datagrams spent its budget on dials to frozen ones. It now dials the host that last brought news first.
 - **That a call which its gateway has held should pay for its next try.** Commits then came back up to a second after the controller had. It is renewed for free, as a long poll.
 
+## In the simulator
+
+These are the tests in `client/tests/congestion` at 10 hosts, one seed each. "Before" is 18ccea77, which behaves as 9ec11a6 does. The chokes also gain from the changes to verdicts.
+
+| | before | after |
+| --- | --- | --- |
+| messages a second for an idle worker | 14.0 | 2.6 |
+| messages for each event, when every write is late | 3.08 | 2.41 |
+| terminals that no host can serve, against their usual traffic | 3.11 | 0.33 |
+| terminals that reach no host | 0.27 | 0.22 |
+| times that a gateway was bypassed for a silent owner | 11,447 | 0 |
+| messages a second from a call that waits for a leader | 15.5 | 3.4 |
+| ack p99 in the sixth second after an owner's choke | 4.9 s | 21 ms |
+| the same after the leader's | collapsed | 21 ms |
+
 ## Runs of the squeeze
 
 Each row is one run, on eight cores, with a cap of 4,000 packets a second each way. Every event was verified in all of them, and none met the limits.

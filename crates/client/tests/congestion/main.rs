@@ -27,9 +27,9 @@ async fn traffic_of(world: &World, node: &Node, seconds: u32) -> (Traffic, Traff
     (node.sent() - before.0, node.received() - before.1)
 }
 
-/// Makes a test of a scenario for 10 hosts, and another for 80.
+/// Makes a test of a scenario for 10 hosts, and another for 80. Its attributes apply only to the second.
 macro_rules! at_10_and_80_hosts {
-    ($($scenario:ident),* $(,)?) => {$(
+    ($($(#[$at_80:meta])* $scenario:ident),* $(,)?) => {$(
         mod $scenario {
             #[test]
             fn at_10_hosts() {
@@ -37,6 +37,7 @@ macro_rules! at_10_and_80_hosts {
             }
 
             #[test]
+            $(#[$at_80])*
             fn at_80_hosts() {
                 crate::cluster::run_with(true, 80, 1, async |cluster| _ = super::$scenario(cluster).await);
             }
