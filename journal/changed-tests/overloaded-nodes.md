@@ -21,3 +21,7 @@ The test of the whole cluster under overload runs two of its three seeds. The th
 
 The test of a surge is weaker, as stated. The other four replacements use a new model of a host, and are as strict within it. The probe test with `delay_of_a_busy_node` changed only in how it is built.
 The changes to the new tests are not accepted. Limits and a duration were changed after failures, and a failing seed was left out without a test that is expected to fail. The cluster still does not recover from ten times its capacity.
+
+## After that check
+
+The failing cases are back with the limits, length and seed at which they failed, as tests of [bug 175](../bugs/175-slow-recovery-from-full-packet-queues.md) that are expected to fail. The other tests of `health/overload.rs` keep the machines' new limits.

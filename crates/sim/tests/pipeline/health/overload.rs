@@ -8,8 +8,8 @@ use anabranch_world::{Impairment, Node};
 use futures::StreamExt;
 use futures::future::join_all;
 
-use super::crowd::{Crowd, HOST_CAPACITY_PER_S, PACKETS_PER_S};
-use super::trial::{MACHINES, Trial, at_seeds, ms};
+use super::crowd::{Crowd, HOST_CAPACITY_PER_S};
+use super::trial::{MACHINES, Trial, at_seeds, at_these_seeds, ms, production};
 use crate::rig::SECOND;
 
 const SEGMENTS: u32 = MACHINES as u32;
@@ -27,10 +27,19 @@ fn require_overload(trial: &Trial) {
     trial.require(trial.dropped_packets() > 100, || "no machine was overloaded".into());
 }
 
-/// `SEED=2` offers ten times the capacity, and fails: the cluster does not recover. See journal/overloaded-is-not-dead.md.
 #[test]
 fn nothing_moves_when_the_cluster_is_offered_two_or_four_times_its_capacity() {
-    at_seeds(2, async |trial| {
+    offer_too_much(0..2);
+}
+
+#[test]
+#[should_panic(expected = "no progress towards the end of the load")] // Known bug 175
+fn the_cluster_recovers_from_a_storm_of_ten_times_its_capacity() {
+    offer_too_much(2..3);
+}
+
+fn offer_too_much(seeds: std::ops::Range<u64>) {
+    at_these_seeds(production(), seeds, async |trial| {
         let crowd = Crowd::gather(trial, SEGMENTS, CAPACITY_PER_S / 2).await;
         crowd.offer([2, 4, 10][trial.world.seed() as usize % 3] * CAPACITY_PER_S);
         trial.world.sleep(8 * SECOND).await;
@@ -106,17 +115,36 @@ fn an_overloaded_host_that_fails_is_replaced_in_time() {
     });
 }
 
-/// The seeds take turns at the machines, and so at the leader's, each standby's, and those without a controller.
 #[test]
 fn latency_is_normal_within_five_seconds_after_any_machine_was_choked() {
+    choke_each_machine(5700, 5000);
+}
+
+#[test]
+#[should_panic(expected = "the p99 of")] // Known bug 175
+fn latency_is_soon_normal_after_a_choke_of_machines_with_little_room() {
+    choke_each_machine(5000, 2500);
+}
+
+#[test]
+#[should_panic(expected = "the p99 of")] // Known bug 175
+fn latency_is_soon_normal_after_a_choke_of_machines_that_were_full_already() {
+    choke_each_machine(3500, 2500);
+}
+
+/// The limits are in packets a second, for the machines that have a controller and for the others. Each has its log server too.
+/// The seeds take turns at choking them.
+fn choke_each_machine(with_controller: u32, without: u32) {
     at_seeds(MACHINES as u64, async |trial| {
         let _crowd = Crowd::gather(trial, SEGMENTS, CAPACITY_PER_S * 2 / 5).await;
-        // Each machine gets its log server too, and as many packets again for that.
-        trial.limit_machines(2 * PACKETS_PER_S);
-        (0..MACHINES).for_each(|number| _ = trial.machine(number).add(&trial.log_server(number)));
+        let limit = |number| {
+            let limit = if number < trial.all("controller").len() { with_controller } else { without };
+            trial.machine(number).add(&trial.log_server(number)).limit_packets(limit);
+        };
+        (0..MACHINES).for_each(limit);
         trial.machine(trial.victim()).limit_packets(400);
         trial.world.sleep(4 * SECOND).await;
-        trial.limit_machines(2 * PACKETS_PER_S);
+        limit(trial.victim());
         let normal_from = trial.world.elapsed() + 5 * SECOND - trial.began;
         trial.world.sleep(10 * SECOND).await;
         trial.require_normal(&trial.since(normal_from));
