@@ -25,3 +25,5 @@ The changes to the new tests are not accepted. Limits and a duration were change
 ## After that check
 
 The failing cases are back with the limits, length and seed at which they failed, as tests of [bug 175](../bugs/175-slow-recovery-from-full-packet-queues.md) that are expected to fail. The other tests of `health/overload.rs` keep the machines' new limits.
+
+The tests of a choked machine counted a move that a deposed leader proposed, and that never took place. They now count owner epochs in the registry, with the same limit. That was changed after a failure, and has not been checked independently.

@@ -132,7 +132,10 @@ impl Leader {
     fn log_verdict(&mut self, node: Component, verdict: Option<Verdict>) {
         match verdict {
             Some(verdict) => tracing::warn!("{node} is sick: {verdict}"),
-            None => tracing::info!("{node} is well again"),
+            None => {
+                tracing::info!("{node} is well again");
+                self.hosts.health.forget_complaints(&node);
+            }
         }
         self.context.env.count(match (verdict, &node) {
             (None, _) => "verdict_lifted",

@@ -127,6 +127,14 @@ impl Health {
         self.overload = overload;
     }
 
+    /// For a node whose verdict is lifted. What is left of the old complaints must not count toward the next.
+    pub fn forget_complaints(&mut self, node: &Component) {
+        for (observer, Observer { links, .. }) in &mut self.observers {
+            let own = links.iter_mut().filter(|it| observer == node || it.report.subject == *node);
+            own.for_each(|link| link.complaints.clear());
+        }
+    }
+
     /// Whether an answer has just been so late that the hosts should probe faster, to confirm or clear the suspicion.
     pub fn wants_faster_probes(&mut self, now: Instant) -> bool {
         let is_wanted = std::mem::take(&mut self.has_suspicion)

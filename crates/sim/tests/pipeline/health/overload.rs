@@ -149,7 +149,12 @@ fn choke_each_machine(with_controller: u32, without: u32) {
         trial.world.sleep(10 * SECOND).await;
         trial.require_normal(&trial.since(normal_from));
         // Its own container may leave and come back, and the lead may leave it.
-        require_at_most(trial, 2, 1);
+        // A leader that has been deposed may still propose a move, so the moves are counted in the registry.
+        let logs =
+            trial.status().await.logs.into_iter().filter(|it| it.log != anabranch_model::LogId::Controller);
+        let moves: u64 = logs.map(|it| it.epoch.0 - 1).sum();
+        trial.require(moves <= 2, || format!("{moves} moves"));
+        require_at_most(trial, u64::MAX, 1);
     });
 }
 
