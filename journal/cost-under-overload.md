@@ -49,10 +49,20 @@ These are single runs of `scripts/bench-overload --capacity 35000`, in a develop
 No overload delivered less than the load that just saturates. But the script asks for 90% of the best of all runs, and **two of these miss that,** with 74% and 84%. Whether that is the machine's noise is not known.
 At 10 times the generator handed over only about 120,000 events a second. Overload is not shared fairly among writers: some events waited nearly a minute, while the median was 7 to 17 s.
 
+Three more runs used a release build of cb25b944 and `--capacity 50000`. A full run of the tests began on the same cores before or during the second.
+
+| offered | delivered a second | log bytes for each byte | moves |
+| --- | --- | --- | --- |
+| 2 times | 42,300 | 3.6 | 0 |
+| 4 times | 35,700 | 3.8 | 0 |
+| 10 times | 25,400 | 3.9 | 0 |
+
+**These miss too,** with 84% and 60%. The capacity had been guessed too high, so each backlog lasted to near the end of its run, and the script found no time in which to judge recovery.
+
 ## Thin transactions
 
 With 3,000 workers on 80 hosts, an append has about 12 KB, and less once the stages fall behind. The first version left appends under 16 KB to the log if they were in a hurry, which would have missed that workload.
-They now wait 400 ms for each other, in a stream that has enough of them for an object. That came after the runs above, and has been run only in the simulator.
+They now wait 400 ms for each other, in a stream that has enough of them for an object. That case has been run only in the simulator, where 1.5% of such bytes take the log.
 Its test first failed because the log's best time drifted up by 1 ms a second, so a steady delay of 50 ms soon passed for distance. The drift is now a fifth of that.
 
 ## Slow storage

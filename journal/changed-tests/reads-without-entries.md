@@ -22,3 +22,5 @@ Two more relied on the entries that reads wrote, to bring about the state that t
 `an_administrator_who_keeps_listing_…` is weaker. It went on until a call was not answered, which showed that the administrator's room was used up. It now ignores the outcomes of its thousand deletions, and requires only that the reserve was used.
 `no_event_is_lost_though_log_servers_lose_power_…` is a fault test whose workload was doubled, but that keeps its own check of coverage, and is as strict. So are the rest.
 The tests of bugs 150 and 151 lost their marks, which is not listed, and is stricter.
+
+After that check, `an_administrator_who_keeps_listing_…` was made stricter. Each deletion must succeed, and they go on until a quorum of log servers reports the administrator's room used up.

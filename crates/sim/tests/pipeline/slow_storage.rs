@@ -283,9 +283,16 @@ fn an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover() {
         load.stop_storage().await;
         let (env, Rig { client, stream, .. }) = (world.env(), &*load.rig);
         while env.timeout(10 * SECOND, stream.tail()).await.is_some() {}
-        // Each takes a block, so these come to twice the reserve.
-        for _ in 0..1000 {
-            env.timeout(10 * SECOND, client.delete_group("none")).await;
+        let is_used_up = async || {
+            let servers = client.status().await.unwrap().log_servers;
+            servers.iter().filter(|it| it.room.unwrap().administration_bytes < ENTRY_CHARGE_BYTES).count()
+                >= 2
+        };
+        let mut deletions = 0;
+        while !is_used_up().await {
+            env.timeout(10 * SECOND, client.delete_group("none")).await.expect("there was room").unwrap();
+            deletions += 1;
+            assert!(deletions < 1000, "the administrator's room was never used up");
         }
         assert!(world.count("administrator_used_reserve") > 0);
         for _ in 0..1000 {
