@@ -87,7 +87,7 @@ its record is gone.
 Seed 818 then passed. Seed 820, on a debug build of 1702feb, stalled with the same worker last, while the others had progressed in 3.9 s. Its record was not judged.
 
 **The cure.** A new worker now flushes after 512 KB, and then after what the store would take in a second, until that is 8 MB or it has [committed](wide-commits.md#counting-first)
-([the trial](../crates/client/src/worker/trial.rs)). Both seeds were run again with `--faults 40`, once each and side by side, on release builds of 7c608e1. Both passed.
+(the trial). Both seeds were run again with `--faults 40`, once each and side by side, on release builds of 7c608e1. Both passed.
 
 | seed | 815 | 820 |
 | --- | --- | --- |

@@ -26,3 +26,24 @@ A host sent 49 MB/s to its log servers, 17 to storage and 12 to clients, and the
 ## The next question
 
 Lateness no longer sends a transaction through the log, and storage is no longer asked at every instance. Neither shows at its true size with twelve hosts. Is that enough for a secure `fenwick-peak`, and if not, what binds next?
+
+## Other machines, at cb25b944
+
+It was not enough.
+
+| workload | outcome | ack p50, p99 | commit p99 | log bytes for each byte | storage requests for each GB |
+| --- | --- | --- | --- | --- | --- |
+| `fenwick-peak`, TLS | all 8.4 million verified, 58 s after the load ended; 26 takeovers; longest stall 43 s | 48 ms, 21 s | 14 s | 13.1 | 20,000 |
+
+The two runs of `fenwick-peak` differ in machines and in TLS, so only their counts can be compared.
+
+- **The first three machines give way first.** As the load reached its peak, the leader was deposed for answering in 33 ms where 4 was usual. Hosts 0 and 2 were then found sick, and each took 17,000 to 19,000 datagrams a second, where the median host took 4,500. So traffic still converges on a slow host, by a factor of four. Slowness that is widespread or over has since stopped counting, which has not run at this size.
+- **Commits are slow before the cluster is full.** Their median was 90 to 290 ms in the first four seconds.
+- **An ordinary host still sends its log servers 21 to 27 MB/s,** where terminals' events account for 11. It sent 49 in the secure evening. The disks wrote 13 bytes for each byte, more than that traffic explains, and the rest is not traced.
+- **The tunnels take most of a machine.** On the median one, our processes used 0.63 of the 1.8 cores that were busy. Bytes and packets on the network therefore matter more here than our own CPU.
+
+## What to try next
+
+1. Repeat this run with the present detector, and with 743b04d on the same machines as a control.
+2. Count, on a host, why each transaction's append takes the log, and what the datagrams at a slow host are: first tries, retries, enquiries or watches.
+3. Give the leader's machine and etcd's fewer segments, since they have less to spare.
