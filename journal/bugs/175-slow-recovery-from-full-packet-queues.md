@@ -10,3 +10,5 @@
 | A flooded host is late for one observer, and another cannot reach it | After 30 s it no longer counts as overloaded | It has forgotten the second observer, so most of the rest do not find it late |
 
 The first case takes minutes to fail. To remember observers for ever would mend the last, but a leader whose witnesses have died would then be under pressure for good.
+
+Two more cases failed once the draws had shifted, each by one needless change of leader: four times the capacity, and one of six seeds of a choked standby. Neither is traced. They keep their seeds and limits, as `nothing_moves_when_the_cluster_is_offered_four_times_its_capacity` and `a_choked_standby_never_deposes_the_leader`.
