@@ -138,7 +138,10 @@ pub async fn run(
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
             host.probes.gauge.count_request();
-            for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
+            for_control
+                .env
+                .spawn(async move { host.forwarder.forward(&host.env, &host.context.registry, call).await })
+                .detach();
         });
     let server = Access::guard(server, access);
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });

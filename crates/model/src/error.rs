@@ -101,6 +101,15 @@ pub enum Error {
     /// What was asked for exists, but its bytes are missing or archived until an operator restores them.
     #[error("unreadable data: {0}")]
     Unreadable(String),
+    /// A host's word that it cannot reach a leader, with the likeliest cause that it knows.
+    #[error("no leader answers ({0}); try again")]
+    NoLeader(String),
+    /// A reader has come to a [`LOSS_MARKER`](crate::LOSS_MARKER). It can go on from the end of that.
+    #[error(
+        "damaged data: at offset {offset} of segment {segment}, some of a transaction's events were damaged before \
+         they could be merged, and have been given up"
+    )]
+    EventsLost { segment: SegmentId, offset: Offset },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -139,6 +148,7 @@ impl Error {
             Self::Unreachable { .. }
             | Self::Unavailable(_)
             | Self::NotLeader
+            | Self::NoLeader(_)
             | Self::NotOwner(_)
             | Self::NoRoom { .. }
             | Self::Throttled => ErrorKind::NotApplied,
@@ -151,6 +161,7 @@ impl Error {
             | Self::Malformed(_)
             | Self::Damaged(_)
             | Self::Unreadable(_)
+            | Self::EventsLost { .. }
             | Self::TooLarge { .. }
             | Self::WrongVersion { .. }
             | Self::WrongCluster { .. }

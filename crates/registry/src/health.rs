@@ -43,6 +43,19 @@ impl Registry {
         answer.unwrap_or_else(|| Err(Error::Unavailable(self.health().why_silent())))
     }
 
+    /// Takes the error of a query to the leader. If none answered, it names the likeliest cause, which is any fault of
+    /// the registry, since no controller can start or take over without that.
+    pub async fn explain_missing_leader(&self, error: Error) -> Error {
+        let symptom = match error {
+            Error::NoLeader(symptom) => symptom,
+            Error::NotLeader => "the last one no longer leads".into(),
+            Error::Unreachable { .. } | Error::ConnectionLost { .. } => error.reason(),
+            answer => return answer,
+        };
+        let health = self.check_health().await;
+        Error::NoLeader(if health.fault.is_some() { health.why_silent() } else { symptom })
+    }
+
     /// As [`Registry::health`], after trying a write that changes nothing. Callers that come together share one.
     pub async fn check_health(&self) -> RegistryHealth {
         let HealthChecks { last, task } = &*self.health_checks;

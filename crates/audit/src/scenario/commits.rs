@@ -171,7 +171,7 @@ pub fn lost_piece(rig: &mut Rig) -> Result<()> {
             Rule::LossIsReported,
             &what,
             true,
-            matches!(ended, Ok(()) | Err(Error::Damaged(_))),
+            matches!(ended, Ok(()) | Err(Error::Damaged(_) | Error::EventsLost { .. })),
         );
         rig.recover()?;
     }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{ReadOptions, Start, StoredEvent, Stream};
-use anabranch_model::{ContainerId, Error, Event, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
+use anabranch_model::{ContainerId, Error, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
 use anabranch_wire::calls::events::Subscribe;
 use anyhow::{Context, Result};
 use clap::Args;
@@ -87,8 +87,7 @@ async fn read_segment(
             Ok(Some(events)) => show(events)?,
             Ok(None) => break,
             Err(Error::Truncated { head, .. }) => reader = open(head).await?,
-            Err(error) if is_loss_marker(&error) => {
-                let offset = reader.position().places[0].offset;
+            Err(Error::EventsLost { offset, .. }) => {
                 note(format!(
                     "events that were given up are missing at offset {offset} of segment {}",
                     segment.id
@@ -100,10 +99,4 @@ async fn read_segment(
     }
     let places = reader.position().places.into_iter();
     Ok(places.map(|place| place.segment).filter(|next| next.id > segment.id).collect())
-}
-
-/// Whether a reader has stopped at the place of a piece that was given up, and not at other damage.
-fn is_loss_marker(error: &Error) -> bool {
-    let of_marker = Event::split_from(&mut LOSS_MARKER[..].into()).expect_err("a marker is no event");
-    matches!(error, Error::Damaged(why) if why.contains(&of_marker.to_string()))
 }

@@ -37,9 +37,7 @@ pub fn run(client: &ClientArgs) -> Result<()> {
     });
     // Connecting fails in this way too, if the host has started since a controller last led.
     shown.map_err(|error| match error.downcast_ref::<Error>() {
-        Some(cause) if !cause.is_refusal() && cause.to_string().contains("controller") => {
-            error.context(no_leader_advice())
-        }
+        Some(Error::NoLeader(_)) => error.context(no_leader_advice()),
         _ => error,
     })
 }

@@ -4,6 +4,7 @@ mod conformance;
 mod deployment;
 mod etcd_errors;
 mod etcd_faults;
+mod full_etcd;
 mod incarnations;
 mod load;
 mod lone_etcd;

@@ -248,7 +248,7 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
             let is_marker = bytes.starts_with(LOSS_MARKER);
             let event = match Event::split_from(&mut bytes).map_err(damaged) {
                 Ok(event) => event,
-                Err(error) if is_marker => {
+                Err(_) if is_marker => {
                     let next = until.map_or(offset, |until| until.min(offset));
                     let ends_leg = until == Some(next);
                     return Ok(VerifiedDelivery {
@@ -256,7 +256,7 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
                         next,
                         successors: None,
                         ends_leg,
-                        loss: (!ends_leg).then_some(error),
+                        loss: (!ends_leg).then_some(Error::EventsLost { segment, offset }),
                     });
                 }
                 Err(error) => return Err(error),

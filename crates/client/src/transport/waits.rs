@@ -157,7 +157,10 @@ impl Awaited {
             }
             (
                 Self::Controller,
-                Error::NotLeader | Error::Unreachable { .. } | Error::ConnectionLost { .. },
+                Error::NotLeader
+                | Error::NoLeader(_)
+                | Error::Unreachable { .. }
+                | Error::ConnectionLost { .. },
             ) => "no controller leads, since they are down or their log has no quorum",
             (_, Error::Unreachable { .. } | Error::ConnectionLost { .. }) => "a host does not answer",
             _ => "the cluster turns requests away",

@@ -13,7 +13,7 @@ use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, 
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_wire::calls::control::{GetMap, GetOutcome};
+use anabranch_wire::calls::control::{GetMap, GetOutcome, GetPending, GetStatus};
 use anabranch_wire::rpc::{
     Call, Encoded, Inbound, OwnRegistration, Peer, PeerSettings, Registration, Unparsed,
 };
@@ -132,10 +132,10 @@ impl Forwarder {
             .lock()
             .clone()
             .map(|(peer, _)| peer)
-            .ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
+            .ok_or_else(|| Error::NoLeader("no controller leads yet".into()))
     }
 
-    pub async fn forward(self: &Arc<Self>, env: &Env, mut call: Unparsed) {
+    pub async fn forward(self: &Arc<Self>, env: &Env, registry: &Registry, mut call: Unparsed) {
         if let Err(error) =
             Error::require_size("a call to the controller", call.head_bytes(), MAX_CONTROL_CALL_BYTES)
         {
@@ -149,6 +149,10 @@ impl Forwarder {
             };
             let Err((returned, error)) = forwarded else { return self.leader_answered.notify_waiters() };
             if !self.finds_leader_after(env, &error, deadline).await {
+                // People make these calls, and seldom, so the registry can be asked on their behalf.
+                let is_for_operator = [GetStatus::METHOD, GetPending::METHOD].contains(&returned.method());
+                let error =
+                    if is_for_operator { registry.explain_missing_leader(error).await } else { error };
                 return returned.fail(&error);
             }
             call = returned;
@@ -171,7 +175,7 @@ impl Forwarder {
         let (left, failures) =
             (deadline.saturating_duration_since(env.now()), self.failed_probes.load(Relaxed));
         let reached_none = matches!(error, Error::NotLeader | Error::Unreachable { .. });
-        (reached_none || matches!(error, Error::Unavailable(_)))
+        (reached_none || matches!(error, Error::Unavailable(_) | Error::NoLeader(_)))
             && !left.is_zero()
             && env.timeout(left, Box::pin(self.until_leader_answers(env))).await.is_some()
             // A leader that answers the first probe has turned away only this call.

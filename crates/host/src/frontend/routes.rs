@@ -89,7 +89,7 @@ impl RouteTable {
     pub fn get(&self, env: &Env) -> Result<Routes> {
         let routes = Routes { stamp: env.wall_clock(), ..self.0.borrow().routes.clone() };
         match routes.hosts.is_empty() {
-            true => Err(Error::Unavailable("the host has not heard from a controller yet".into())),
+            true => Err(Error::NoLeader("the host has not heard from a controller yet".into())),
             false => Ok(routes),
         }
     }

@@ -88,9 +88,11 @@ impl Lookout {
         let leader = log.ok_or_else(|| Error::Unavailable("no controller leads yet".into()))?.value.owner;
         let peers = self.registry.read_within(PATIENCE, self.peers.get_or_try_init(connect)).await?;
         let reply = peers.get(&leader.address).expect_boot(leader.boot).call(&request);
-        self.env
-            .timeout(PATIENCE, reply)
-            .await
-            .unwrap_or_else(|| Err(Error::Unavailable("the leader does not answer".into())))
+        let error = match self.env.timeout(PATIENCE, reply).await {
+            Some(Ok(reply)) => return Ok(reply),
+            Some(Err(error)) => error,
+            None => Error::NoLeader(format!("{} is silent", leader.node)),
+        };
+        Err(self.registry.explain_missing_leader(error).await)
     }
 }

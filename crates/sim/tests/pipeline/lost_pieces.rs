@@ -46,9 +46,7 @@ async fn require_loss_only_in(rig: &Rig, damaged: KeyRange) {
         for segment in rig.segments().await {
             for keys in segment.range.divide(4).chain([segment.range]) {
                 match read(rig, Start::Head, keys).await {
-                    Err(Error::Damaged(why)) => {
-                        assert!(keys.overlaps(damaged) && why.contains("merged"), "{why}")
-                    }
+                    Err(loss @ Error::EventsLost { .. }) => assert!(keys.overlaps(damaged), "{loss}"),
                     other => assert!(other.is_ok() && !keys.overlaps(damaged), "{keys} gave {other:?}"),
                 }
             }

@@ -183,7 +183,7 @@ impl Actor {
             Error::Aborted { reason: AbortReason::StreamDeleted, .. } => opened.contains(&DOOMED),
             Error::Aborted { reason, .. } => *reason != AbortReason::FalseReceipt,
             Error::Replaced { .. } | Error::GivenUp { .. } => true,
-            // This is only what one read found. A marker of loss has other words, and nothing explains one.
+            // This is only what one read found. A marker of loss gives another error, and nothing explains one.
             Error::Damaged(why) => {
                 why.contains("is not intact") && self.play.history.world().count(BAD_READ) > 0
             }

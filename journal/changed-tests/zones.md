@@ -1,0 +1,6 @@
+# Older tests changed with zones and the placement of logs
+
+| test | change | reason |
+| --- | --- | --- |
+| `sim/tests/pipeline/lost_pieces.rs` | expects `Error::EventsLost` where it expected `Error::Damaged` with the word "merged" | A loss marker has an error of its own, so that `salvage` need not read a message. Any other damage now fails the test, as it did before |
+| `audit/src/scenario/commits.rs`, `LossIsReported` | accepts `Error::EventsLost` beside `Error::Damaged` | The same |
