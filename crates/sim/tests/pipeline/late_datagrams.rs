@@ -9,7 +9,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::events::COUNTERS_PER_NAME;
 use anabranch_wire::datagram::{Datagram, DatagramId};
 use anabranch_world::{Node, World};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::rig::{Rig, SECOND};
 
@@ -30,7 +30,11 @@ impl Terminal {
     async fn start(world: &World, settings: Settings) -> Self {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
         (tuning.host.marks_for, tuning.host.log.upkeep_interval) = (20 * MILLISECOND, 20 * MILLISECOND);
-        let (rig, node) = (Rig::start(world, tuning, 1).await, world.node("terminal"));
+        Self::of(Rig::start(world, tuning, 1).await, settings).await
+    }
+
+    async fn of(rig: Rig, settings: Settings) -> Self {
+        let (world, node) = (rig.world.clone(), rig.world.node("terminal"));
         let client = Client::connect_with(&node.env(), &rig.deployment.host_addresses(), settings).await;
         let stream = client.unwrap().stream("payments").await.unwrap();
         world.env().spawn(keep_probing(world.env(), rig.deployment.host_addresses().swap_remove(0))).detach();
@@ -243,24 +247,48 @@ fn a_named_writer_counts_what_another_process_has_just_stored_as_skipped_even_if
     });
 }
 
+/// In a container with room for one writer, a named one writes to ten segments at once, and so would count as two.
+async fn write_beyond_the_room(world: &World, settings: Settings) -> (Terminal, Vec<Result<()>>) {
+    let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+    tuning.host.max_writers = 1;
+    let terminal = Terminal::of(Rig::start(world, tuning, 64).await, settings).await;
+    let mut writer = terminal.stream.named_writer("till").await.unwrap();
+    world.sleep(SECOND).await;
+    let (segments, mut acks) = (terminal.rig.segments().await, Vec::new());
+    for (number, segment) in (1..=10).zip(segments) {
+        let key = (0..).map(u32::to_le_bytes).find(|key| segment.range.contains(KeyHash::of(key))).unwrap();
+        acks.push(writer.write(Sequence(number), key, "event").await.unwrap());
+    }
+    (terminal, join_all(acks).await)
+}
+
 /// A writer whose marks are in many segments counts as several. Once some are acknowledged there is room again.
 #[test]
 fn a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_find_some() {
+    for seed in 0..41 {
+        World::run(seed, async |world| {
+            let (terminal, answers) = write_beyond_the_room(&world, Settings::default()).await;
+            let has_all = |copy: &Vec<u8>| match Datagram::decode(copy) {
+                Ok((Datagram::Write { appends, .. }, _)) => appends.len() == 10,
+                _ => false,
+            };
+            assert!(world.take_copies().iter().any(has_all), "the events went by a connection");
+            assert_eq!(answers, vec![Ok(()); 10]);
+            assert!(world.count("client_append_failed") > 0);
+            assert_eq!(terminal.stored().await, FIRST_EVENTS + 10);
+        });
+    }
+}
+
+#[test]
+fn a_named_writers_call_that_finds_no_room_is_refused_and_never_stored() {
     World::run(0, async |world| {
-        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
-        tuning.host.max_writers = 1;
-        let rig = Rig::start(&world, tuning, 64).await;
-        rig.write(1, 0).await.unwrap();
-        let mut writer = rig.stream.named_writer("till").await.unwrap();
-        world.sleep(SECOND).await;
-        let (segments, mut acks) = (rig.segments().await, Vec::new());
-        for (number, segment) in (1..=10).zip(segments) {
-            let key =
-                (0..).map(u32::to_le_bytes).find(|key| segment.range.contains(KeyHash::of(key))).unwrap();
-            acks.push(writer.write(Sequence(number), key, "event").await.unwrap());
-        }
-        try_join_all(acks).await.unwrap();
-        assert!(world.count("client_append_failed") > 0);
+        let settings = Settings { datagrams: false, ..Settings::default() };
+        let (terminal, answers) = write_beyond_the_room(&world, settings).await;
+        let kinds = Vec::from_iter(answers.into_iter().map(|answer| answer.err().map(|error| error.kind())));
+        assert_eq!(kinds, [&[None; 8][..], &[Some(ErrorKind::Refused); 2]].concat());
+        world.sleep(10 * SECOND).await;
+        assert_eq!(terminal.stored().await, FIRST_EVENTS + 8);
     });
 }
 
