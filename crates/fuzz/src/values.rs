@@ -28,7 +28,11 @@ fn event(dice: &mut Dice) {
     let checksum = Checksum::of(&bytes[4..]);
     bytes[..4].copy_from_slice(&checksum.0.to_le_bytes());
     if let Ok(event) = Event::split_from(&mut Bytes::from(bytes)) {
-        assert_eq!(EventHeader::BYTES + event.key().len() + event.payload().len(), event.encoded().len());
+        let headers: usize = event.headers().map(|(name, value)| 3 + name.len() + value.len()).sum();
+        let (has_headers, has_trailer) = (event.encoded()[7] & 2 != 0, event.encoded()[7] & 4 != 0);
+        let lengths = 2 * usize::from(has_headers) + usize::from(has_trailer);
+        let parts = event.key().len() + headers + event.payload().len() + event.trailer().len();
+        assert_eq!(EventHeader::BYTES + lengths + parts, event.encoded().len());
     }
 }
 

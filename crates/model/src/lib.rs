@@ -19,13 +19,16 @@ mod token;
 pub use access::{Grant, Principal, Right, Secret, TokenHash};
 pub use checksum::Checksum;
 pub use error::{AbortReason, Error, ErrorKind, Result};
-pub use event::{Event, EventHeader, LOSS_MARKER, MAX_EVENT_BYTES, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
+pub use event::{
+    Event, EventHeader, Headers, LOSS_MARKER, MAX_EVENT_BYTES, MAX_HEADER_NAME_BYTES, MAX_HEADERS_BYTES,
+    MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent,
+};
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;
 pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, StreamName};
 pub use quota::{AtQuota, QuotaTable, Quotas, Resource, ResourceInfo, Scope, Usage};
 pub use shares::KeyShare;
-pub use stream::{Autoscale, Cut, Place, Position, Retention, Segment, StreamMap, StreamSettings};
+pub use stream::{Autoscale, Cut, EventId, Place, Position, Retention, Segment, StreamMap, StreamSettings};
 pub use time::Timestamp;
 pub use token::Token;

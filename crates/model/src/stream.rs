@@ -1,5 +1,6 @@
 //! A stream's shape, and places in it.
 
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,21 @@ impl Autoscale {
 
 fn default_react_s() -> u32 {
     Autoscale::DEFAULT_REACT_S
+}
+
+/// Where an event was first stored. No other event of the cluster has the same, and every reader gets the same, whatever
+/// scales, failovers and compactions come between. Of two events with one key, the later has the greater id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EventId {
+    pub segment: SegmentId,
+    pub offset: Offset,
+}
+
+/// Both parts have a fixed width, so that ids sort as text just as they do here.
+impl fmt::Display for EventId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:016x}", self.segment.0, self.offset.0)
+    }
 }
 
 /// The next event for the keys in `range` is at or after `offset` in `segment`.

@@ -11,7 +11,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{CommitNumber, Error, Event, KeyRange, Offset, Position, Result, SegmentId};
+use anabranch_model::{CommitNumber, Error, Event, EventId, KeyRange, Offset, Position, Result, SegmentId};
 use anabranch_platform::Task;
 use tokio::sync::mpsc;
 
@@ -72,6 +72,11 @@ pub struct StoredEvent {
 }
 
 impl StoredEvent {
+    /// It stays the same however often the event is read, so a sink can use it to drop repeats.
+    pub fn id(&self) -> EventId {
+        EventId { segment: self.segment, offset: self.offset }
+    }
+
     /// The offset of the segment's next event.
     pub fn end(&self) -> Offset {
         self.offset + self.encoded().len() as u64
