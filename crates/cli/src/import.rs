@@ -5,12 +5,13 @@
 //! Events that were saved then go to the writer at once, which skips them. Those that may not have been are held until the
 //! digests have matched. So an input that has changed stores nothing under numbers that had another meaning.
 //! A digest that another run records meanwhile is compared in the same way, before this run replaces it.
+//!
+//! The store keeps no event beside its number. So a number that may be used, and that no digest lets this run compare, is
+//! refused, unless the user vouches for it.
 
 use anabranch_client::{InputDigest, NamedWriter, Stream, WriteCounts};
 use anabranch_model::{Event, MAX_EVENT_BYTES, Sequence};
 use anyhow::{Result, ensure};
-
-use crate::output::note;
 
 /// Each batch waits for the last to be saved, and then for its digest.
 const BATCH_EVENTS: usize = 64 << 10;
@@ -28,9 +29,30 @@ pub struct InputChanged {
     last: Sequence,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "number {sequence} may be used already, and this input cannot be compared with what it was used for. That came from \
+     another program, from an input that began at a lower number, or from one before the last four. Give the whole of that \
+     input, or numbers above {last_taken}. If you know that the events are the same, add --resume --unchecked"
+)]
+pub struct CannotCompare {
+    sequence: Sequence,
+    last_taken: Sequence,
+}
+
+/// What to do with a number that is used already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UsedNumbers {
+    Refuse,
+    SkipIfSame,
+    /// Also those that cannot be compared.
+    SkipUnlessChanged,
+}
+
 pub struct Import {
     writer: NamedWriter,
     resumes: bool,
+    trusts_numbers: bool,
     input: InputDigest,
     /// One for each earlier input whose end has not been reached.
     checks: Vec<Check>,
@@ -47,8 +69,8 @@ pub struct Import {
     held: Batch,
     /// The last number that the writer was given.
     written: Sequence,
-    /// Some of its numbers may have been used by an input that it cannot be compared with.
-    has_unchecked: bool,
+    /// Some of its numbers were unused, but below the name's highest. No digest keeps other writers from those.
+    fills_gaps: bool,
 }
 
 #[derive(Default)]
@@ -64,16 +86,16 @@ struct Check {
 }
 
 impl Import {
-    pub async fn open(stream: &Stream, name: &str, resumes: bool) -> Result<Self> {
+    pub async fn open(stream: &Stream, name: &str, used: UsedNumbers) -> Result<Self> {
         let writer = stream.named_writer(name).await?;
         let recorded = writer.recorded_inputs().await?;
-        // Even an input of which nothing is stored is binding, since its run may be about to store it.
-        let earlier = recorded.iter().filter(|_| resumes);
         Ok(Self {
             writer,
-            resumes,
+            resumes: used != UsedNumbers::Refuse,
+            trusts_numbers: used == UsedNumbers::SkipUnlessChanged,
             input: InputDigest::default(),
-            checks: earlier.map(|&earlier| Check { earlier, now: InputDigest::default() }).collect(),
+            // Even an input of which nothing is stored is binding, since its run may be about to store it.
+            checks: recorded.iter().map(|&earlier| Check { earlier, now: InputDigest::default() }).collect(),
             batch: Batch::default(),
             batch_digest: InputDigest::default(),
             digest_before_batch: InputDigest::default(),
@@ -81,7 +103,7 @@ impl Import {
             recorded,
             held: Batch::default(),
             written: Sequence(0),
-            has_unchecked: false,
+            fills_gaps: false,
         })
     }
 
@@ -99,13 +121,13 @@ impl Import {
              --resume to skip those. If it is new, use another name, or give it higher numbers with --first-sequence"
         );
         let input_before = self.input;
-        self.input.add(sequence, event.key(), event.payload());
+        self.input.add_event(sequence, &event);
         // An earlier input that began before this one cannot be compared with it.
         self.checks.retain(|check| check.earlier.first >= self.input.first);
         let mut is_covered = false;
         for Check { earlier, now } in &mut self.checks {
             if (earlier.first..=earlier.last).contains(&sequence) {
-                now.add(sequence, event.key(), event.payload());
+                now.add_event(sequence, &event);
                 is_covered = true;
             }
         }
@@ -118,8 +140,9 @@ impl Import {
             self.held.push(sequence, event);
             return self.release_held().await;
         }
+        self.require_free(sequence)?;
         self.release_held().await?;
-        self.has_unchecked |= sequence <= highest;
+        self.fills_gaps |= sequence <= highest;
         if self.batch.events.is_empty() {
             self.digest_before_batch = input_before;
         }
@@ -127,6 +150,20 @@ impl Import {
         self.batch_digest = self.input;
         if self.batch.events.len() >= BATCH_EVENTS || self.batch.bytes >= BATCH_BYTES {
             self.send_batch().await?;
+        }
+        Ok(())
+    }
+
+    /// For a number that no check covers. It is not free if an earlier run may still be about to store it.
+    fn require_free(&self, sequence: Sequence) -> Result<(), CannotCompare> {
+        let highest = self.writer.highest_stored().unwrap_or_default();
+        let is_taken = match sequence <= highest {
+            true => !self.writer.is_known_unused(sequence),
+            false => self.recorded_at_start.iter().any(|it| (it.first..=it.last).contains(&sequence)),
+        };
+        if is_taken && !self.trusts_numbers {
+            let last_taken = self.recorded_at_start.iter().map(|it| it.last).fold(highest, Ord::max);
+            return Err(CannotCompare { sequence, last_taken });
         }
         Ok(())
     }
@@ -173,7 +210,7 @@ impl Import {
                 );
                 let mut check = Check { earlier: other, now: self.digest_before_batch };
                 for (sequence, event) in self.batch.events.iter().take_while(|it| it.0 <= other.last) {
-                    check.now.add(*sequence, event.key(), event.payload());
+                    check.now.add_event(*sequence, event);
                 }
                 if other.last > ours.last {
                     self.hold_batch_for(check);
@@ -214,12 +251,10 @@ impl Import {
         self.require_no_open_check()?;
         self.writer.flush().await?;
         ensure!(self.written == self.input.last, "the writer has stopped");
-        if self.has_unchecked && self.counts().skipped > 0 {
-            note(
-                "warning: some skipped events could not be compared with what was stored under their numbers, since that \
-                 did not come from this command with the same numbers",
-            );
-        }
+        ensure!(
+            self.trusts_numbers || !self.fills_gaps || self.counts().skipped == 0,
+            "another writer may have used some of the same numbers meanwhile, for events that cannot be compared with these"
+        );
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 //! The store knows which numbers are used, but not for which events. A writer that numbers events by their places in a file
 //! would therefore lose some and repeat others if the file changed. So it records a digest of all so far before it sends more.
 
-use anabranch_model::Sequence;
+use anabranch_model::{Event, Sequence};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +28,17 @@ impl InputDigest {
         }
         (self.last, self.events) = (sequence, self.events + 1);
         self.hash = xxh3_64_with_seed(payload, xxh3_64_with_seed(key, self.hash ^ sequence.0));
+    }
+
+    /// All of an event counts but its time, which may be that of the run.
+    pub fn add_event(&mut self, sequence: Sequence, event: &Event) {
+        self.add(sequence, event.key(), event.payload());
+        for (name, value) in event.headers() {
+            self.hash = xxh3_64_with_seed(value, xxh3_64_with_seed(name.as_bytes(), self.hash));
+        }
+        if event.is_tombstone() {
+            self.hash = !self.hash;
+        }
     }
 }
 

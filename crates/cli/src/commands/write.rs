@@ -16,7 +16,7 @@ use serde_json::json;
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
 use crate::exit::PartlyDone;
-use crate::import::{Import, InputChanged};
+use crate::import::{CannotCompare, Import, InputChanged, UsedNumbers};
 use crate::input::Input;
 use crate::output::Output;
 use crate::units;
@@ -53,6 +53,10 @@ pub struct Settings {
     /// Skip what the writer has stored. It is refused unless the input begins with all that the last run sent. Without this, used numbers are an error
     #[arg(long, requires = "writer")]
     resume: bool,
+
+    /// With --resume, also skip used numbers whose events cannot be compared with the input. A line that differs is then lost
+    #[arg(long, requires = "resume")]
+    unchecked: bool,
 
     /// The number of the writer's first event here. Each later one is numbered one higher
     #[arg(long, requires = "writer", value_parser = clap::value_parser!(u64).range(1..), value_name = "NUMBER")]
@@ -114,7 +118,7 @@ async fn write(
     let mut sink = Sink::open(client, stream, part, settings).await?;
     let mut events = 0;
     if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
-        if error.is::<InputChanged>() {
+        if error.is::<InputChanged>() || error.is::<CannotCompare>() {
             return Err(sink.explain(error));
         }
         let stopped = format!("stopped at event {} ({})", events + 1, sink.give_up().await);
@@ -174,7 +178,12 @@ impl Sink {
     ) -> Result<Self> {
         let transaction = match (&settings.writer, part) {
             (Some(name), _) => {
-                return Ok(Self::Named(Import::open(&stream, name, settings.resume).await?.into()));
+                let used = match (settings.resume, settings.unchecked) {
+                    (false, _) => UsedNumbers::Refuse,
+                    (true, false) => UsedNumbers::SkipIfSame,
+                    (true, true) => UsedNumbers::SkipUnlessChanged,
+                };
+                return Ok(Self::Named(Import::open(&stream, name, used).await?.into()));
             }
             (_, Some(part)) => part,
             _ if settings.atomic => client.begin(settings.timeout).await?,

@@ -55,7 +55,9 @@ fn a_named_writer_that_is_killed_and_run_again_stores_each_line_once() {
     first_life.0.kill().unwrap();
     shell.run("stream scale s 7");
     shell.pipe(numbers(0..9000), "write s --writer w --resume");
-    shell.pipe(numbers(8000..9500), "write s --writer w --resume --first-sequence 8001");
+    let from_the_middle = "write s --writer w --resume --first-sequence 8001";
+    shell.fails_with(&[1], numbers(7999..9500), from_the_middle, "cannot be compared");
+    shell.pipe(numbers(8000..9500), &format!("{from_the_middle} --unchecked"));
     assert_eq!(shell.run("read s"), numbers(0..9500).trim_end());
 }
 

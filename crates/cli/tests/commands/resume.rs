@@ -34,7 +34,7 @@ fn an_input_that_has_changed_before_the_point_where_it_goes_on_is_refused() {
     }
     let mended = shell.output("\u{feff}a,1\r\na,2\r\na,3\r\na,4\r\n".as_bytes(), &resume);
     assert_eq!(mended.stdout, b"wrote 2 events, and skipped 2 as stored already\n");
-    assert!(!String::from_utf8_lossy(&mended.stderr).contains("could not be compared"));
+    assert!(mended.status.success());
     assert_eq!(shell.run("read s"), "1\n2\n3\n4");
 }
 
@@ -48,8 +48,7 @@ fn each_of_several_long_inputs_under_one_name_is_checked() {
     }
     shell.pipe(numbers(0..150_000), RESUME);
     shell.pipe(numbers(0..150_020), RESUME);
-    let unchecked = shell.output(b"5\n", &format!("{RESUME} --first-sequence 6"));
-    assert!(String::from_utf8_lossy(&unchecked.stderr).contains("could not be compared"));
+    shell.fails_with(&[1], "5\n", &format!("{RESUME} --first-sequence 6"), "cannot be compared");
     assert!(shell.run("read s") == numbers(0..150_020).trim_end());
 }
 
@@ -112,4 +111,35 @@ fn a_line_that_fills_a_gap_does_not_hide_changes_to_the_others() {
     shell.fails_with(&[1], changed, &resume, "the input has changed");
     shell.pipe(line((2, "b")), &resume);
     assert_eq!(shell.run("read s"), "a\nc\nb");
+}
+
+#[tokio::test]
+async fn numbers_that_another_program_has_used_are_refused_unless_the_user_vouches_for_them() {
+    let shell = Shell::with_streams(&["s"]);
+    let client = Client::connect(&shell.hosts).await.unwrap();
+    let mut writer = client.stream("s").await.unwrap().named_writer("w").await.unwrap();
+    writer.write(Sequence(1), "", "a").await.unwrap().await.unwrap();
+
+    shell.fails_with(&[1], "new\na\n", RESUME, "number 1 may be used already");
+    assert_eq!(shell.run("read s"), "a");
+    shell.pipe("a\nb\n", &format!("{RESUME} --unchecked"));
+    // That run has left a digest, which binds even the next that is unchecked.
+    shell.fails_with(&[1], "a\nx\nc\n", &format!("{RESUME} --unchecked"), "the input has changed");
+    shell.pipe("a\nb\nc\n", RESUME);
+    assert_eq!(shell.run("read s"), "a\nb\nc");
+}
+
+/// That run would skip its own lines, and succeed.
+#[tokio::test]
+async fn numbers_that_another_run_is_about_to_store_are_not_taken_without_resume_either() {
+    let shell = Shell::with_streams(&["s"]);
+    let client = Client::connect(&shell.hosts).await.unwrap();
+    let mut input = InputDigest::default();
+    (1..).zip([b"a", b"b"]).for_each(|(number, line)| input.add(Sequence(number), b"", line));
+    client.stream("s").await.unwrap().named_writer("w").await.unwrap().record_input(input).await.unwrap();
+
+    shell.fails_with(&[1], "x\ny\n", "write s --writer w", "the input has changed");
+    shell.fails_with(&[1], "y\n", "write s --writer w --first-sequence 2", "numbers above 2");
+    shell.pipe("a\nb\n", "write s --writer w");
+    assert_eq!(shell.run("read s"), "a\nb");
 }

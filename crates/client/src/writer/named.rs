@@ -65,6 +65,12 @@ impl NamedWriter {
         self.highest_stored
     }
 
+    /// Whether no event had this number when the store was last asked. It is false for an old number that would have to
+    /// be looked up.
+    pub fn is_known_unused(&self, sequence: Sequence) -> bool {
+        self.writer.outlet.append_sender.look(|writers| writers.is_known_unused(sequence))
+    }
+
     /// Since the writer was opened. Once every event is acknowledged, as after a flush, they include all but any that
     /// are [uncounted](Self::uncounted). While some are on their way, they may leave out acknowledged ones too.
     pub fn counts(&self) -> WriteCounts {

@@ -97,6 +97,10 @@ impl Writers {
         }
     }
 
+    pub fn is_known_unused(&self, sequence: Sequence) -> bool {
+        self.writer_segments.layout.named.judge(sequence) == crate::append::Number::Unused
+    }
+
     pub fn used_numbers_bytes(&self) -> usize {
         self.writer_segments.layout.named.bytes()
     }
