@@ -18,8 +18,23 @@ The SHA-256 in the signature lets a store refuse a damaged upload. The proof is 
 Each is worked out only if the answer has one, and all hashing is on the blocking pool. From the usual speeds of these hashes that should cost about 0.6 ms of CPU for each megabyte on AWS,
 and 2.5 ms on a store that gives only an MD5. It was not measured, and nothing was run against AWS.
 
-One case remains. A put that was given up, was also damaged, and arrives after its repeat has been verified, overwrites the good object in a store that ignores the signed digest.
-Only a conditional put would stop that, and a store may ignore that too.
+## A damaged put that arrives late (bug 195)
+
+That left one way to a loss. A put that was given up, was also damaged, and arrived after its repeat had been verified, overwrote the good object in a store that ignores the signed digest.
+The repeat could be the host's or the library's own.
+
+| option | why it was chosen or not |
+| --- | --- |
+| `If-None-Match: *` | A store may ignore it, or test it when the request begins and not when it ends, which no probe would show. Challenges are also overwritten on purpose. |
+| A new name after each unknown outcome | It assumes nothing of the store. But the log, the manifest and the chain of sizes all take an object's name from its number and maker, and later objects are planned while an earlier one is under way. It would change three stored formats. |
+| A multipart upload, whose completion names each part's ETag | A part cannot be read back, so it fails for stores that give no digest. |
+| Always put to a random key, verify, and copy | Four requests for each object, also on AWS, which needs none of it. |
+| **The same, unless the store has just refused a put with a wrong digest** | Chosen. |
+
+A probe was rejected above as proof of one put, and is still not used so: every put is verified as before. Here it only chooses the route. Doubt, such as a probe that fails in any other way, chooses the safe route, and one accepted probe chooses it until the process ends.
+What is still assumed is that the servers behind one endpoint agree. If only some ignore the digest, puts go straight until a probe meets one of those.
+
+A wrong guess: a random key was thought to be enough. But the library repeats a put to the same key, so a late damaged put could bring the staged object back, for a late copy to take. Each try now has a key of its own, and the test delivers both requests late.
 
 ## Errors
 

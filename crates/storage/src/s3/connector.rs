@@ -1,7 +1,8 @@
 //! Sits between `object_store` and its HTTP client, to keep what that would drop from S3's answers: an error's code,
-//! and a stored object's checksum.
+//! and a stored object's checksum. It also damages a probe, after that has been signed.
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -10,6 +11,10 @@ use object_store::client::{
 
 use super::digests::{CRC64_HEADER, StoredCrc64};
 use super::errors::{ErrorResponse, Meaning, has_root};
+
+/// On a request, a body to send in place of the one that was signed. It must be as long.
+#[derive(Clone)]
+pub struct DamageOnPurpose(pub Bytes);
 
 #[derive(Debug)]
 pub struct Connector;
@@ -30,7 +35,10 @@ struct NotAListing;
 
 #[async_trait]
 impl HttpService for Inspector {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(DamageOnPurpose(body)) = request.extensions_mut().remove() {
+            *request.body_mut() = body.into();
+        }
         let was_told_crc64 = request.headers().contains_key(CRC64_HEADER);
         let is_head = request.method() == http::Method::HEAD;
         let query = request.uri().query().unwrap_or_default();

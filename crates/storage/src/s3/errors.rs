@@ -86,6 +86,12 @@ pub fn meaning(error: &object_store::Error) -> Option<Meaning> {
     cause(error).map(ErrorResponse::meaning).or_else(unanswered)
 }
 
+/// Whether the store has refused a body because it does not match its digest.
+pub fn is_wrong_digest(error: &object_store::Error) -> bool {
+    cause::<ErrorResponse>(error)
+        .is_some_and(|it| matches!(&*it.code, "XAmzContentSHA256Mismatch" | "BadDigest" | "InvalidDigest"))
+}
+
 /// One line for an operator. The root cause comes first, since the outer errors often leave it out.
 pub fn reason(error: &object_store::Error) -> String {
     let text = match (cause::<ErrorResponse>(error), causes(error).last()) {

@@ -1,4 +1,5 @@
-//! A bucket in memory, on loopback, for tests. It checks no digest and gives none, unless its hook does.
+//! A bucket in memory, on loopback, for tests. It checks a put's signed digest as that arrives, and not again after its
+//! hook. It gives no digest, unless the hook does.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -6,6 +7,9 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
+use ring::digest::{SHA256, digest};
+
+#[derive(Clone, Default)]
 pub struct Request {
     /// GET, HEAD, PUT, LIST or DELETE.
     pub verb: String,
@@ -15,6 +19,14 @@ pub struct Request {
     pub body: Vec<u8>,
     /// What a put is answered with, each with its line's end.
     pub digests: String,
+}
+
+impl Request {
+    fn has_wrong_digest(&self) -> bool {
+        let found =
+            String::from_iter(digest(&SHA256, &self.body).as_ref().iter().map(|it| format!("{it:02x}")));
+        self.headers.get("x-amz-content-sha256").is_some_and(|signed| *signed != found)
+    }
 }
 
 pub type Refusal = (u16, String);
@@ -34,6 +46,7 @@ struct State {
     puts: usize,
     hook: Option<Hook>,
     verbs: Vec<String>,
+    ignores_digests: bool,
 }
 
 #[derive(Clone)]
@@ -61,6 +74,15 @@ impl FakeS3 {
         self.state.lock().unwrap().hook = Some(Box::new(hook));
     }
 
+    pub fn ignore_digests(&self) {
+        self.state.lock().unwrap().ignores_digests = true;
+    }
+
+    /// As if it had been held up on its way, and its sender had gone.
+    pub fn deliver(&self, mut request: Request) {
+        self.state.lock().unwrap().answer(&mut request);
+    }
+
     /// Of the requests since this was last called.
     pub fn take_verbs(&self) -> Vec<String> {
         std::mem::take(&mut self.state.lock().unwrap().verbs)
@@ -84,10 +106,19 @@ impl FakeS3 {
 
 impl State {
     fn answer(&mut self, request: &mut Request) -> (u16, String, Vec<u8>) {
-        self.verbs.push(request.verb.clone());
         let document = |status, text: String| (status, String::new(), text.into_bytes());
+        if request.verb == "PUT" && !self.ignores_digests && request.has_wrong_digest() {
+            return document(400, error(400, "XAmzContentSHA256Mismatch").1);
+        }
+        self.verbs.push(request.verb.clone());
         if let Some((status, body)) = self.hook.as_mut().and_then(|hook| hook(request)) {
             return document(status, body);
+        }
+        if let Some(source) = request.headers.get("x-amz-copy-source") {
+            match self.objects.get(&source["bucket/".len()..]) {
+                Some((bytes, _)) => request.body = bytes.clone(),
+                None => return document(404, error(404, "NoSuchKey").1),
+            }
         }
         let key = &request.key;
         match (request.verb.as_str(), self.objects.get(key)) {

@@ -2,7 +2,7 @@
 //!
 //! A put succeeds only once the store has shown that it holds the very bytes that were sent ([`digests`]). An object is
 //! called missing only if the store has said just that ([`errors`]). An object goes in one request, so no unfinished
-//! multipart upload is ever left behind.
+//! multipart upload is ever left behind. A damaged put that arrives late replaces no object ([`staging`]).
 
 mod bucket;
 mod connector;
@@ -11,8 +11,10 @@ mod errors;
 #[cfg(test)]
 mod fake;
 mod put_timeouts;
+mod staging;
 #[cfg(test)]
 mod tests;
+mod upload;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,26 +22,25 @@ use std::time::Duration;
 use anabranch_model::{Error, Result};
 use anabranch_platform::Env;
 use bytes::Bytes;
-use futures::future::maybe_done;
-use futures::{FutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, PutResult,
-    RetryConfig,
+    BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
 };
-use tokio::task::spawn_blocking;
 
 use crate::long_term::{interrupted, missing, unavailable};
 pub(crate) use bucket::Bucket;
 use connector::Connector;
 use errors::{Meaning, meaning, reason};
 use put_timeouts::PutTimeouts;
+use staging::Staging;
 
 /// A request that fails in passing is repeated for this long. Every caller then tries again at its own pace, and
 /// meanwhile reports the reason, which would stay hidden for as long as the request went on.
 const RETRY_FOR: Duration = Duration::from_secs(3);
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct S3 {
@@ -47,6 +48,7 @@ pub(crate) struct S3 {
     /// For whole objects. It lacks the fixed limit that other requests have on their time.
     upload_client: AmazonS3,
     put_timeouts: PutTimeouts,
+    staging: Staging,
     prefix: Path,
 }
 
@@ -59,17 +61,25 @@ impl S3 {
             reason = "it lacks post-quantum key exchange, but it builds in seconds, anywhere"
         )]
         rustls::crypto::ring::default_provider().install_default().ok();
-        let backoff = BackoffConfig { max_backoff: LONGEST_RETRY_PAUSE, ..BackoffConfig::default() };
+        let backoff = BackoffConfig {
+            init_backoff: FIRST_RETRY_PAUSE,
+            max_backoff: LONGEST_RETRY_PAUSE,
+            ..BackoffConfig::default()
+        };
         let retry = RetryConfig { backoff, retry_timeout: RETRY_FOR, ..RetryConfig::default() };
         let settings = settings.with_retry(retry).with_http_connector(Connector);
         let longest = format!("{}s", put_timeouts::LONGEST.as_secs());
+        let for_uploads =
+            settings.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);
+        let for_single_tries =
+            for_uploads.clone().with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let prefix = Path::from(prefix);
         Ok(Self {
-            client: settings.clone().build()?,
-            upload_client: settings
-                .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest)
-                .build()?,
+            client: settings.build()?,
+            upload_client: for_uploads.build()?,
             put_timeouts: PutTimeouts::new(env),
-            prefix: prefix.into(),
+            staging: Staging::new(env, for_single_tries.build()?, &prefix),
+            prefix,
         })
     }
 
@@ -78,38 +88,23 @@ impl S3 {
     }
 
     pub async fn put(&self, name: &str, payload: PutPayload) -> Result<()> {
-        let (key, failed) = (self.key(name), |error| interrupted(reason(&error)));
         let put = async {
-            let answer = self.send(&key, &payload).await.map_err(failed)?;
-            let sent = payload.clone();
-            let is_proved =
-                spawn_blocking(move || digests::prove(&answer, &sent)).await.map_err(interrupted)?;
-            match is_proved || self.reads_back(&key, &payload).await.map_err(failed)? {
-                true => Ok(()),
-                false => Err(interrupted(format!("S3 holds other bytes than were sent for {name}"))),
+            match self.upload(&self.key(name), &payload).await {
+                Ok(true) => Ok(()),
+                Ok(false) => Err(interrupted(format!("S3 holds other bytes than were sent for {name}"))),
+                Err(error) => Err(interrupted(reason(&error))),
             }
         };
         self.put_timeouts.limit(name, payload.content_length(), put).await
     }
 
-    /// The request's signature covers a SHA-256 of the payload. That is worked out when the request is first polled,
-    /// which must not hold up the host's own thread.
-    async fn send(&self, key: &Path, payload: &PutPayload) -> object_store::Result<PutResult> {
-        let (client, key, payload) = (self.upload_client.clone(), key.clone(), payload.clone());
-        let mut request = Box::pin(maybe_done(async move { client.put(&key, payload).await }));
-        let begin = move || {
-            request.as_mut().now_or_never();
-            request
-        };
-        let mut request = spawn_blocking(begin).await?;
-        request.as_mut().await;
-        request.as_mut().take_output().expect("the request has ended")
-    }
-
-    async fn reads_back(&self, key: &Path, sent: &PutPayload) -> object_store::Result<bool> {
-        let stored: Vec<_> = self.upload_client.get(key).await?.into_stream().try_collect().await?;
-        let sent = sent.clone();
-        Ok(spawn_blocking(move || Bytes::from(sent) == stored.concat()).await?)
+    /// Gives whether the store has shown that it holds `payload` under `key`.
+    async fn upload(&self, key: &Path, payload: &PutPayload) -> object_store::Result<bool> {
+        if self.staging.is_needed().await {
+            return self.staging.put(&self.upload_client, key, payload).await;
+        }
+        let answer = upload::send(&self.upload_client, key, payload).await?;
+        upload::holds(&self.upload_client, key, answer, payload).await
     }
 
     pub async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
@@ -165,7 +160,8 @@ impl S3 {
         let named = |object: ObjectMeta| {
             Some((Path::from_iter(object.location.prefix_match(&self.prefix)?).into(), object.size))
         };
-        Ok(objects.into_iter().filter_map(named).collect())
+        let staged = self.key(staging::FOLDER);
+        Ok(objects.into_iter().filter(|it| !it.location.prefix_matches(&staged)).filter_map(named).collect())
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {

@@ -12,7 +12,7 @@ use crate::{LongTerm, VolumeId};
 
 const WITNESS: &str = "c/witnesses/1";
 
-fn start() -> (FakeS3, Bucket) {
+pub(super) fn start() -> (FakeS3, Bucket) {
     start_with(AmazonS3Builder::new())
 }
 
@@ -23,7 +23,7 @@ fn start_with(settings: AmazonS3Builder) -> (FakeS3, Bucket) {
     (fake, Bucket::new(S3::new(&Env::real(), settings, "p").unwrap()))
 }
 
-fn md5_tag(request: &Request) -> String {
+pub(super) fn md5_tag(request: &Request) -> String {
     format!("etag: \"{}\"\r\n", hex::encode(Md5::digest(&request.body)))
 }
 
