@@ -4,11 +4,16 @@
 //! agree then relay just before the owners write, so that the two waits do not add up, and their entries reach a log
 //! server together and share a sync. Clocks that disagree lose only that.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 
+use crate::beat::Beat;
+
 pub(crate) struct FlushTimer {
+    /// The period and the lead shrink as it does.
+    beat: Arc<Beat>,
     period: Duration,
     /// How long before each multiple it falls.
     lead: Duration,
@@ -16,8 +21,8 @@ pub(crate) struct FlushTimer {
 }
 
 impl FlushTimer {
-    pub fn new(period: Duration, lead: Duration) -> Self {
-        Self { period, lead, next: None }
+    pub fn new(beat: &Arc<Beat>, period: Duration, lead: Duration) -> Self {
+        Self { beat: beat.clone(), period, lead, next: None }
     }
 
     pub fn next(&self) -> Option<Instant> {
@@ -30,9 +35,11 @@ impl FlushTimer {
         if self.next.is_some_and(|next| now < next) {
             return false;
         }
-        let period_us = (self.period.as_micros() as u64).max(1);
-        let into_period = Duration::from_micros((env.wall_clock() + self.lead).0 % period_us);
-        self.next = Some(now + self.period - into_period);
+        let divisor = self.beat.divisor();
+        let (period, lead) = (self.period / divisor, self.lead / divisor);
+        let period_us = (period.as_micros() as u64).max(1);
+        let into_period = Duration::from_micros((env.wall_clock() + lead).0 % period_us);
+        self.next = Some(now + period - into_period);
         true
     }
 }

@@ -8,25 +8,26 @@ use anabranch_platform::{Env, Lull};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::beat::Beat;
 use crate::flush_timer::FlushTimer;
-use crate::tuning::{BUSY_APPENDS, BUSY_FOR, SOCKET_LEADS_PER_BEAT, TIMER_GRAIN};
+use crate::tuning::{BUSY_APPENDS, BUSY_FOR, SHORTEST_BEAT, SOCKET_LEADS_PER_BEAT};
 
 pub(crate) struct ReceiveBatcher {
     pub lull: Arc<Lull>,
+    pub beat: Arc<Beat>,
     env: Env,
-    period: Duration,
     busy_until: Mutex<Instant>,
     got_busy: Notify,
 }
 
 impl ReceiveBatcher {
     pub fn new(env: &Env, period: Duration) -> Self {
-        let busy_until = env.now().into();
-        Self { lull: Arc::default(), env: env.clone(), period, busy_until, got_busy: Notify::new() }
+        let (beat, busy_until) = (Arc::new(Beat::new(env, period)), env.now().into());
+        Self { lull: Arc::default(), beat, env: env.clone(), busy_until, got_busy: Notify::new() }
     }
 
     pub fn note_write(&self, appends: usize) {
-        if appends >= BUSY_APPENDS && self.period >= TIMER_GRAIN {
+        if appends >= BUSY_APPENDS && self.beat.longest() >= SHORTEST_BEAT {
             *self.busy_until.lock() = self.env.now() + BUSY_FOR;
             self.got_busy.notify_one();
         }
@@ -39,7 +40,8 @@ impl ReceiveBatcher {
     }
 
     pub async fn keep_time(&self) -> Infallible {
-        let mut beat = FlushTimer::new(self.period, self.period / SOCKET_LEADS_PER_BEAT);
+        let period = self.beat.longest();
+        let mut beat = FlushTimer::new(&self.beat, period, period / SOCKET_LEADS_PER_BEAT);
         loop {
             self.got_busy.notified().await;
             self.lull.begin();
@@ -47,7 +49,7 @@ impl ReceiveBatcher {
                 if beat.take(&self.env) {
                     self.lull.look();
                 }
-                self.env.sleep_until(beat.next().expect("it has been taken")).await;
+                self.env.sleep_exactly_until(beat.next().expect("it has been taken")).await;
             }
             self.lull.end();
         }

@@ -17,7 +17,7 @@ pub struct Settings {
     pub rpc_timeout: Duration,
     /// How long a container works at one batch of the controller's orders. It is sent the rest again.
     pub time_slice: Duration,
-    /// A busy container writes to its log this often. A quiet one writes at once.
+    /// A busy container writes to its log this often, or more often for a stage with short commits. A quiet one writes at once.
     pub gather: Duration,
     /// The same, for appends that are relayed to another host. They leave just before its container writes, if they
     /// are found to arrive in time that way.

@@ -46,6 +46,12 @@ pub const MAX_CONTROL_CALL_BYTES: usize = 4 << 20;
 
 // Batching writes.
 
+/// A stage's commit interval should hold this many beats, since an event waits for several on its way through the stage.
+pub const BEATS_PER_COMMIT: u32 = 8;
+/// The beat is not halved below this. A write to the log takes about as long, so more of them would only queue for syncs.
+pub const SHORTEST_BEAT: Duration = Duration::from_millis(1);
+/// A shortened beat outlasts the delivery that asked for it by this long, which bridges a scale or a takeover.
+pub const SHORT_BEAT_KEPT_FOR: Duration = Duration::from_secs(2);
 /// After a write of this many appends, reading writers' sockets once for each write saves more than it costs.
 pub const BUSY_APPENDS: usize = 8;
 /// That goes on for this long, since moving sockets from one way of waiting to the other is not free.

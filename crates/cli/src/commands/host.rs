@@ -29,7 +29,8 @@ pub struct Settings {
     #[arg(long, default_value = "1", value_parser = value_parser!(u32).range(1..=64))]
     containers: u32,
 
-    /// How long a busy container gathers appends for one write to its log. By default, 10ms
+    /// The longest that an append waits to share a write to the log. By default, 10ms. While the host feeds a stage that
+    /// commits often, the wait is halved until it is at most an eighth of that stage's interval, but not below 1ms
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     gather: Option<Duration>,
 

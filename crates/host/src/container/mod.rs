@@ -162,7 +162,7 @@ impl Container {
         };
         let (epoch, obeyed, log) = (machine.log().epoch(), machine.state().results(), machine.log());
         let (progress, fetches) = (log.watch(), Fetches::new(log.reader()));
-        let mut core = Core::new(id, machine, &env, &settings, voucher_key.subscribe(), quotas);
+        let mut core = Core::new(id, machine, &env, &settings, &rounds.beat, voucher_key.subscribe(), quotas);
         Self {
             id,
             epoch,

@@ -99,7 +99,7 @@ impl Host {
             let lane = Arc::new(Lane {
                 gathered: Mutex::default(),
                 begun: Notify::new(),
-                relay_timer: RelayTimer::new(&self.settings).into(),
+                relay_timer: RelayTimer::new(&self.settings, &self.context.rounds.beat).into(),
             });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });

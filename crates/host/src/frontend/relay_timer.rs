@@ -4,11 +4,13 @@
 //! if the clocks agree and the way is short: a call that misses the beat has waited twice. So such calls are timed,
 //! and while too many are answered late, appends leave almost at once.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 
 use crate::Settings;
+use crate::beat::Beat;
 use crate::flush_timer::FlushTimer;
 use crate::tuning::{HASTY_CALLS_PER_BEAT, HASTY_FOR, LATE_DEBT, MOST_DEBT, RELAY_LEADS_PER_BEAT};
 
@@ -21,10 +23,10 @@ pub(crate) struct RelayTimer {
 }
 
 impl RelayTimer {
-    pub fn new(&Settings { gather, relay_gather, .. }: &Settings) -> Self {
+    pub fn new(&Settings { gather, relay_gather, .. }: &Settings, beat: &Arc<Beat>) -> Self {
         Self {
-            beat: FlushTimer::new(relay_gather, gather / RELAY_LEADS_PER_BEAT),
-            hasty_beat: FlushTimer::new(relay_gather / HASTY_CALLS_PER_BEAT, Duration::ZERO),
+            beat: FlushTimer::new(beat, relay_gather, gather / RELAY_LEADS_PER_BEAT),
+            hasty_beat: FlushTimer::new(beat, relay_gather / HASTY_CALLS_PER_BEAT, Duration::ZERO),
             late_after: gather,
             debt: 0,
             hasty_until: None,

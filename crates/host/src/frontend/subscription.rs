@@ -102,6 +102,12 @@ impl Host {
             }
             let mut selection = Selection::default();
             if next < length {
+                if let Some(ticks) = request.ticks {
+                    self.context
+                        .rounds
+                        .beat
+                        .on_delivered_to_stage(Duration::from_millis(ticks.every_ms.into()));
+                }
                 let limit_bytes = responder.credit_bytes().clamp(SMALL_BYTES, STEP_BYTES);
                 let unread = next..until.map_or(length, |until| until.min(length));
                 let unread_bytes = unread.end - unread.start;

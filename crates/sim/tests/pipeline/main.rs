@@ -26,6 +26,7 @@ mod pulling;
 mod raw;
 mod refusals;
 mod rig;
+mod short_beat;
 mod slow_hosts;
 mod slow_registry;
 mod slow_storage;

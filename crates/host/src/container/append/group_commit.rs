@@ -4,10 +4,12 @@
 //! writes on the half beat too for the controller, and at once for a caller that has the log to itself, or if the
 //! batch is full and others are waiting for it to go.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 
+use crate::beat::Beat;
 use crate::flush_timer::FlushTimer;
 
 pub(crate) struct GroupCommit {
@@ -21,8 +23,10 @@ pub(crate) struct GroupCommit {
 }
 
 impl GroupCommit {
-    pub fn new(env: &Env, period: Duration) -> Self {
-        let [beat, half_beat] = [period, period / 2].map(|period| FlushTimer::new(period, Duration::ZERO));
+    pub fn new(env: &Env, beat: &Arc<Beat>) -> Self {
+        let period = beat.longest();
+        let [beat, half_beat] =
+            [period, period / 2].map(|period| FlushTimer::new(beat, period, Duration::ZERO));
         Self { beat, half_beat, last_ended: env.now(), calls: 0, last_calls: 0, is_pressing: false }
     }
 

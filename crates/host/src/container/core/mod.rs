@@ -34,6 +34,7 @@ use super::load::Load;
 use super::read::cache::Cache;
 use super::read::tails::Tails;
 use crate::Settings;
+use crate::beat::Beat;
 use crate::container::append::overload::OverloadDetector;
 use crate::container::append::writers_share::WritersShare;
 use crate::container::{Pending, Slot};
@@ -96,6 +97,7 @@ impl Core {
         machine: Replicated<State>,
         env: &Env,
         settings: &Arc<Settings>,
+        beat: &Arc<Beat>,
         voucher_key: watch::Receiver<VoucherKey>,
         quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
     ) -> Self {
@@ -123,7 +125,7 @@ impl Core {
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
             ended_loads: Appended::default(),
-            gathering: GroupCommit::new(env, settings.gather),
+            gathering: GroupCommit::new(env, beat),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
             machine,

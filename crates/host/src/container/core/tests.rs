@@ -61,6 +61,7 @@ async fn start(world: &World) -> Core {
         machine,
         &env,
         &Arc::default(),
+        &Arc::new(super::Beat::new(&env, crate::Settings::default().gather)),
         watch::channel(VoucherKey::draw(&env)).1,
         None,
     )
