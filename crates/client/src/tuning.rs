@@ -65,8 +65,6 @@ pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub const GATEWAYS_BYPASSED: f64 = 8.0;
 /// A gateway that cannot reach an owner which the client cannot reach either is left only after so many longest pauses.
 pub const SILENT_OWNER_PAUSES: u32 = 2;
-/// A host counts as congested for so many longest pauses, which is several times a terminal's gap between writes to it.
-pub const CONGESTION_MEMORY_PAUSES: u32 = 4;
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
 pub const MAX_UNANSWERED_DATAGRAMS: usize = 256;
 /// Traffic to one container is worth a socket to its owner from this rate on.

@@ -53,3 +53,14 @@ pub const MOST_LEADER_RELAPSES: u32 = 3;
 pub const GRACE_PER_LEADER_RELAPSE: Duration = Duration::from_millis(300);
 /// A change is a relapse until this long after the leader has ceased to be spared. It spans several waves of commits.
 pub const LEADER_RELAPSE_WITHIN: Duration = Duration::from_secs(30);
+
+/// A client asks after a write that is twice this late, so it must hear of the delay before then.
+pub const LEAST_DELAY_TOLD: Duration = Duration::from_millis(50);
+/// A host is told of delays no more often than it reports its links.
+pub const DELAY_NEWS_PAUSE: Duration = Duration::from_millis(200);
+/// The host beside the leader is blamed for this much of the leader's delay. A leader that is later counts as silent.
+pub const LONGEST_DELAY_BY_NEIGHBOUR: Duration = SHORTEST_BELIEF;
+/// One container in this many may be spared segments for a controller's sake, so the others get under a tenth more.
+pub const CONTAINERS_PER_SPARED: usize = 12;
+/// A host with no overdue link reports this often, which its connection's heartbeats would cost anyway.
+pub const LINK_REPORT_TICKS: u32 = 2;

@@ -14,6 +14,7 @@ use anabranch_wire::calls::health::{
     Component, HealthCall, Observation, Observe, PROBE_PADDING, RoutesSummary, TimedProbe, USUAL_FACTOR,
 };
 use anabranch_wire::calls::orders::Assignment;
+use anabranch_wire::delays::KnownDelays;
 use anabranch_wire::links::{Links, SAMPLE_INTERVAL, answer_probe};
 use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, Peer, PeerSettings};
@@ -29,6 +30,7 @@ use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
 
 pub(crate) struct Probes {
     pub gauge: PressureGauge,
+    pub delays: KnownDelays,
     /// See [`TimedProbe::observer`].
     observer: u64,
     env: Env,
@@ -52,6 +54,7 @@ impl Probes {
     ) -> Self {
         Self {
             gauge: PressureGauge::default(),
+            delays: KnownDelays::default(),
             observer: env.random(),
             env: env.clone(),
             links,
@@ -190,6 +193,10 @@ impl Host {
             }
             HealthCall::ProbeFaster(Inbound { request, responder, .. }) => {
                 links.probe_faster(request.0);
+                responder.reply(&())
+            }
+            HealthCall::ExpectDelays(Inbound { request, responder, .. }) => {
+                probes.delays.set(request.0, env.now());
                 responder.reply(&())
             }
             HealthCall::Observe(call) => env.spawn(self.clone().report_links(call)).detach(),

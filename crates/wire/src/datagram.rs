@@ -26,6 +26,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::events::{Append, Mark, Outcome, Sequenced, Source, Written};
+use crate::delays::ExpectedDelays;
 use crate::routes::RouteChanges;
 
 /// What nearly every network carries in one piece.
@@ -80,6 +81,7 @@ pub struct Answer {
     pub routes_version: u64,
     /// Since the sender's version, if that is older. So routes spread with no packets of their own.
     pub route_changes: Option<RouteChanges>,
+    pub delays: ExpectedDelays,
     pub written: Written,
 }
 

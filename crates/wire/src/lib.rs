@@ -4,6 +4,7 @@
 
 pub mod calls;
 pub mod datagram;
+pub mod delays;
 pub mod encryption;
 pub mod input_digest;
 pub mod links;

@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Epoch, Error};
 use anabranch_wire::calls::events::{Append, Outcome, Term};
+use anabranch_wire::delays::ExpectedDelays;
 use bytes::Bytes;
 
 use crate::transport::StoreClock;
@@ -45,6 +46,7 @@ pub trait Appender: Send + 'static {
         None
     }
     fn set_clock(&mut self, _container: ContainerId, _clock: StoreClock) {}
+    fn expect_delays(&mut self, _delays: ExpectedDelays) {}
     fn probing(&mut self) -> &mut dyn Probing;
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;

@@ -184,6 +184,7 @@ impl<A: Appender> AppendSender<A> {
                 .for_each(|container| appender.probing().resume(container, Resume::Retry, now));
         }
         let hosts = &self.map_cache.hosts;
+        appender.expect_delays(hosts.delays.get(now));
         appender.detour(now, &mut |slow, waited| {
             hosts.holder_instead_of(slow, waited).inspect(|_| hosts.env.count("shadow_detoured"))
         });

@@ -112,40 +112,44 @@ impl Hosts {
         let (owner, not_held) = (&write.host, expected.watch_not_held());
         let answer = async {
             tokio::select! {
-                            biased;
-                            answer = expected.answer() => answer,
-                            _ = not_held => {
-                                // A host no longer holds a write that it has answered, and its word of that can overtake the answer. So
-                                // the answer gets half a round trip more. The enquiry's own says nothing if either side was paused in it.
-                                let (now, asked_at) = (env.now(), *asked_at.lock());
-                                let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
-                                let answer = env.timeout(window, expected.answer()).await.flatten();
-                                self.state.lock().health.set_congested(owner, now >= asked_at + LATE_AFTER, now);
+                biased;
+                answer = expected.answer() => return answer,
+                _ = not_held => {}
+                () = self.until_silent(owner, container, sent) => {
+                    self.on_silence(owner, container, sent);
+                    return None;
+                }
+                never = self.keep_enquiring(&write, container, sent, &asked_at) => match never {},
+            }
+            // A host no longer holds a write that it has answered, and its word of that can overtake the answer. So
+            // the answer gets half a round trip more. The enquiry's own says nothing if either side was paused in it.
+            let (now, asked_at) = (env.now(), *asked_at.lock());
+            let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
+            let answer = env.timeout(window, expected.answer()).await.flatten();
             // A loss on a congested path is no reason to use a connection, which would take more packets.
-                                if answer.is_none() && now < asked_at + LATE_AFTER {
-                                    self.budget.refund(Purpose::Enquiry);
-                                    self.state.lock().health.on_datagram_lost(owner, sent, now);
-                                }
-                                answer
-                            }
-                            () = self.until_silent(owner, sent) => {
-                                let (State { health, watches, .. }, now) = (&mut *self.state.lock(), env.now());
-                                watches.discount(owner, now);
-            health.set_congested(owner, true, now);
-                                health.on_timeout(owner, health.timeout(now), now);
-                                match self.post.are_all_silent() || self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
-                                    true => health.stop_datagrams(owner, now),
-                                    false => health.on_datagram_lost(owner, sent, now),
-                                }
-                                self.post.abandon(|host, _| host == owner);
-                                None
-                            }
-                            never = self.keep_enquiring(&write, sent, &asked_at) => match never {},
-                        }
+            if answer.is_none() && now < asked_at + LATE_AFTER {
+                self.budget.refund(Purpose::Enquiry);
+                self.state.lock().health.on_datagram_lost(owner, sent, now);
+            }
+            answer
         };
         let has_moved = |state: &State| (state.routing.owner(container) != Some(owner)).then_some(());
         let interest = Interest { suspect: owner, since: sent, connect: Connect::Never };
         self.unless_moved(interest, has_moved, answer).await.ok().flatten()
+    }
+
+    fn on_silence(&self, owner: &Address, container: ContainerId, sent: Instant) {
+        let (State { health, watches, .. }, now) = (&mut *self.state.lock(), self.env.now());
+        watches.discount(owner, now);
+        // If the other hosts find it late too, this client's network is not at fault, and a relay would do no better.
+        if self.delays.get(now).of(container).is_zero() {
+            health.on_timeout(owner, health.timeout(now), now);
+            match self.post.are_all_silent() || self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
+                true => health.stop_datagrams(owner, now),
+                false => health.on_datagram_lost(owner, sent, now),
+            }
+        }
+        self.post.abandon(|host, _| host == owner);
     }
 
     fn accept(
@@ -157,7 +161,8 @@ impl Hosts {
         sent: Instant,
     ) -> Written {
         let is_up_to_date = self.learn_from_answer(&answer);
-        let (Answer { held_ms, refusing_for_ms, mut written, .. }, now) = (answer, self.env.now());
+        let (Answer { held_ms, refusing_for_ms, delays, mut written, .. }, now) = (answer, self.env.now());
+        self.delays.set(delays, now);
         let round_trip = (now - sent).saturating_sub(Duration::from_millis(held_ms.into()));
         let (mut has_failed, mut needs_connection) = (false, false);
         let not_owner = Error::NotOwner(container);
@@ -184,7 +189,6 @@ impl Hosts {
             false => state.health.on_datagram_answered(owner),
         }
         state.health.record_round_trip(round_trip, now);
-        state.health.set_congested(owner, round_trip >= LATE_AFTER, now);
         if has_failed {
             state.clock = StoreClock::new(written.stamp, sent);
             state.refusing_for.insert(container, Duration::from_millis(refusing_for_ms.into()));

@@ -2,19 +2,21 @@
 //!
 //! A lost packet should be found out within a tenth of a second. But a slow host makes every write late, and asking after
 //! them all would make it slower still. So each write is asked after once early, and then seldom, from the budget.
-//! A host that was slow the last time is not asked early at all.
+//! Every wait here is longer by the delay that the cluster has told the client to expect. See [`anabranch_wire::delays`].
 
 use std::convert::Infallible;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anabranch_model::Address;
+use anabranch_model::{Address, ContainerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Hosts;
 use super::budget::{Priority, Purpose, jittered};
 use super::datagram_client::SentDatagram;
-use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{
+    ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, PROBE_INTERVAL, SILENT_OWNER_PAUSES, SLOW_PING,
+};
 
 /// The enquiries that have gone unanswered since each host was last heard, and since any was.
 #[derive(Default)]
@@ -59,10 +61,16 @@ impl Silences {
 }
 
 impl Hosts {
+    /// It has a limit, since a host that its peers find silent may yet be serving this client.
+    fn expected_delay(&self, container: ContainerId, now: Instant) -> Duration {
+        self.delays.get(now).of(container).min(self.state.lock().health.longest_pause() * SILENT_OWNER_PAUSES)
+    }
+
     /// Keeps the time of the latest enquiry in `asked_at`.
     pub(super) async fn keep_enquiring(
         &self,
         write: &SentDatagram,
+        container: ContainerId,
         sent: Instant,
         asked_at: &Mutex<Instant>,
     ) -> Infallible {
@@ -75,13 +83,13 @@ impl Hosts {
                 let health = &self.state.lock().health;
                 let pause = match is_held {
                     true => (last - sent).min(health.longest_pause()).max(PROBE_INTERVAL),
-                    false if health.is_congested(&write.host, now) => health.timeout(now) * 3 / 2,
                     false => (3 * (last - sent)).min(health.timeout(now) / 2),
                 };
                 (last + pause.mul_f64(share).max(health.loss_timeout(now)), health.timeout(now))
             };
+            let due = due + self.expected_delay(container, now);
             if now < due {
-                // The round trip may be found to be shorter meanwhile.
+                // The round trip or the delay may be found to be shorter meanwhile.
                 self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await;
                 continue;
             }
@@ -96,12 +104,12 @@ impl Hosts {
     }
 
     /// Returns once a write that was `sent` then has waited for a timeout, and its host has ignored enquiries for long.
-    pub(super) async fn until_silent(&self, host: &Address, sent: Instant) {
+    pub(super) async fn until_silent(&self, host: &Address, container: ContainerId, sent: Instant) {
         loop {
             let now = self.env.now();
             let timeout = self.state.lock().health.timeout(now);
             let confirmed_at = self.post.asked_again(host).map_or(now + SLOW_PING, |at| at + timeout / 2);
-            match confirmed_at.max(sent + timeout) {
+            match confirmed_at.max(sent + timeout) + self.expected_delay(container, now) {
                 due if due <= now => return,
                 due => self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await,
             }

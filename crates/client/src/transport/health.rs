@@ -14,9 +14,8 @@ use anabranch_model::{Address, ClusterId};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{
-    CONGESTION_MEMORY_PAUSES, DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER,
-    LONGEST_DATAGRAM_PROBE_PAUSE, LONGEST_PAUSE, LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
-    TROUBLE_MEMORY,
+    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LONGEST_DATAGRAM_PROBE_PAUSE, LONGEST_PAUSE,
+    LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL, TROUBLE_MEMORY,
 };
 
 pub struct Health {
@@ -41,8 +40,6 @@ struct HostHealth {
     losses: (u32, Option<Instant>),
     /// The gateway has failed to reach it, so during this time it gets a connection of its own.
     direct: Option<Range<Instant>>,
-    /// Its last datagram took long on the way, so until then a late one is more likely queued than lost.
-    congested_until: Option<Instant>,
     is_pinged: bool,
     last_ping: Option<Instant>,
     /// How many fresh connections have been tried against one that is slow, and when it was last found slow.
@@ -288,20 +285,6 @@ impl Health {
         if let Some(host) = self.hosts.get_mut(host).filter(|it| it.datagrams.is_closed()) {
             (host.datagrams.pause, host.losses.0) = (Duration::ZERO, 0);
         }
-    }
-
-    /// Notes whether an exchange of datagrams took long on the way. A terminal must remember that until it next writes there.
-    pub fn set_congested(&mut self, host: &Address, is_congested: bool, now: Instant) {
-        if is_congested {
-            self.host(host).congested_until =
-                Some(now + TROUBLE_MEMORY.max(self.longest_pause * CONGESTION_MEMORY_PAUSES));
-        } else if let Some(host) = self.hosts.get_mut(host) {
-            host.congested_until = None;
-        }
-    }
-
-    pub fn is_congested(&self, host: &Address, now: Instant) -> bool {
-        self.hosts.get(host).is_some_and(|it| it.congested_until > Some(now))
     }
 
     pub fn on_datagram_lost(&mut self, host: &Address, sent: Instant, now: Instant) {

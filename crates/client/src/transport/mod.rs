@@ -38,6 +38,7 @@ use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::Attempt;
 use anabranch_wire::calls::events::{GetRoutes, Routes};
+use anabranch_wire::delays::KnownDelays;
 use anabranch_wire::rpc::{Call, ClusterPin, Peer};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -67,6 +68,7 @@ pub struct Hosts {
     pub settings: Settings,
     pub waits: Waits,
     pub budget: Budget,
+    pub delays: KnownDelays,
     /// Between 0 and 1. Clients with a lower one are the first to dial an owner that their gateway cannot reach.
     bypass_rank: f64,
     state: Mutex<State>,
@@ -218,6 +220,7 @@ impl Hosts {
             settings,
             waits,
             budget: Budget::new(env),
+            delays: KnownDelays::default(),
             bypass_rank: env.random_fraction(),
             state,
             post: DatagramClient::new(env),

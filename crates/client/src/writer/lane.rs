@@ -10,6 +10,7 @@ use anabranch_wire::used_numbers::Gaps;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::append::{InFlightAppend, Number, OutgoingAppend, Pass, Searched, SendLimit};
+use crate::tuning::SMALL_APPEND_BYTES;
 
 pub struct Pending {
     pub sequence: Sequence,
@@ -97,15 +98,41 @@ pub struct Lane {
     pub pass: Pass,
     /// Appends are no larger than this, unless one event is.
     pub append_bytes: usize,
+    /// Its unsent events wait for the answers to those before them.
+    is_held_back: bool,
 }
 
 impl Lane {
     pub fn new(segment: Segment, pass: Pass) -> Self {
-        Self { segment, events: VecDeque::with_capacity(1), sent: 0, pass, append_bytes: MAX_APPEND_BYTES }
+        Self {
+            segment,
+            events: VecDeque::with_capacity(1),
+            sent: 0,
+            pass,
+            append_bytes: MAX_APPEND_BYTES,
+            is_held_back: false,
+        }
     }
 
     pub fn is_all_sent(&self) -> bool {
         self.sent == self.events.len()
+    }
+
+    /// For a container that is late. Holds further events back, as Nagle's algorithm does, if a little is unanswered.
+    /// They would go by a connection, at three times the packets. Returns whether it has.
+    pub fn hold_back(&mut self) -> bool {
+        let mut unanswered_bytes = 0;
+        self.is_held_back = self.sent > 0
+            && self.events.range(..self.sent).all(|pending| {
+                unanswered_bytes += pending.event.encoded().len();
+                unanswered_bytes < SMALL_APPEND_BYTES
+            });
+        self.is_held_back
+    }
+
+    /// Gives `true` once, when what was held back may go.
+    pub fn release(&mut self) -> bool {
+        self.sent == 0 && std::mem::take(&mut self.is_held_back)
     }
 
     pub fn start_again(&mut self, pass: Pass) {

@@ -9,6 +9,7 @@ use anabranch_model::{
     ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, WriterId,
 };
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Opening, Outcome, Sequenced, Source, Term};
+use anabranch_wire::delays::ExpectedDelays;
 use anabranch_wire::used_numbers::Series;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -31,6 +32,7 @@ pub struct Writers {
     clocks: FxHashMap<ContainerId, StoreClock>,
     /// For containers that have not answered yet.
     first_clock: StoreClock,
+    delays: ExpectedDelays,
     linger: Duration,
     lingering_bytes: usize,
     /// Each event moves this on, from no earlier than the present. So it runs ahead only while they come fast.
@@ -63,6 +65,7 @@ impl Writers {
             send_windows: SendWindows::new(),
             clocks: FxHashMap::default(),
             first_clock: clock,
+            delays: ExpectedDelays::default(),
             linger,
             lingering_bytes: 0,
             pace: None,
@@ -143,7 +146,11 @@ impl Writers {
         let queue = queues.get_mut(&writer).expect("the verdict is on this writer");
         let lane = queue.lane(segment.id).expect("the verdict is on this lane");
         match verdict {
-            LaneAction::GoOn if !lane.events.is_empty() => {}
+            LaneAction::GoOn if !lane.events.is_empty() => {
+                if lane.release() {
+                    send_windows.enqueue(segment.container, (writer, segment.id), now);
+                }
+            }
             LaneAction::GoOn | LaneAction::Sealed => {
                 queue.close_lane(segment);
                 if !writer_segments.layout.has(segment) {
@@ -204,6 +211,12 @@ impl Appender for Writers {
             };
             let acknowledged = queue.acknowledged();
             let Some(lane) = queue.lane(segment) else { return 0 };
+            if send_limit == SendLimit::All
+                && !self.delays.of(lane.segment.container).is_zero()
+                && lane.hold_back()
+            {
+                return 0;
+            }
             let WriterSegments { tally, numbers, layout, term, .. } = &mut self.writer_segments;
             let opening = tally.as_ref().map(|tally| {
                 let used = numbers.acknowledge(acknowledged, &layout.named);
@@ -251,6 +264,10 @@ impl Appender for Writers {
 
     fn set_clock(&mut self, container: ContainerId, clock: StoreClock) {
         self.clocks.insert(container, clock);
+    }
+
+    fn expect_delays(&mut self, delays: ExpectedDelays) {
+        self.delays = delays;
     }
 
     fn probing(&mut self) -> &mut dyn Probing {

@@ -11,7 +11,6 @@ const TERMINALS: u32 = 600;
 const SEGMENTS: u32 = 10;
 
 at_10_and_80_hosts!(
-    #[should_panic(expected = "latency is not normal")] // Known bug 176
     latency_is_normal_within_five_seconds_of_a_choke_of_an_owners_machine,
     latency_is_normal_within_five_seconds_of_a_choke_of_the_leaders_machine,
 );

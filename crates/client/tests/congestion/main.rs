@@ -11,6 +11,7 @@ mod events;
 mod chokes;
 mod idle;
 mod outages;
+mod slow_owner;
 mod terminals;
 
 use std::time::Duration;

@@ -191,7 +191,6 @@ fn require_under(limit: f64, hosts: usize, scenario: impl AsyncFn(Cluster) -> f6
 }
 
 #[test]
-#[should_panic(expected = "more traffic than the aim")] // Known bug 176
 fn a_silent_owner_among_80_hosts_is_sent_less_than_usual() {
     require_under(
         1.0,

@@ -8,8 +8,11 @@ use anabranch_platform::Task;
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::orders::{HostReport, Phase};
+use futures::FutureExt;
+use futures::future::join;
 
 use super::confirmation::{ControlGroup, Suspicion};
+use super::delays::DelayPublisher;
 use super::monitor::{Heard, Monitor, find_hosts};
 use super::{ControllerContext, Event, Events, Leader};
 use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
@@ -18,6 +21,7 @@ use crate::state::{PlacementChange, Record, State};
 pub struct Hosts {
     pub placer: ContainerPlacer,
     pub health: Health,
+    pub delays: DelayPublisher,
     /// When its evidence was last gone through.
     pub judged: Instant,
     pub quarantine: Quarantine,
@@ -43,6 +47,7 @@ impl Hosts {
         placer.unheard_before = context.silent_witnesses.send_replace(BTreeSet::new());
         Self {
             health: Health::new(&context.settings),
+            delays: DelayPublisher::default(),
             judged: context.env.now(),
             quarantine,
             lacks_an_owner: false,
@@ -75,9 +80,10 @@ impl Leader {
                 let (context, events, assign) =
                     (self.context.clone(), self.events.clone(), self.order_senders.assignments());
                 let heard = self.hosts.heard.clone();
+                let news = self.hosts.delays.keep_told(&self.context.env, peer.clone());
                 let monitor =
                     Monitor { context, events, epoch: self.epoch, host: host.clone(), peer, assign, heard };
-                self.hosts.monitors.insert(host, self.context.env.spawn(monitor.run()));
+                self.hosts.monitors.insert(host, self.context.env.spawn(join(monitor.run(), news).map(drop)));
             }
         }
         self.place_containers();

@@ -11,6 +11,7 @@ mod balancing;
 mod clients;
 mod commits;
 mod confirmation;
+mod delays;
 mod groups;
 mod hosts;
 mod in_flight_calls;

@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
 
 use super::{ControllerContext, Event, Events};
+use crate::tuning::LINK_REPORT_TICKS;
 
 const REPORT_WINDOW_BYTES: u32 = 1 << 20;
 
@@ -57,7 +58,7 @@ pub async fn follow_links(
     deliver: impl Fn(Vec<LinkReport>),
 ) {
     let ControllerContext { env, settings, .. } = &context;
-    let request = Observe { interval: settings.tick, controller };
+    let request = Observe { interval: LINK_REPORT_TICKS * settings.tick, controller };
     loop {
         let mut reports = host.subscribe(&request, REPORT_WINDOW_BYTES);
         while let Some(Ok((Observation { links, pressure }, _))) = reports.next().await {

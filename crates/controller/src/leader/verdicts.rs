@@ -3,13 +3,15 @@
 //! A verdict is logged with the placement, so it outlasts its leader, and hosts hear of it with their containers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use anabranch_model::NodeName;
 use anabranch_wire::calls::health::{Component, LinkReport, ProbeFaster, Verdict};
 
 use super::{ControllerContext, Leader};
 use crate::policy::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 use crate::state::{Placement, PlacementChange, Record};
-use crate::tuning::{FASTER_PROBES_FOR, MOST_HOSTS_PROBING_FASTER};
+use crate::tuning::{FASTER_PROBES_FOR, LONGEST_DELAY_BY_NEIGHBOUR, MOST_HOSTS_PROBING_FASTER};
 
 impl Leader {
     /// A link that is overdue cannot wait for the next tick, but all the links are gone through only once in a time slice.
@@ -33,7 +35,7 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let ControllerContext { env, settings, logs, handover, beacons, gauge, .. } = &self.context;
+        let ControllerContext { env, settings, logs, handover, beacons, gauge, machine, .. } = &self.context;
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
@@ -44,11 +46,29 @@ impl Leader {
             tracing::info!("{node} is overloaded, and keeps its containers");
             env.count("host_found_overloaded");
         }
-        gauge.set_common_delay(overload.longest_common_delay());
+        let own_delay = |host: &NodeName| {
+            beacons.with_pressures(|it| it.of(&Component::Host(host.clone()), now)).map(|it| it.delay)
+        };
+        // Every controller has a host beside it, so a busy machine sheds its containers before it loses the lead.
+        let has_busy_neighbour =
+            hosts.placer.seats_on(machine, placement).any(|(_, seat)| own_delay(&seat.host).is_some());
+        let by_neighbour = if has_busy_neighbour { LONGEST_DELAY_BY_NEIGHBOUR } else { Duration::ZERO };
+        gauge.set_common_delay(overload.longest_common_delay().max(by_neighbour));
         hosts.placer.overloaded.clone_from(&overload.nodes);
         hosts.health.record_overload(overload);
         let timeout = settings.silence_timeout(hosts.placer.largest_snapshot_bytes());
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
+        let delays = placement.seats.iter().map(|(&container, seat)| {
+            let observed = evidence.delay(&Component::Host(seat.host.clone()));
+            (
+                container,
+                own_delay(&seat.host)
+                    .unwrap_or_default()
+                    .max(observed)
+                    .max(hosts.placer.takeover_age(container, now)),
+            )
+        });
+        hosts.delays.record(delays, now);
 
         let owners = placement.seats.values().map(|seat| &seat.host);
         let in_use = owners.filter(|host| hosts.placer.is_in_touch(host) && !hosts.lacks_an_owner);

@@ -175,6 +175,16 @@ impl ContainerPlacer {
         moved
     }
 
+    /// The containers whose owners run on a machine.
+    pub fn seats_on<'a>(
+        &'a self,
+        machine: &'a Machine,
+        placement: &'a Placement,
+    ) -> impl Iterator<Item = (&'a ContainerId, &'a ContainerAssignment)> {
+        let is_there = |host| self.contacts.get(host).is_some_and(|it| it.record.machine == *machine);
+        placement.seats.iter().filter(move |(_, seat)| is_there(&seat.host))
+    }
+
     pub fn forget(&mut self, host: &NodeName) {
         self.contacts.remove(host);
         self.damping.forget(host);

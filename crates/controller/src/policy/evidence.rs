@@ -408,6 +408,14 @@ impl<'a> Evidence<'a> {
         self.inbound(node).iter().any(|it| it.link.report.answered_age.is_some_and(is_recent))
     }
 
+    /// How long it is keeping most of its observers waiting.
+    pub fn delay(&self, node: &Component) -> Duration {
+        let latest = |edge: &Edge<'_>| edge.link.delays.back().map_or(Duration::ZERO, |it| it.1);
+        let mut delays = Vec::from_iter(self.inbound(node).iter().map(|it| it.link.overdue.max(latest(it))));
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     fn is_calm(&self, node: &Component) -> bool {
         self.background(node).complaints < CALM_COMPLAINTS
     }

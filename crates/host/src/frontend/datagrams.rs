@@ -229,10 +229,12 @@ impl Host {
             refusing_for_ms,
             routes_version,
             route_changes,
+            delays: container.map(|_| self.probes.delays.get(now)).unwrap_or_default(),
             written,
         });
         if let (None, Datagram::Answer(mut answer)) = (datagrams.send(from, &answer), answer) {
             answer.route_changes.iter_mut().for_each(|changes| changes.hosts.clear());
+            answer.delays = Default::default();
             datagrams.send(from, &Datagram::Answer(answer));
         }
     }

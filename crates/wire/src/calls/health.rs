@@ -6,12 +6,15 @@ use std::time::Duration;
 use anabranch_model::{Address, BootId, NodeName};
 use serde::{Deserialize, Serialize};
 
+use crate::delays::ExpectedDelays;
+
 crate::service! {
     HealthCall = 9 {
         1: Probe -> (),
         2: Observe -> Observation,
         3: TimedProbe -> ProbeReply,
         4: ProbeFaster -> (),
+        5: ExpectDelays -> (),
     }
 }
 
@@ -40,6 +43,10 @@ pub struct TimedProbe {
 /// Has a host probe its peers several times as often for so long, since the leader has a suspicion to confirm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeFaster(pub Duration);
+
+/// From the leader, for the host to pass on to its clients.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpectDelays(pub ExpectedDelays);
 
 /// The work that a node takes in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

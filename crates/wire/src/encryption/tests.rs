@@ -108,6 +108,7 @@ fn the_answer_to_a_probe_is_no_larger_than_the_probe_even_in_an_old_cluster() {
     let (id, cluster, routes_version) = (DatagramId(0), ClusterId(u64::MAX), 1 << 32);
     let written = Written { outcomes: Vec::new(), stamp: Timestamp(1 << 55), later_stamps: Vec::new() };
     let answer = Answer {
+        delays: Default::default(),
         id,
         cluster,
         held_ms: 100,

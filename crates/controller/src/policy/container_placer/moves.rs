@@ -243,6 +243,12 @@ impl ContainerPlacer {
         !self.needs_a_move(placement, now) && !placement.seats.values().any(|it| self.lacks_storage(&it.host))
     }
 
+    /// For how long its present owner has been taking it over. Zero if it is served.
+    pub fn takeover_age(&self, container: ContainerId, now: Instant) -> Duration {
+        let outage = self.outages.get(&container).filter(|it| it.served_in.is_none());
+        outage.map_or(Duration::ZERO, |it| now - it.tried_at)
+    }
+
     /// For when every container is served, and no plans are being made.
     pub fn end_outages(&mut self) {
         self.outages.clear();
