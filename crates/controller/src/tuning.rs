@@ -60,7 +60,5 @@ pub const LEAST_DELAY_TOLD: Duration = Duration::from_millis(50);
 pub const DELAY_NEWS_PAUSE: Duration = Duration::from_millis(200);
 /// The host beside the leader is blamed for this much of the leader's delay. A leader that is later counts as silent.
 pub const LONGEST_DELAY_BY_NEIGHBOUR: Duration = SHORTEST_BELIEF;
-/// One container in this many may be spared segments for a controller's sake, so the others get under a tenth more.
-pub const CONTAINERS_PER_SPARED: usize = 12;
 /// A host with no overdue link reports this often, which its connection's heartbeats would cost anyway.
 pub const LINK_REPORT_TICKS: u32 = 2;

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{IfMissing, Log, LogClient, Node, Replicated, Stopped, Wait};
-use anabranch_model::{Address, ClusterId, Error, LogId, Machine, OwnerEpoch, Result};
+use anabranch_model::{Address, ClusterId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::first_start::AWAITING_INIT;
 use anabranch_registry::records::{LogRecord, Owner};
@@ -206,9 +206,9 @@ fn server(
         })
         .serve(move |call| match call {
             StandbyCall::Follow(call) => {
-                let Follow { standby, machine, beacon_key, .. } = &call.request;
+                let Follow { standby, beacon_key, .. } = &call.request;
                 followed.send_modify(|keys| _ = keys.insert(standby.clone(), *beacon_key));
-                let listed = standbys.list(standby.clone(), machine.clone());
+                let listed = standbys.list(standby.clone());
                 tasks.spawn(tell_standing(call, for_standbys.clone(), listed)).detach()
             }
             StandbyCall::Vacate(Inbound { request, responder, .. }) => {
@@ -235,7 +235,7 @@ fn take_health_call(env: &Env, gauge: &PressureGauge, call: HealthCall) {
 async fn tell_standing(
     Inbound { request, responder, .. }: Inbound<Follow>,
     mut term: watch::Receiver<Option<Term>>,
-    _listed: Arc<(Address, Machine)>,
+    _listed: Arc<Address>,
 ) {
     while responder.ready().await {
         let standing =
@@ -481,8 +481,7 @@ impl Candidate {
         let mut chance = leader.timeout();
         loop {
             let (standby, beacon_key) = (self.node.address.clone(), self.context.beacons.key_for_leaders);
-            let machine = self.node.machine.clone();
-            let (follow, asked) = (Follow { epoch: owner.epoch, standby, machine, beacon_key }, env.now());
+            let (follow, asked) = (Follow { epoch: owner.epoch, standby, beacon_key }, env.now());
             let mut standings = leader.subscribe(&follow, FOLLOW_WINDOW_BYTES);
             // It may be only the link between the two controllers that has failed.
             let is_serving = env.spawn(witnesses::reach_leader(self.context.clone()));

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 
-use anabranch_model::{Address, Machine};
+use anabranch_model::Address;
 use anabranch_wire::calls::standby::CanTakeOver;
 use anabranch_wire::pressure::BeaconKey;
 use anabranch_wire::rpc::Peers;
@@ -13,33 +13,25 @@ use futures::future::join_all;
 use tokio::sync::watch;
 
 #[derive(Clone, Default)]
-pub struct Standbys(Arc<Mutex<Vec<Weak<Standby>>>>);
-
-type Standby = (Address, Machine);
+pub struct Standbys(Arc<Mutex<Vec<Weak<Address>>>>);
 
 /// Each standby's latest. It outlasts the standby's call, which an overload may break.
 pub type BeaconKeys = watch::Sender<BTreeMap<Address, BeaconKey>>;
 
 impl Standbys {
     /// The standby is listed until the result is dropped.
-    pub fn list(&self, address: Address, machine: Machine) -> Arc<Standby> {
-        let (listed, mut all) =
-            (Arc::new((address, machine)), self.0.lock().expect("a panic stops the process"));
+    pub fn list(&self, address: Address) -> Arc<Address> {
+        let (listed, mut all) = (Arc::new(address), self.0.lock().expect("a panic stops the process"));
         all.retain(|it| it.strong_count() > 0);
         all.push(Arc::downgrade(&listed));
         listed
     }
 
-    fn listed(&self) -> BTreeSet<Arc<Standby>> {
-        self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect()
-    }
-
-    pub fn machines(&self) -> Vec<Machine> {
-        self.listed().iter().map(|it| it.1.clone()).collect()
-    }
-
     pub async fn count_ready(&self, peers: &Peers) -> usize {
-        let answers = join_all(self.listed().into_iter().map(|it| peers.get(&it.0).call(&CanTakeOver))).await;
+        let addresses: BTreeSet<_> =
+            self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect();
+        let answers =
+            join_all(addresses.into_iter().map(|address| peers.get(&address).call(&CanTakeOver))).await;
         answers.into_iter().filter(|answer| *answer == Ok(true)).count()
     }
 }

@@ -70,10 +70,6 @@ impl Leader {
             let streams = &self.journal.state().streams;
             self.hosts.meter.sample(span, streams);
             self.hosts.spread = SegmentPlacer::measure(streams, &self.hosts.meter);
-            for machine in [&self.context.machine].into_iter().chain(&self.context.standbys.machines()) {
-                let seats = self.hosts.placer.seats_on(machine, &self.journal.state().placement);
-                self.hosts.spread.beside_controllers.extend(seats.map(|(container, _)| container));
-            }
             self.schedule_autoscaling();
             self.even_out_load();
             self.shed_load();

@@ -9,7 +9,6 @@ use anabranch_model::{ContainerId, Error, KeyRange, Result, Segment};
 
 use super::Meter;
 use crate::state::{Site, Stream, Streams};
-use crate::tuning::CONTAINERS_PER_SPARED;
 
 /// An idle segment counts as this much load, so that new streams are spread before they have any.
 const IDLE_BYTES_PER_S: f64 = 100e3;
@@ -17,8 +16,6 @@ const IDLE_BYTES_PER_S: f64 = 100e3;
 #[derive(Default)]
 pub struct SegmentPlacer {
     loads: BTreeMap<ContainerId, f64>,
-    /// The containers that share a machine with a controller, the leader's first.
-    pub beside_controllers: Vec<ContainerId>,
 }
 
 /// Each list is in order, and is part of the one before it.
@@ -67,16 +64,9 @@ impl SegmentPlacer {
         };
         let mut counts = count(segments.iter().filter(|segment| !replaced(segment)), targets);
         let mut chosen = Vec::new();
-        // Where a stream does not divide evenly, the controllers' machines go short, and no other gets more than it might have.
-        let most = (counts.values().sum::<usize>() + ranges.len()).div_ceil(targets.len().max(1));
-        let spared = Vec::from_iter(
-            self.beside_controllers.iter().copied().take(targets.len() / CONTAINERS_PER_SPARED),
-        );
         for _ in ranges {
-            let has_room = |it: &ContainerId| counts[it] < if spared.contains(it) { most / 2 } else { most };
             let emptiest = self
-                .emptiest(&counts, &Vec::from_iter(targets.iter().copied().filter(has_room)))
-                .or_else(|| self.emptiest(&counts, targets))
+                .emptiest(&counts, targets)
                 .ok_or_else(|| Error::Unavailable("no host has joined yet".into()))?;
             *counts.entry(emptiest).or_default() += 1;
             self.add(emptiest, IDLE_BYTES_PER_S);

@@ -1,6 +1,6 @@
 //! What a standby controller asks of the one that leads, and the reverse.
 
-use anabranch_model::{Address, Machine, NodeName, OwnerEpoch};
+use anabranch_model::{Address, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::health::Reach;
@@ -20,7 +20,6 @@ crate::service! {
 pub struct Follow {
     pub epoch: OwnerEpoch,
     pub standby: Address,
-    pub machine: Machine,
     pub beacon_key: BeaconKey,
 }
 

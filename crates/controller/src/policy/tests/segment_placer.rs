@@ -64,16 +64,3 @@ fn joining_host_takes_streams_of_one_segment_too() {
     let containers = Containers { lacking: vec![ContainerId(1)], ..in_use(2) };
     assert_eq!(ids.map(|id| spread.even_out(story.stream(id), &containers, &meter).len()), [1, 1, 0, 0]);
 }
-
-#[test]
-fn controllers_machines_go_short_where_that_raises_no_containers_greatest_share() {
-    let shares = |segments, in_use| {
-        let mut spread = SegmentPlacer::default();
-        spread.beside_controllers = containers(3);
-        let homes = place(&mut spread, segments, in_use);
-        let share = |container| homes.iter().filter(|it| **it == container).count();
-        ((0..3).map(share).max().unwrap(), (3..in_use).map(share).max().unwrap())
-    };
-    assert_eq!([shares(64, 80), shares(240, 80), shares(256, 80)], [(0, 1), (3, 3), (2, 4)]);
-    assert_eq!(shares(1, 4), (1, 0), "a small cluster has no machine to spare");
-}
