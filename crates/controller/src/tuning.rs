@@ -41,6 +41,8 @@ pub const WITNESS_SHARE: u32 = 8;
 pub const CALLS_TO_CLEAR_THE_LEADER: usize = 16;
 /// A silent leader gets this many times as long for a last answer as the log servers needed for theirs.
 pub const LAST_CHANCE_FACTOR: u32 = 2;
+/// A link that loses half its packets seldom loses this many last chances in a row.
+pub const MOST_LAST_CHANCES: usize = 6;
 /// A last chance is given on a new connection, whose handshake takes longer than any call on an old one.
 pub const LEAST_LAST_CHANCE: Duration = Duration::from_millis(25);
 

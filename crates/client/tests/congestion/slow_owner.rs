@@ -2,7 +2,7 @@
 
 use anabranch_world::Impairment;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, run_with};
 use crate::terminals::Terminals;
 use crate::{MILLISECOND, SECOND, at_10_and_80_hosts, traffic_of};
 
@@ -26,4 +26,25 @@ async fn a_slow_owner_gets_at_most_a_quarter_more_datagrams_than_usual(cluster: 
     assert!(when_slow < usual * 5 / 4, "{when_slow} datagrams, where {usual} are usual");
     world.heal();
     terminals.finish().await;
+}
+
+/// The machine is slow for as long as its host has a container, as when the host's traffic fills its queue.
+#[test]
+fn a_busy_machine_sheds_its_container_and_keeps_the_lead() {
+    run_with(true, 10, 1, async |cluster| {
+        let (world, terminals) = (&cluster.world, Terminals::start(&cluster, 600, 30).await);
+        world.sleep(3 * SECOND).await;
+        let leader = cluster.client("admin").await.status().await.unwrap().leader;
+        let machine =
+            ["controller", "host"].map(|role| world.node(&leader.as_str().replace("controller", role)));
+        let late = Impairment { delay: 33 * MILLISECOND, ..Impairment::default() };
+        for other in world.nodes().iter().filter(|it| !machine.contains(it)) {
+            machine.iter().for_each(|node| world.impair(node, other, late));
+        }
+        cluster.until(async || world.count("container_moved") > 0).await;
+        world.heal();
+        world.sleep(4 * SECOND).await;
+        assert_eq!(["container_moved", "leader_found_sick"].map(|it| world.count(it)), [1, 0]);
+        terminals.finish().await;
+    });
 }

@@ -87,7 +87,7 @@ pub async fn unless_overloaded<F: Future>(
 }
 
 /// Whether a silent leader stays so while the log servers answer. If this controller's own machine was choked, the
-/// leader answers about as soon as they do.
+/// leader answers about as soon as they do. If they are slow too, one silence may be chance, so it is asked again.
 pub async fn confirm_silence(
     context: &ControllerContext,
     leader: &Peer,
@@ -98,14 +98,22 @@ pub async fn confirm_silence(
         let grace = needless_changes.grace(env.now()).max(*overload_grace.borrow());
         env.sleep(grace).await;
         unless_overloaded(context, leader.address(), || std::future::ready(())).await;
-        let asked = env.now();
-        while !reaches_log_servers(context).await {
-            lacks_log_servers();
-            env.sleep(settings.rpc_timeout / 4).await;
+        for _ in 0..MOST_LAST_CHANCES {
+            let asked = env.now();
+            while !reaches_log_servers(context).await {
+                lacks_log_servers();
+                env.sleep(settings.rpc_timeout / 4).await;
+            }
+            let took = (env.now() - asked).min(settings.rpc_timeout);
+            let last_chance = (LAST_CHANCE_FACTOR * took).max(LEAST_LAST_CHANCE);
+            if env.timeout(last_chance, is_alive(context, &leader.afresh())).await == Some(true) {
+                return false;
+            }
+            if took < settings.rpc_timeout / WITNESS_SHARE {
+                break;
+            }
         }
-        let last_chance = LAST_CHANCE_FACTOR * (env.now() - asked).min(settings.rpc_timeout);
-        env.timeout(last_chance.max(LEAST_LAST_CHANCE), is_alive(context, &leader.afresh())).await
-            != Some(true)
+        true
     };
     tokio::select! {
         biased;

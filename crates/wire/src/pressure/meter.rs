@@ -88,9 +88,13 @@ impl Load {
 impl LoadMeter {
     pub fn record_probe(&mut self, &TimedProbe { observer, lateness, .. }: &TimedProbe, now: Instant) {
         // Only here, so that a node which no probe reaches goes on missing them. Under pressure, an observer that is not
-        // heard from has probably not left.
+        // heard from has probably not left, and least of all while another finds the node late.
         let missed_for = if self.pressure.is_some() { PROOF_PERIOD } else { PROOF_SPAN };
-        self.observers.retain(|_, it| now < it.probed + missed_for);
+        let finds_it_late =
+            |it: &Observer| now < it.probed + PROOF_SPAN && it.mean_lateness > TOLERATED_DELAY;
+        if self.pressure.is_none() || !self.observers.values().any(finds_it_late) {
+            self.observers.retain(|_, it| now < it.probed + missed_for);
+        }
         let before = self.observers.get(&observer).map_or(Duration::ZERO, |it| it.mean_lateness);
         let mean_lateness = (before * (PROBES_AVERAGED - 1) + lateness.min(PROOF_SPAN)) / PROBES_AVERAGED;
         if self.observers.len() < MOST_OBSERVERS || self.observers.contains_key(&observer) {

@@ -122,7 +122,6 @@ fn a_node_is_overloaded_as_soon_as_enough_observers_for_a_verdict_find_it_late()
 }
 
 #[test]
-#[should_panic(expected = "it no longer counts as overloaded")] // Known bug 175
 fn a_node_stays_overloaded_however_long_one_of_its_late_observers_is_unheard() {
     let pressures = Host::new(load(1500, 7), load(0, 0)).run(60 * SECOND, FLOOD, [None, Some(12), Some(0)]);
     assert!(is_always(true, &pressures), "it no longer counts as overloaded");

@@ -33,7 +33,6 @@ fn nothing_moves_when_the_cluster_is_offered_twice_its_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "seed 1: 0 moves, and 1 changes of leader")] // Known bug 175
 fn nothing_moves_when_the_cluster_is_offered_four_times_its_capacity() {
     offer_too_much(1..2);
 }
@@ -187,7 +186,6 @@ fn a_standby_whose_machine_is_choked_does_not_depose_the_leader() {
 }
 
 #[test]
-#[should_panic(expected = "seed 5: 0 moves, and 1 changes of leader")] // Known bug 175
 fn a_choked_standby_never_deposes_the_leader() {
     choke_a_standby(5..6);
 }
