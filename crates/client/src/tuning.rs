@@ -29,6 +29,9 @@ pub const LATE_AFTER: Duration = Duration::from_millis(50);
 /// The same for a datagram. No connection breaks to say that its host has been drained and stopped, so a terminal that
 /// has been idle waits this long in a planned move, and then for its write.
 pub const DATAGRAM_LATE_AFTER: Duration = Duration::from_millis(35);
+/// On a slower cluster a request is late only after this many times the usual wait, which is a mean of about so many.
+pub const LATE_FACTOR: u32 = 3;
+pub const WAITS_AVERAGED: u32 = 16;
 /// A datagram is first asked after when this share of the timeout has passed, which leaves room for several tries.
 pub const ENQUIRIES_PER_TIMEOUT: u32 = 10;
 /// Waiting this long is more than a hiccup or a wave of commits, and so is worth checking a connection for.

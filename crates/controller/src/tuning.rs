@@ -64,3 +64,8 @@ pub const DELAY_NEWS_PAUSE: Duration = Duration::from_millis(200);
 pub const LONGEST_DELAY_BY_NEIGHBOUR: Duration = SHORTEST_BELIEF;
 /// A host with no overdue link reports this often, which its connection's heartbeats would cost anyway.
 pub const LINK_REPORT_TICKS: u32 = 2;
+/// While load is making any node late, a move overloads the next. So a slow node must then be this many times later
+/// than is usual. Machines that had lost a third of their CPU were 5 to 20 times later, and one that stutters is over 40.
+pub const GRAVE_FACTOR: u32 = 24;
+/// This much is grave in any cluster.
+pub const GRAVE_DELAY: Duration = Duration::from_millis(250);

@@ -34,9 +34,12 @@ impl Hosts {
     ) -> Result<T> {
         let (sent, mut reply) = (self.env.now(), pin!(reply));
         // This is not done with the routing, since a subscription waits many times by one route.
-        let timeout_factor = self.state.lock().health.timeout_factor(sent);
+        let (timeout_factor, late_after) = {
+            let health = &self.state.lock().health;
+            (health.timeout_factor(sent), health.late_after(LATE_AFTER))
+        };
         route.peer.set_timeout_factor(timeout_factor);
-        let result = match self.env.timeout(LATE_AFTER, &mut reply).await {
+        let result = match self.env.timeout(late_after, &mut reply).await {
             Some(result) => result,
             None => Box::pin(self.await_late_reply(route, wait, sent, reply)).await?,
         };
@@ -44,6 +47,9 @@ impl Hosts {
             Ok(_) => {
                 let now = self.env.now();
                 self.state.lock().health.record_reply(now - sent, now);
+                if wait == Wait::Suspicious {
+                    self.state.lock().health.record_wait(now - sent);
+                }
                 // A long timeout may no longer be needed.
                 if timeout_factor > 1 && !route.direct {
                     self.ping_if_due(&route.peer);

@@ -192,7 +192,7 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
                     waiters.on_heard(answer.id);
                     let waiter = waiters.by_id.remove(&answer.id);
                     drop(waiters);
-                    waiter.map(|waiter| waiter.answer.send(answer));
+                    waiter.map(|waiter| waiter.answer.send(answer).is_ok());
                 }
                 Some(Ok((Datagram::Held(id), _))) => {
                     awaited.lock().on_heard(id).into_iter().for_each(|it| it.is_held = true)

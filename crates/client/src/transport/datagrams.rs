@@ -88,7 +88,8 @@ impl Hosts {
     ) -> Option<Answer> {
         let sent = self.env.now();
         let exchange = self.post.exchange(&self.env, datagram, &mut expected);
-        match self.env.timeout(DATAGRAM_LATE_AFTER, exchange).await {
+        let late_after = self.state.lock().health.late_after(DATAGRAM_LATE_AFTER);
+        match self.env.timeout(late_after, exchange).await {
             Some(None) => {
                 let (state, owner) = (&mut *self.state.lock(), &expected.datagram.host);
                 // Unless it has been abandoned, it could not even be sent.
@@ -189,6 +190,7 @@ impl Hosts {
             false => state.health.on_datagram_answered(owner),
         }
         state.health.record_round_trip(round_trip, now);
+        state.health.record_wait(now - sent);
         if has_failed {
             state.clock = StoreClock::new(written.stamp, sent);
             state.refusing_for.insert(container, Duration::from_millis(refusing_for_ms.into()));

@@ -14,8 +14,9 @@ use anabranch_model::{Address, ClusterId};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{
-    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LONGEST_DATAGRAM_PROBE_PAUSE, LONGEST_PAUSE,
-    LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL, TROUBLE_MEMORY,
+    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LATE_FACTOR, LONGEST_DATAGRAM_PROBE_PAUSE,
+    LONGEST_PAUSE, LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL, SLOW_PING, TROUBLE_MEMORY,
+    WAITS_AVERAGED,
 };
 
 pub struct Health {
@@ -26,6 +27,8 @@ pub struct Health {
     /// The host whose silence last made the round trip seem longer.
     last_timed_out: Option<Address>,
     longest_pause: Duration,
+    /// A moving mean of how long requests take, at all hosts.
+    usual_wait: Duration,
     hosts: FxHashMap<Address, HostHealth>,
     /// Known from the first datagram that is answered. Until then, all hosts share one breaker.
     cluster: Option<ClusterId>,
@@ -88,6 +91,7 @@ impl Health {
             round_trip_expires: None,
             last_timed_out: None,
             longest_pause: LONGEST_PAUSE.0,
+            usual_wait: Duration::ZERO,
             hosts: FxHashMap::default(),
             cluster: None,
             first_datagrams: Breaker::default(),
@@ -110,6 +114,17 @@ impl Health {
     /// How long an answer to a datagram may take before the packet may have been lost.
     pub fn loss_timeout(&self, now: Instant) -> Duration {
         self.round_trip_limit(now).max(self.base_timeout / ENQUIRIES_PER_TIMEOUT)
+    }
+
+    /// How long a request waits before the routes are watched for it. Where all hosts are slow, that would be no news.
+    pub fn late_after(&self, least: Duration) -> Duration {
+        (LATE_FACTOR * self.usual_wait).clamp(least, SLOW_PING)
+    }
+
+    /// One long wait counts as no more than a late one, so a single host in trouble changes little.
+    pub fn record_wait(&mut self, took: Duration) {
+        let took = took.min(self.late_after(LATE_AFTER));
+        self.usual_wait = (self.usual_wait * (WAITS_AVERAGED - 1) + took) / WAITS_AVERAGED;
     }
 
     pub fn timeout_factor(&self, now: Instant) -> u32 {
@@ -331,6 +346,16 @@ mod tests {
         let factors = [None, None, None, None, prompt, prompt, prompt, prompt, None].map(&mut after);
         assert_eq!(factors, [2, 4, 8, 8, 4, 2, 1, 1, 2]);
         assert_eq!(health.timeout_factor(now + SECOND * 7), 1);
+    }
+
+    #[test]
+    fn a_request_is_late_later_where_all_hosts_are_slow_but_not_where_one_is() {
+        let late_after_ms = |waits_ms: &[u64]| {
+            let (mut health, ..) = start();
+            waits_ms.iter().cycle().take(200).for_each(|ms| health.record_wait(Duration::from_millis(*ms)));
+            health.late_after(LATE_AFTER).as_millis()
+        };
+        assert_eq!([&[5, 5, 5, 5, 5000][..], &[40], &[5000]].map(late_after_ms), [50, 119, 250]);
     }
 
     #[test]

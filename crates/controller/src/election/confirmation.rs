@@ -115,9 +115,12 @@ pub async fn confirm_silence(
         }
         true
     };
+    // A call that joins a silent connection may fail at once, so only a new one shows that the port is closed.
+    let fresh = leader.afresh();
     tokio::select! {
         biased;
-        is_alive = is_alive(context, leader) => !is_alive,
+        true = is_alive(context, leader) => false,
+        is_alive = is_alive(context, &fresh) => !is_alive,
         is_silent = control => is_silent,
     }
 }

@@ -487,9 +487,7 @@ impl Candidate {
             let is_serving = env.spawn(witnesses::reach_leader(self.context.clone()));
             let answer = env.timeout(chance, standings.next()).await;
             let Some(Some(Ok((first, _)))) = answer else {
-                let is_silence =
-                    |error: &Error| leader.is_lost_by(error) && leader.is_slow(env.now() - asked);
-                let was_refused = matches!(&answer, Some(Some(Err(error))) if !is_silence(error));
+                let was_refused = matches!(&answer, Some(Some(Err(error))) if !leader.is_lost_by(error));
                 let lacks_log_servers = || _ = self.post.take_up(ControllerRole::OutOfReach);
                 let has_failed = tokio::select! {
                     biased;

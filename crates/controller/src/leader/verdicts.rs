@@ -55,6 +55,7 @@ impl Leader {
         let by_neighbour = if has_busy_neighbour { LONGEST_DELAY_BY_NEIGHBOUR } else { Duration::ZERO };
         gauge.set_common_delay(overload.longest_common_delay().max(by_neighbour));
         hosts.placer.overloaded.clone_from(&overload.nodes);
+        let pressed = overload.pressed.clone();
         hosts.health.record_overload(overload);
         let timeout = settings.silence_timeout(hosts.placer.largest_snapshot_bytes());
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
@@ -108,8 +109,13 @@ impl Leader {
         } else {
             Vec::new()
         };
-        hosts.placer.suspects =
-            accused.iter().copied().filter(|it| evidence.is_suspect(it)).cloned().collect();
+        // A host that says that it is late is alive. Naming a successor at each hiccup would cost an assignment for every host.
+        hosts.placer.suspects = accused
+            .iter()
+            .copied()
+            .filter(|it| evidence.is_suspect(it) && !pressed.contains(it))
+            .cloned()
+            .collect();
         let is_doubted = |node: &&Component| !evidence.votes(node).are_in_favour();
         hosts.placer.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
         hosts.placer.without_storage =

@@ -13,6 +13,8 @@ use anabranch_wire::links::SAMPLE_INTERVAL;
 
 use super::confirmation::Tally;
 use super::health::{Link, is_late};
+use super::overload::Overload;
+use crate::tuning::{GRAVE_DELAY, GRAVE_FACTOR};
 
 /// For each observer, since a hiccup draws a complaint from each. Two small ones are forgiven, or one large.
 const TOLERATED_COMPLAINTS: usize = 2;
@@ -80,7 +82,7 @@ pub struct Evidence<'a> {
     backgrounds: BTreeMap<LinkKind, Background>,
     /// With those that are overloaded.
     sick: BTreeSet<Component>,
-    overloaded: &'a BTreeSet<Component>,
+    overload: &'a Overload,
     /// The nodes that have given a sign of life within the silence timeout.
     heard: BTreeSet<&'a Component>,
     silence_timeout: Duration,
@@ -101,19 +103,19 @@ impl<'a> Evidence<'a> {
     pub(super) fn new(
         edges: &[Edge<'a>],
         mut sick: BTreeSet<Component>,
-        overloaded: &'a BTreeSet<Component>,
+        overload: &'a Overload,
         heard: BTreeSet<&'a Component>,
         silence_timeout: Duration,
         shortage_grace: Duration,
     ) -> Self {
-        sick.extend(overloaded.iter().cloned());
+        sick.extend(overload.nodes.iter().cloned());
         let (inbound, outbound, backgrounds) = Default::default();
         let mut evidence = Self {
             inbound,
             outbound,
             backgrounds,
             sick,
-            overloaded,
+            overload,
             heard,
             silence_timeout,
             common_stall: Duration::ZERO,
@@ -237,7 +239,7 @@ impl<'a> Evidence<'a> {
     pub fn verdict(&self, node: &Component) -> Option<Verdict> {
         let is_cut_off =
             |kind, timeout| most(&self.outbound(node, kind), 1, |edge| self.waits_alone(edge, timeout));
-        if self.overloaded.contains(node) {
+        if self.overload.nodes.contains(node) {
             self.has_long_lacked_storage(node).then_some(Verdict::CutOffFromStorage)
         } else if self.is_silent(node) {
             Some(Verdict::Silent)
@@ -341,6 +343,7 @@ impl<'a> Evidence<'a> {
         let is_slow = delays.len() as f64 > tolerated
             && edges.iter().any(has_lasted)
             && delay > self.shortage_grace
+            && (self.overload.pressed.is_empty() || delay > (GRAVE_FACTOR * usual).min(GRAVE_DELAY))
             && is_late(delay, usual.max(self.common_stall))
             && [&inbound, &edges].iter().any(|edges| most(edges, 2, |it| self.accuses(it)));
         is_slow.then_some(delay)

@@ -191,14 +191,7 @@ impl Health {
         });
         let heard =
             self.overload.heard.iter().filter(|(_, at)| now < **at + silence_timeout).map(|(node, _)| node);
-        Evidence::new(
-            &Vec::from_iter(edges),
-            sick,
-            &self.overload.nodes,
-            heard.collect(),
-            silence_timeout,
-            grace,
-        )
+        Evidence::new(&Vec::from_iter(edges), sick, &self.overload, heard.collect(), silence_timeout, grace)
     }
 }
 

@@ -7,7 +7,7 @@
 //! | has more load than it, or most of its peers, have carried promptly | overloaded |
 //! | is not much later than most hosts are | overloaded, along with them |
 //! | has been late ever since an overload, which ended less than half its length ago | still overloaded, by the backlog |
-//! | any other | left to be found sick |
+//! | any other | left to be found sick, if it is gravely late |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -40,6 +40,8 @@ pub struct Overload {
     pub grace: Duration,
     /// More hosts are this late than could be relieved at once. So a node is slow only if it is far later.
     pub widespread_delay: Duration,
+    /// The nodes that are busy and late, whether or not they are overloaded.
+    pub pressed: BTreeSet<Component>,
     /// When each node last gave a sign of life.
     pub heard: BTreeMap<Component, Instant>,
 }
@@ -91,6 +93,7 @@ impl Pressures {
                 .collect(),
             grace,
             widespread_delay,
+            pressed: self.0.iter().filter_map(|(node, it)| it.believed(now).map(|_| node.clone())).collect(),
             heard: self.0.iter().map(|(node, it)| (node.clone(), it.heard)).collect(),
         }
     }

@@ -38,7 +38,6 @@ fn nothing_moves_when_the_cluster_is_offered_four_times_its_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "no progress towards the end of the load")] // Known bug 175
 fn the_cluster_recovers_from_a_storm_of_ten_times_its_capacity() {
     offer_too_much(2..3);
 }
