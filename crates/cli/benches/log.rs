@@ -41,7 +41,7 @@ async fn main() -> Result<()> {
     let (nodes, _ports) = start_nodes(folder.path())?;
     let registry = Location::Embedded(nodes[0].address.clone()).connect(&env);
     let (name, machine, address) = ("bench".parse()?, "bench".parse()?, "bench:1".parse()?);
-    let owner = anabranch_ledger::Node { name, machine, address };
+    let owner = anabranch_ledger::Node { name, machine, address, zone: None };
     let client = LogClient::new(&env, &registry, registry.cluster().await?, owner, LogSettings::default());
     let log = Log::take_over(&client, LOG, OwnerEpoch(1), IfMissing::Create, &|_| {}).await?;
 
@@ -92,6 +92,7 @@ fn start_nodes(folder: &Path) -> Result<(Vec<Node>, Vec<Port>)> {
         registry: ports[0].address().to_string(),
         long_term: String::new(),
         flags: Flags::from([(Role::LogServer, vec![format!("--budget={}", 4 * ROUND_BYTES)])]),
+        zones: 1,
         port_as_group: false,
     };
     let mut nodes = Vec::new();

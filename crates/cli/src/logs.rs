@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_ledger::{LogSettings, Node};
-use anabranch_model::{Address, Machine, NodeName, Result};
+use anabranch_model::{Address, Machine, NodeName, Result, Zone};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
@@ -18,6 +18,10 @@ pub struct LogArgs {
     /// What it fails together with. It prefers the log server that names the same machine. By default, its name
     #[arg(long)]
     machine: Option<Machine>,
+
+    /// The machines that may fail together with this one, such as an availability zone. Logs spread their copies over zones
+    #[arg(long)]
+    zone: Option<Zone>,
 
     #[command(flatten)]
     copies: CopiesArg,
@@ -37,7 +41,7 @@ pub struct CopiesArg {
 impl LogArgs {
     pub fn owner_at(&self, address: Address) -> Result<Node> {
         let machine = self.machine.clone().map_or_else(|| self.name.as_str().parse(), Ok)?;
-        Ok(Node { name: self.name.clone(), machine, address })
+        Ok(Node { name: self.name.clone(), machine, zone: self.zone.clone(), address })
     }
 
     pub fn settings(&self) -> LogSettings {

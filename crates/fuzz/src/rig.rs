@@ -24,7 +24,7 @@ pub async fn take_over(cluster: &Cluster, epoch: u64) -> Log {
     let (world, log) = (&cluster.world, LogId::Container(ContainerId(0xfeed_f00d)));
     let registry = Location::Embedded(world.node("registry").address(PORT)).connect(&world.env());
     let (name, machine) = ("owner".parse().expect("it is valid"), "owner".parse().expect("it is valid"));
-    let node = Node { name, machine, address: world.node("owner").address(PORT) };
+    let node = Node { name, machine, address: world.node("owner").address(PORT), zone: None };
     let client = LogClient::new(&world.env(), &registry, cluster.id, node, Default::default());
     Log::take_over(&client, log, OwnerEpoch(epoch), IfMissing::Create, &|_| ())
         .await

@@ -72,9 +72,10 @@ fn records(dice: &mut Dice) -> Result<()> {
         identity,
         folder: 8,
         draining: false,
+        zone: None,
     };
     record(dice, &server);
-    record(dice, &HostRecord { name, machine, address, boot, containers: 1, draining: true });
+    record(dice, &HostRecord { name, machine, address, boot, containers: 1, draining: true, zone: None });
     Ok(())
 }
 

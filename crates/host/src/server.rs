@@ -71,9 +71,9 @@ pub async fn run(
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
     env.timeout(settings.rpc_timeout / 4, &mut badge_found).await.transpose()?;
-    let Node { name, machine, address } = node.clone();
+    let Node { name, machine, zone, address } = node.clone();
     let (boot, containers) = (BootId(env.secret()), settings.containers);
-    let record = HostRecord { name, machine, address, boot, containers, draining: false };
+    let record = HostRecord { name, machine, zone, address, boot, containers, draining: false };
     registry.register(&node.name, record.clone()).await?;
 
     let peers = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };

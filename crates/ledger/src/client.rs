@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_model::{Address, BootId, ClusterId, Error, Machine, NodeName, Result};
+use anabranch_model::topology::MACHINES_PER_RESERVED;
+use anabranch_model::{Address, BootId, ClusterId, Error, Machine, NodeName, Result, Zone};
 use anabranch_platform::{Env, Task};
-use anabranch_registry::records::LogServerRecord;
+use anabranch_registry::records::{ControllerRecord, LogServerRecord};
 use anabranch_registry::{Registry, WatchState};
 use anabranch_wire::calls::log_server::Identity;
 use anabranch_wire::links::Links;
@@ -24,6 +25,7 @@ use crate::witnesses::Witnesses;
 pub struct Node {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
 }
 
@@ -39,6 +41,7 @@ pub struct LogClient {
     registration: OwnRegistration,
     pub(crate) settings: LogSettings,
     pub(crate) roster: watch::Receiver<Roster>,
+    controllers_machines: watch::Receiver<BTreeSet<Machine>>,
     pub(crate) avoided: watch::Sender<BTreeSet<NodeName>>,
     pub(crate) links: Links,
     pub(crate) witnesses: Witnesses,
@@ -88,11 +91,13 @@ impl LogClient {
         let (sender, roster) = watch::channel(Roster::default());
         let lacks_registry = Arc::<AtomicBool>::default();
         let follow = follow_roster(registry.clone(), sender, settings.rpc_timeout, lacks_registry.clone());
+        let (machines, controllers_machines) = watch::channel(BTreeSet::new());
+        let follow_controllers = follow_controllers(registry.clone(), roster.clone(), machines);
         let register = register(registry.clone(), node.clone(), boot, registration.clone());
         // While the roster is empty, no server can be called.
         let task = env.spawn(async move {
             match register.await {
-                Ok(()) => follow.await,
+                Ok(()) => futures::join!(follow, follow_controllers).0,
                 Err(error) => tracing::error!(%error, "cannot register, and so cannot call log servers"),
             }
         });
@@ -116,6 +121,7 @@ impl LogClient {
             registration,
             settings,
             roster,
+            controllers_machines,
             avoided: watch::Sender::default(),
             links: Links::new(env),
             witnesses,
@@ -180,6 +186,10 @@ impl LogClient {
         self.roster.borrow().clone()
     }
 
+    pub(crate) fn controllers_machines(&self) -> BTreeSet<Machine> {
+        self.controllers_machines.borrow().clone()
+    }
+
     /// Waits a little for the first list of servers, which a process that has just started lacks.
     pub(crate) async fn roster_known(&self) {
         let mut roster = self.roster.clone();
@@ -211,6 +221,12 @@ impl LogClient {
         let roster = self.roster();
         let records = servers.into_iter().filter_map(|server| roster.get(server));
         BTreeSet::from_iter(records.map(|record| &record.machine)).len()
+    }
+
+    /// How many zones these servers are in. One that names no zone is in none.
+    pub(crate) fn zones_of<'a>(&self, servers: impl IntoIterator<Item = &'a NodeName>) -> usize {
+        let roster = self.roster();
+        BTreeSet::from_iter(servers.into_iter().filter_map(|server| roster.get(server)?.zone.as_ref())).len()
     }
 
     /// Only the boot in the registry takes its calls. Another might belong to a cluster of which this one is a copy, and
@@ -272,5 +288,18 @@ async fn follow_roster(
         }
         let latest = Roster::new(servers.view().values().map(|it| (it.name.clone(), it.clone())).collect());
         roster.send_if_modified(|known| *std::mem::replace(known, latest.clone()) != *latest);
+    }
+}
+
+/// Where the controllers are matters only in a cluster that is large enough to reserve their machines.
+async fn follow_controllers(
+    registry: Registry,
+    mut roster: watch::Receiver<Roster>,
+    machines: watch::Sender<BTreeSet<Machine>>,
+) {
+    roster.wait_for(|roster| roster.len() >= MACHINES_PER_RESERVED).await.ok();
+    let mut controllers = registry.follow::<ControllerRecord>();
+    loop {
+        machines.send_replace(controllers.next().await.values().map(|it| it.machine.clone()).collect());
     }
 }

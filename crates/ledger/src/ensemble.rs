@@ -1,14 +1,17 @@
 //! Which servers a ledger should have.
 //!
-//! The servers form a ring, and an owner prefers those that follow its own machine. So one copy needs no network,
-//! and with an owner on each machine every server has the same load.
+//! The servers form a ring in which zones take turns, and an owner prefers those that follow its own machine. So one
+//! copy needs no network, and with an owner on each machine every server has the same load. No two copies share a
+//! machine, and no zone gets a second copy while another that could take one has none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_model::{Machine, NodeName};
+use anabranch_model::topology::{interleave_zones, reserved};
+use anabranch_model::{Machine, NodeName, Zone};
 use anabranch_registry::records::{LogServerRecord, Member};
 use anabranch_wire::calls::log_server::LogSpace;
 
+use crate::Node;
 use crate::settings::quorum;
 
 /// A server with less than this share of its room left is used only for want of others.
@@ -19,7 +22,10 @@ const CRAMPED_BELOW: u64 = 8;
 pub(crate) struct Candidate {
     pub member: Member,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub room: LogSpace,
+    /// It has a verdict, so a second copy in another zone is better.
+    pub sick: bool,
     /// It is draining, or has lately failed to keep up, so it is used only to make up a quorum.
     pub shunned: bool,
 }
@@ -28,14 +34,57 @@ pub(crate) fn is_cramped(room: LogSpace) -> bool {
     room.free_bytes <= room.total_bytes / CRAMPED_BELOW
 }
 
-/// Every server, in the order that an owner on `machine` prefers.
+/// Every server, in the order that `owner` prefers.
 pub(crate) fn ring<'a>(
     roster: &'a BTreeMap<NodeName, LogServerRecord>,
-    machine: &Machine,
+    with_controllers: &BTreeSet<Machine>,
+    owner: &Node,
 ) -> Vec<&'a LogServerRecord> {
-    let mut ring: Vec<_> = roster.values().collect();
-    ring.sort_by_key(|server| (server.machine < *machine, &server.machine));
+    let mut servers = Vec::from_iter(roster.values());
+    servers.sort_by_key(|server| &server.machine);
+    let mut ring = interleave_zones(servers, |server| server.zone.clone());
+    let distance = |&place: &usize| {
+        let LogServerRecord { machine, zone, .. } = ring[place];
+        (*machine != owner.machine, *zone != owner.zone, *machine < owner.machine, machine)
+    };
+    let nearest = (0..ring.len()).min_by_key(distance).unwrap_or_default();
+    ring.rotate_left(nearest);
+    let reserved = reserved(roster.values().map(|server| &server.machine), with_controllers);
+    ring.sort_by_key(|server| server.machine != owner.machine && reserved.contains(&server.machine));
     ring
+}
+
+/// Takes up to `count` of `items`, on distinct machines. Each time, it takes the first of those with the least `cost`,
+/// which is told how many have been taken in the item's zone.
+pub(crate) fn spread<T, Cost: Ord>(
+    mut items: Vec<T>,
+    count: usize,
+    place: impl Fn(&T) -> (&Machine, &Option<Zone>),
+    cost: impl Fn(&T, usize) -> Cost,
+) -> Vec<T> {
+    let mut taken = Vec::new();
+    while taken.len() < count {
+        let in_zone_of = |item: &T| {
+            let (_, zone) = place(item);
+            taken.iter().filter(|other| zone.is_some() && place(other).1 == zone).count()
+        };
+        let best = (0..items.len()).min_by_key(|&it| cost(&items[it], in_zone_of(&items[it])));
+        let Some(best) = best.map(|it| items.remove(it)) else { break };
+        items.retain(|item| place(item).0 != place(&best).0);
+        taken.push(best);
+    }
+    taken
+}
+
+impl Candidate {
+    pub fn place(&self) -> (&Machine, &Option<Zone>) {
+        (&self.machine, &self.zone)
+    }
+
+    /// Of a copy here, if its zone has `in_zone` already. The least is best.
+    pub fn cost(&self, in_zone: usize) -> impl Ord + use<> {
+        (self.shunned, self.sick && self.zone.is_some(), in_zone, is_cramped(self.room))
+    }
 }
 
 /// The first of `items` on each machine.
@@ -48,9 +97,8 @@ pub(crate) fn on_distinct_machines<T>(
 }
 
 /// The best members among `candidates`, which are in ring order, or `None` if they cannot make a quorum.
-pub(crate) fn choose(mut candidates: Vec<Candidate>, copies: usize) -> Option<Vec<Candidate>> {
-    candidates.sort_by_key(|candidate| (candidate.shunned, is_cramped(candidate.room)));
-    let mut chosen = on_distinct_machines(candidates, |candidate| candidate.machine.clone());
+pub(crate) fn choose(candidates: Vec<Candidate>, copies: usize) -> Option<Vec<Candidate>> {
+    let mut chosen = spread(candidates, copies, Candidate::place, Candidate::cost);
     let fit = chosen.iter().filter(|candidate| !candidate.shunned).count();
     chosen.truncate(fit.clamp(quorum(copies), copies));
     (chosen.len() >= quorum(copies)).then_some(chosen)

@@ -48,12 +48,13 @@ impl LogReader {
         let (ledger, entries) = record.first_ledger_of(entries);
 
         let roster = log.client.roster();
-        let is_remote = |server: &NodeName| {
-            roster.get(server).is_none_or(|record| record.machine != log.client.node.machine)
+        let own = &log.client.node;
+        let distance = |server: &NodeName| {
+            roster.get(server).map_or((true, true), |it| (it.machine != own.machine, it.zone != own.zone))
         };
         let mut servers: Vec<_> = ledger.servers().cloned().collect();
         servers.sort_by_cached_key(|server| {
-            (log.silent.lock().contains(server), log.client.is_avoided(server), is_remote(server))
+            (log.silent.lock().contains(server), log.client.is_avoided(server), distance(server))
         });
         LedgerRead { client: &log.client, log: log.id, ledger: ledger.number, servers }
             .read(entries, parts, max_bytes)

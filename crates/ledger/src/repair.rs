@@ -1,8 +1,8 @@
 //! Brings closed ledgers back to their full number of copies, unasked.
 //!
 //! A server that is there but short is given what it lacks. One that is away, is draining, takes no copies or shares
-//! a machine with another holder gets a stand-in, which is named in the registry before it is given anything, so that no
-//! copy is ever out of a reader's sight.
+//! a machine with another holder gets a stand-in, and so does one that shares a zone while another zone has no copy. A
+//! stand-in is named in the registry before it is given anything, so that no copy is ever out of a reader's sight.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -15,7 +15,7 @@ use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
-use crate::ensemble::{is_cramped, on_distinct_machines};
+use crate::ensemble::{Candidate, is_cramped, spread};
 use crate::ranges::missing_from;
 use crate::settings::quorum;
 use crate::shared::Shared;
@@ -37,6 +37,8 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
         }
         // One survey serves the whole round, since each waits for every server that is away.
         let answers = log.client.survey_all(log.survey_request(), usize::MAX).await;
+        let is_sound = |server: &&NodeName| log.client.is_staying(server) && !log.client.is_avoided(server);
+        let zones = log.client.zones_of(answers.keys().filter(is_sound));
         refusals.begin_round();
         for (ledger, entries) in record.closed_ledgers() {
             let is_whole = |server: &&NodeName| {
@@ -44,10 +46,9 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
                     .get(*server)
                     .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
             };
-            let whole = log
-                .client
-                .machines_of(ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole));
-            if whole >= ledger.copies {
+            let holders = || ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole);
+            let whole = log.client.machines_of(holders());
+            if whole >= ledger.copies && log.client.zones_of(holders()) >= zones.min(ledger.copies) {
                 short_since.remove(&ledger.number);
                 continue;
             }
@@ -127,17 +128,19 @@ async fn repair(
     Ok(())
 }
 
-/// Names enough stand-ins for the ledger to have a `usable` server on a machine for each copy. The next round fills them.
+/// Names enough stand-ins for the ledger to have a `usable` server on a machine for each copy, in as many zones
+/// as can be. The next round fills them.
 async fn add_stand_ins(log: &Shared, ledger: &Ledger, usable: &Answers) -> Result<(), Stopped> {
     let client = &log.client;
     let is_holder = |server: &NodeName| ledger.servers().any(|holder| holder == server);
-    let (holders, mut spares): (Vec<_>, Vec<_>) =
-        client.candidates(usable).into_iter().partition(|it| is_holder(&it.member.server));
-    let taken = BTreeSet::from_iter(holders.iter().map(|holder| &holder.machine));
-    let wanted = ledger.copies.saturating_sub(taken.len());
-    spares.retain(|spare| !taken.contains(&spare.machine) && !is_cramped(spare.room));
-    let spares = on_distinct_machines(spares, |spare| spare.machine.clone());
-    let added: Vec<_> = spares.into_iter().take(wanted).map(|spare| spare.member.server).collect();
+    let mut candidates = client.candidates(usable);
+    candidates.retain(|it| is_holder(&it.member.server) || !is_cramped(it.room));
+    let cost = |it: &Candidate, in_zone| {
+        let is_new = !is_holder(&it.member.server);
+        (is_new && it.sick, in_zone, is_new)
+    };
+    let chosen = spread(candidates, ledger.copies, Candidate::place, cost);
+    let added = Vec::from_iter(chosen.into_iter().map(|it| it.member.server).filter(|it| !is_holder(it)));
     if added.is_empty() {
         return Ok(());
     }

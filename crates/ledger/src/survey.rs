@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::LogClient;
-use crate::ensemble::{Candidate, on_distinct_machines, ring};
+use crate::ensemble::{Candidate, ring, spread};
 use crate::window::{Follower, Health};
 
 /// How long after it began a survey that has enough answers still waits for the rest.
@@ -89,27 +89,37 @@ impl LogClient {
     /// As [`LogClient::candidates`]. A member that is taking appends need not have answered in time.
     pub(crate) fn candidates_with(&self, answers: &Answers, followers: &[Follower]) -> Vec<Candidate> {
         let roster = self.roster();
-        let candidates = ring(&roster, &self.node.machine).into_iter().filter_map(|server| {
-            let answered = answers.get(&server.name).map(|holdings| (holdings.identity, holdings.room));
-            let following = followers
-                .iter()
-                .find(|follower| follower.member.server == server.name && follower.health == Health::Well)
-                .map(|follower| (follower.member.identity, follower.room));
-            let (identity, room) = answered.or(following)?;
-            let member = Member { server: server.name.clone(), identity };
-            Some(Candidate { member, machine: server.machine.clone(), room, shunned: server.draining })
-        });
+        let candidates =
+            ring(&roster, &self.controllers_machines(), &self.node).into_iter().filter_map(|server| {
+                let answered = answers.get(&server.name).map(|holdings| (holdings.identity, holdings.room));
+                let following = followers
+                    .iter()
+                    .find(|follower| follower.member.server == server.name && follower.health == Health::Well)
+                    .map(|follower| (follower.member.identity, follower.room));
+                let (identity, room) = answered.or(following)?;
+                let member = Member { server: server.name.clone(), identity };
+                let (machine, zone, sick) =
+                    (server.machine.clone(), server.zone.clone(), self.is_avoided(&server.name));
+                Some(Candidate { member, machine, zone, room, sick, shunned: server.draining })
+            });
         let mut candidates = Vec::from_iter(candidates);
-        candidates.sort_by_key(|candidate| self.is_avoided(&candidate.member.server));
+        candidates.sort_by_key(|candidate| candidate.sick);
         candidates
     }
 
     /// The servers that this process's logs are on when all is well.
     pub(crate) fn preferred_servers(&self) -> Vec<LogServerRecord> {
         let roster = self.roster();
-        let staying = ring(&roster, &self.node.machine).into_iter().filter(|server| !server.draining);
-        let preferred = on_distinct_machines(staying, |server| server.machine.clone());
-        preferred.into_iter().take(self.settings.copies).cloned().collect()
+        let staying = ring(&roster, &self.controllers_machines(), &self.node)
+            .into_iter()
+            .filter(|server| !server.draining);
+        let preferred = spread(
+            staying.collect(),
+            self.settings.copies,
+            |it| (&it.machine, &it.zone),
+            |_, in_zone| in_zone,
+        );
+        preferred.into_iter().cloned().collect()
     }
 
     /// Keeps timing the links that a verdict has left idle, so that it is lifted only once they are good. Those lead to

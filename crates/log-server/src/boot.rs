@@ -225,6 +225,6 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
 }
 
 fn describe(settings: &Settings, identity: Identity, folder: u64) -> LogServerRecord {
-    let Settings { name, machine, address, .. } = settings.clone();
-    LogServerRecord { name, machine, address, identity, folder, draining: false }
+    let Settings { name, machine, zone, address, .. } = settings.clone();
+    LogServerRecord { name, machine, zone, address, identity, folder, draining: false }
 }

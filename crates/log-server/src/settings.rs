@@ -1,6 +1,6 @@
 //! What an operator chooses.
 
-use anabranch_model::{Address, Machine, NodeName};
+use anabranch_model::{Address, Machine, NodeName, Zone};
 
 const MIN_DEFAULT_BUDGET_BYTES: u64 = 256_000_000;
 const MAX_DEFAULT_BUDGET_BYTES: u64 = 16_000_000_000;
@@ -9,6 +9,7 @@ const MAX_DEFAULT_BUDGET_BYTES: u64 = 16_000_000_000;
 pub struct Settings {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     /// Where other nodes reach the server.
     pub address: Address,
     /// The most that its folder may hold.
@@ -30,6 +31,7 @@ impl Settings {
         Self {
             name,
             machine,
+            zone: None,
             address,
             budget_bytes,
             file_bytes: None,

@@ -15,6 +15,7 @@ mod shares;
 mod stream;
 mod time;
 mod token;
+pub mod topology;
 
 pub use access::{Grant, Principal, Right, Secret, TokenHash};
 pub use checksum::Checksum;
@@ -26,7 +27,7 @@ pub use event::{
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;
-pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, StreamName};
+pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, StreamName, Zone};
 pub use quota::{AtQuota, QuotaTable, Quotas, Resource, ResourceInfo, Scope, Usage};
 pub use shares::KeyShare;
 pub use stream::{Autoscale, Cut, EventId, Place, Position, Retention, Segment, StreamMap, StreamSettings};

@@ -81,6 +81,12 @@ name!(
     check_name
 );
 name!(
+    /// Machines that may all fail at once, such as a cloud's availability zone or a rack.
+    Zone,
+    "zone name",
+    check_name
+);
+name!(
     /// `host:port`.
     Address,
     "address",

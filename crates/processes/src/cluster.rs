@@ -21,6 +21,8 @@ pub struct Plan {
     pub folder: PathBuf,
     /// Each has a log server beside it.
     pub hosts: usize,
+    /// As in [`Launcher`].
+    pub zones: usize,
     /// Must not change while the folder has data.
     pub file_stores: usize,
     /// What hosts are given as `--long-term`, in place of the file stores. Other clusters may be there too.
@@ -45,6 +47,7 @@ impl Plan {
             binary,
             folder,
             hosts: 3,
+            zones: 1,
             file_stores: 1,
             long_term: None,
             etcd: false,
@@ -89,6 +92,7 @@ impl Plan {
             registry: etcd.as_ref().map_or_else(|| of(Role::Registry), Etcd::location),
             long_term: self.long_term.unwrap_or_else(|| format!("file-store://{}", of(Role::FileStore))),
             flags: self.flags,
+            zones: self.zones,
             port_as_group: self.port_as_group,
         };
         let mut nodes = Vec::new();

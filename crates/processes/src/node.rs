@@ -58,6 +58,8 @@ pub struct Launcher {
     /// As for `--long-term`.
     pub long_term: String,
     pub flags: Flags,
+    /// With more than one, machine i is in zone i mod this, and its nodes are told so.
+    pub zones: usize,
     /// Gives each node its port as its group id, so that a firewall can tell whose packet is whose. It takes root.
     pub port_as_group: bool,
 }
@@ -111,6 +113,7 @@ impl Launcher {
                 "--registry",
                 &self.registry,
             ]);
+            command.args((self.zones > 1).then(|| format!("--zone=zone-{}", index % self.zones)));
         }
         if role == Role::Host {
             command.args(["--long-term", &self.long_term]);

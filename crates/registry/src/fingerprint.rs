@@ -32,6 +32,7 @@ fn formats_have_not_changed_without_their_versions() {
     add::<Salvage>(&mut records);
     add::<Boots>(&mut records);
     add::<HostRecord>(&mut records);
+    add::<ControllerRecord>(&mut records);
     add::<LogRecord>(&mut records);
     add::<TokenRecord>(&mut records);
     add::<ContinuityNonce>(&mut records);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use anabranch_model::formats::STORED;
 use anabranch_model::{
     Address, BootId, ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
-    StreamId,
+    StreamId, Zone,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
@@ -169,6 +169,7 @@ impl Record for ObjectManifest {
 pub struct LogServerRecord {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
     pub identity: Identity,
     /// Tells its folder from a copy of the files.
@@ -302,6 +303,7 @@ impl Record for Salvage {
 pub struct HostRecord {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
     pub boot: BootId,
     /// How many containers it should have when no host is down.
@@ -311,6 +313,20 @@ pub struct HostRecord {
 
 impl Record for HostRecord {
     const FOLDER: &str = "hosts/";
+    type Key = NodeName;
+}
+
+/// Written by a controller each time that it starts. It says where the controllers are, whether or not they run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerRecord {
+    pub name: NodeName,
+    pub machine: Machine,
+    pub zone: Option<Zone>,
+    pub address: Address,
+}
+
+impl Record for ControllerRecord {
+    const FOLDER: &str = "controllers/";
     type Key = NodeName;
 }
 

@@ -183,7 +183,11 @@ impl Registry {
     /// Deletes a node's record unless it has been written since `revision`, and tells whether it is gone.
     ///
     /// It leaves a tombstone, or a late copy of the node's first registration would again find nothing in its way.
-    pub async fn delete<R: Drainable>(&self, name: &NodeName, revision: Revision) -> Result<bool> {
+    pub async fn delete<R: Record<Key = NodeName>>(
+        &self,
+        name: &NodeName,
+        revision: Revision,
+    ) -> Result<bool> {
         let path = path::<R>(name);
         let swap = self.persevere(|| self.backend.swap(&path, Some(revision), Some(TOMBSTONE))).await?;
         Ok(!matches!(swap, Swap::Conflict(Some(found)) if is_record(&found)))

@@ -178,6 +178,7 @@ fn remove_a_node_before_a_late_copy(has_restarted: bool) {
             boot: BootId(boot),
             containers: 1,
             draining: false,
+            zone: None,
         };
         if has_restarted {
             registry.register(&name, record(1)).await.unwrap();

@@ -51,7 +51,8 @@ async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
     let shape = Shape { copies: 3, log_servers, file_bytes: 8 << 10, budget_bytes, believe_after: None };
     let cluster = Cluster::start(world, shape).await;
     let (id, address) = (cluster.id, world.node("owner").address(1));
-    let node = Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address };
+    let node =
+        Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address, zone: None };
     let settings = LogSettings { entry_bytes: 4 << 10, replay_bytes: 64 << 10, ..LogSettings::default() };
     let (sender, mut clients) = tokio::sync::mpsc::channel(1);
     cluster.add("owner", move |env, registry| {

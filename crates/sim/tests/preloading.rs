@@ -53,7 +53,7 @@ fn run(log_servers: usize, test: impl AsyncFnOnce(&Scene)) {
 
 async fn add_client(cluster: &Cluster, name: &str) -> LogClient {
     let (id, address) = (cluster.id, cluster.world.node(name).address(1));
-    let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address };
+    let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
     let settings = LogSettings { replay_bytes: u64::from(ENTRIES_PER_SNAPSHOT) << 10, ..Default::default() };
     let (sender, mut clients) = tokio::sync::mpsc::channel(1);
     cluster.add(name, move |env, registry| {

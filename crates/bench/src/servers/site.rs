@@ -129,6 +129,7 @@ impl Site {
             },
             long_term: format!("file-store://{}", list(&machines.all(place(Role::FileStore))?)),
             flags,
+            zones: 1,
             port_as_group: false,
         };
         let start = |role| launcher.start(role, index, machines.all(place(role))?.swap_remove(index));

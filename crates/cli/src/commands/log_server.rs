@@ -6,7 +6,7 @@ use std::sync::{Arc, Once};
 
 use anabranch_http::monitor;
 use anabranch_log_server::LogServer;
-use anabranch_model::{Machine, NodeName};
+use anabranch_model::{Machine, NodeName, Zone};
 use anabranch_platform::RealDisk;
 use anyhow::{Context, Result};
 use clap::Args;
@@ -23,6 +23,10 @@ pub struct Settings {
     /// What it fails together with. No two copies of an entry share a machine. By default, the server's name
     #[arg(long)]
     machine: Option<Machine>,
+
+    /// The machines that may fail together with this one, such as an availability zone. Logs spread their copies over zones
+    #[arg(long)]
+    zone: Option<Zone>,
 
     /// Where to keep the journal
     #[arg(long, value_name = "FOLDER")]
@@ -56,6 +60,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let chosen = anabranch_log_server::Settings {
             name: settings.name.clone(),
             machine: settings.machine.clone().map_or_else(|| settings.name.as_str().parse(), Ok)?,
+            zone: settings.zone.clone(),
             address: settings.node.advertised(&*listener)?,
             budget_bytes: settings.budget.unwrap_or(default_budget_bytes),
             file_bytes: settings.journal_file_size,

@@ -61,6 +61,7 @@ impl Rig {
                 Role::LogServer,
                 vec!["--budget=2GB".into(), "--journal-file-size=4MiB".into()],
             )]),
+            zones: 1,
             port_as_group: false,
         };
         let registry = etcd.location().parse::<Location>()?.connect(&env);

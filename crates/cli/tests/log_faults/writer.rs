@@ -63,7 +63,12 @@ impl Orders {
             repair_after: Duration::from_millis(200),
             ..LogSettings::default()
         };
-        let node = Node { name: "writer".parse()?, machine: "apart".parse()?, address: "apart:1".parse()? };
+        let node = Node {
+            name: "writer".parse()?,
+            machine: "apart".parse()?,
+            address: "apart:1".parse()?,
+            zone: None,
+        };
         let client = LogClient::new(env, registry, registry.cluster().await?, node, settings);
         Ok(Log::take_over(&client, LOG, self.epoch, IfMissing::Create, &|_| {}).await?)
     }

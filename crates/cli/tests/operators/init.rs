@@ -30,6 +30,7 @@ fn start_nodes(folder: &Path, ports: &[Port], certs: Option<&Path>) -> Result<Ve
         registry: ports[0].address().to_string(),
         long_term: folder.join("history").display().to_string(),
         flags,
+        zones: 1,
         port_as_group: false,
     };
     let start = |((role, index), port): ((Role, usize), &Port)| {

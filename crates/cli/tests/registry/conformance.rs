@@ -206,6 +206,7 @@ async fn a_removed_node_stays_away_until_it_joins_again(deployment: &mut Deploym
         boot: BootId(boot),
         containers: 1,
         draining,
+        zone: None,
     };
     let hosts = async || registry.list_patiently::<HostRecord>().await.unwrap().entries;
     registry.register(&name, record(1, false)).await.unwrap();

@@ -22,6 +22,7 @@ async fn status_names_a_full_etcd_when_the_only_controller_has_restarted() -> an
         registry: format!("etcd://{member}"),
         long_term: long_term.path().display().to_string(),
         flags: Flags::from([(Role::LogServer, vec!["--budget=64MB".into()])]),
+        zones: 1,
         port_as_group: false,
     };
     let mut start = |role, index| {

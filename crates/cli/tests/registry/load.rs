@@ -93,7 +93,7 @@ async fn a_followed_record_is_kept_up_to_date(deployment: &mut Deployment) {
     let write = async |name: &str, expected, containers| {
         let (name, machine, address) = (name.parse().unwrap(), name.parse().unwrap(), "a:1".parse().unwrap());
         let boot = anabranch_model::BootId(1);
-        let record = HostRecord { name, machine, address, boot, containers, draining: false };
+        let record = HostRecord { name, machine, address, boot, containers, draining: false, zone: None };
         let Ok(Swap::Written(revision)) = writer.swap(&record.name, expected, &record).await else {
             panic!()
         };

@@ -55,6 +55,7 @@ impl Deployment {
             registry: String::new(),
             long_term: String::new(),
             flags: flags.into(),
+            zones: 1,
             port_as_group: false,
         };
         let runtime = Runtime::new().unwrap();

@@ -115,7 +115,7 @@ impl Cluster {
         let disk = Arc::new(self.world.node(&name).disk());
         self.serve(
             &name,
-            move |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
+            move |env, anabranch_ledger::Node { name, machine, address, .. }, registry, listener| async move {
                 let mut settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
                 (settings.file_bytes, settings.least_files) = (Some(4 << 20), 4);
                 anabranch_log_server::run(&env, disk, registry, listener, settings).await;
@@ -133,7 +133,8 @@ impl Cluster {
         let registry = Location::Embedded(self.world.node("registry-0").address(PORT));
         node.start(|env| async move {
             let (registry, listener) = (registry.connect(&env), env.listen(&address).await.unwrap());
-            server(env, anabranch_ledger::Node { name, machine, address }, registry, listener).await;
+            server(env, anabranch_ledger::Node { name, machine, address, zone: None }, registry, listener)
+                .await;
             panic!("a server stopped");
         });
     }

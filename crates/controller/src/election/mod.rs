@@ -37,7 +37,7 @@ use crate::election::challenge::{outdo, outdo_unheard, reaches_log_servers};
 use crate::election::confirmation::{confirm_silence, look_back, unless_overloaded};
 use crate::election::role::{ControllerRole, RoleCell};
 use crate::election::standbys::{BeaconKeys, Standbys};
-use crate::leader::{ControllerContext, lead};
+use crate::leader::{ControllerContext, keep_own_record, lead};
 use crate::state::State;
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
@@ -144,6 +144,7 @@ pub async fn run(
     };
     let term = watch::Sender::new(None::<Term>);
     let _beacons = env.spawn_ahead(context.beacons.clone().receive(env.clone(), listener.address()));
+    let _record = env.spawn(keep_own_record(context.registry.clone(), node.clone()));
     let beacon_keys = BeaconKeys::default();
     let server = server(&context, cluster, &term, &beacon_keys);
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };

@@ -27,11 +27,14 @@ impl Standbys {
         listed
     }
 
+    pub fn addresses(&self) -> BTreeSet<Arc<Address>> {
+        self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect()
+    }
+
     pub async fn count_ready(&self, peers: &Peers) -> usize {
-        let addresses: BTreeSet<_> =
-            self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect();
         let answers =
-            join_all(addresses.into_iter().map(|address| peers.get(&address).call(&CanTakeOver))).await;
+            join_all(self.addresses().into_iter().map(|address| peers.get(&address).call(&CanTakeOver)))
+                .await;
         answers.into_iter().filter(|answer| *answer == Ok(true)).count()
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! A container that is away from its preferred host gets no new segments, because it doubles some other host's load.
 //! Segments move at three times only: into a container that is new or was passed over, out of one that is retired, and
-//! off a host that stays hot.
+//! off a host that stays hot. A container whose home is a machine that is reserved for a controller counts as retired.
 
 use std::collections::BTreeSet;
 
+use anabranch_model::topology::reserved;
 use anabranch_model::{ContainerId, StreamId};
 
 use super::Leader;
@@ -22,7 +23,13 @@ pub struct Balancing {
 impl Leader {
     fn containers(&self) -> Containers {
         let placement = &self.state().placement;
-        let in_use = placement.in_use(self.uptime, self.context.settings.retire_time);
+        let mut in_use = placement.in_use(self.uptime, self.context.settings.retire_time);
+        let home = |container: &ContainerId| {
+            self.hosts.placer.record_of(&placement.seats[container].preferred_host).map(|it| &it.machine)
+        };
+        let with_controllers = self.hosts.controllers.machines().unwrap_or_default();
+        let reserved = reserved(in_use.iter().filter_map(home), &with_controllers);
+        in_use.retain(|it| home(it).is_none_or(|machine| !reserved.contains(machine)));
         let targets = Vec::from_iter(in_use.iter().copied().filter(|&it| placement.is_at_preferred_host(it)));
         let lacking = targets.iter().copied().filter(|it| !placement.spread_over.contains(it)).collect();
         Containers { in_use, targets, lacking }
@@ -44,8 +51,17 @@ impl Leader {
         if !is_due
             || self.journal.is_full()
             || self.salvage.is_some()
-            || !self.hosts.spread.is_uneven(&containers)
+            || self.hosts.controllers.machines().is_none()
         {
+            return;
+        }
+        // A container that is retired must be given its part again if it comes back into use.
+        let (kept, retired): (Vec<_>, Vec<_>) =
+            state.placement.spread_over.iter().partition(|it| containers.in_use.contains(it));
+        if !retired.is_empty() {
+            self.propose(Record::Placement(PlacementChange::SpreadOver(kept)));
+        }
+        if !self.hosts.spread.is_uneven(&containers) {
             return;
         }
         if self.balancing.evened.0 != containers {

@@ -10,6 +10,7 @@ use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::orders::{HostReport, Phase};
 
 use super::confirmation::{ControlGroup, Suspicion};
+use super::controllers::Controllers;
 use super::monitor::{Heard, Monitor, find_hosts};
 use super::{ControllerContext, Event, Events, Leader};
 use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
@@ -27,6 +28,7 @@ pub struct Hosts {
     pub serve_all: bool,
     pub meter: Meter,
     pub spread: SegmentPlacer,
+    pub controllers: Controllers,
     monitors: BTreeMap<NodeName, Task>,
     heard: Heard,
     /// The containers that each host last said it serves.
@@ -51,6 +53,7 @@ impl Hosts {
             placer,
             spread: SegmentPlacer::measure(&state.streams, &meter),
             meter,
+            controllers: Controllers::follow(context),
             monitors: BTreeMap::new(),
             heard: Heard::default(),
             serving: BTreeMap::new(),

@@ -11,6 +11,7 @@ mod balancing;
 mod clients;
 mod commits;
 mod confirmation;
+mod controllers;
 mod groups;
 mod hosts;
 mod in_flight_calls;
@@ -60,6 +61,7 @@ use crate::election::handover::Handover;
 use crate::election::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
+pub use self::controllers::keep_own_record;
 pub use monitor::{follow_links, host_records};
 pub use status::survey_log_servers;
 

@@ -104,12 +104,13 @@ async fn list_hosts(
     mut observations: BTreeMap<NodeName, Observation>,
 ) -> Result<Vec<HostStatus>> {
     let hosts = context.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
-        let HostRecord { name, machine, address, draining, .. } = stored.value;
+        let HostRecord { name, machine, zone, address, draining, .. } = stored.value;
         let Observation { up, containers, acknowledgements, outages } =
             observations.remove(&name).unwrap_or_default();
         HostStatus {
             name,
             machine,
+            zone,
             address,
             up,
             draining,
@@ -128,12 +129,12 @@ pub async fn survey_log_servers(
 ) -> Result<impl Stream<Item = LogServerStatus> + use<>> {
     let servers = context.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
-        let LogServerRecord { name, machine, address, identity, draining, .. } = stored.value;
+        let LogServerRecord { name, machine, zone, address, identity, draining, .. } = stored.value;
         let survey = context.peers.get(&address).call(&GetReplicaStatus::of(LogId::Controller));
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);
-            LogServerStatus { name, machine, address, draining, verdict: None, room }
+            LogServerStatus { name, machine, zone, address, draining, verdict: None, room }
         })
     });
     Ok(surveys.collect::<FuturesUnordered<_>>())

@@ -306,6 +306,10 @@ impl ContainerPlacer {
         self.contacts.get(host).is_some_and(|contact| matches!(contact.link, Link::Sound { .. }))
     }
 
+    pub fn record_of(&self, host: &NodeName) -> Option<&HostRecord> {
+        self.contacts.get(host).map(|contact| &contact.record)
+    }
+
     /// Clients reach the controller only through hosts.
     pub fn is_reachable(&self) -> bool {
         self.contacts.values().any(|contact| matches!(contact.link, Link::Sound { .. }))

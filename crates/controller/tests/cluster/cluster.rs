@@ -86,14 +86,14 @@ async fn serve(
         }
         "host" => {
             let storage = Arc::new(FileStore::new(env, &[world.node("store").address(PORT)]));
-            let node = anabranch_ledger::Node { name, machine, address };
+            let node = anabranch_ledger::Node { name, machine, address, zone: None };
             format!(
                 "{:?}",
                 anabranch_host::run(env, node, registry, storage, listener, Default::default()).await
             )
         }
         _ => {
-            let node = anabranch_ledger::Node { name, machine, address };
+            let node = anabranch_ledger::Node { name, machine, address, zone: None };
             let settings = anabranch_controller::Settings { limits, ..Default::default() };
             anabranch_controller::run(env, registry, listener, node, settings).await.to_string()
         }

@@ -152,7 +152,7 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         let (env, registry) = (world.env(), registry(world, &world.env()));
         let (name, machine, address) =
             ("hog".parse().unwrap(), "hog".parse().unwrap(), "hog:1".parse().unwrap());
-        let (id, node) = (registry.cluster().await.unwrap(), Node { name, machine, address });
+        let (id, node) = (registry.cluster().await.unwrap(), Node { name, machine, address, zone: None });
         let logs = LogClient::new(&env, &registry, id, node, Default::default());
         let hog = Log::take_over(
             &logs,

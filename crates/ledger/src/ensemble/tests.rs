@@ -11,6 +11,8 @@ fn servers(words: &str) -> Vec<Candidate> {
             identity: Identity { boot: BootId(1), lineage: Lineage(1) },
         },
         machine: word[..1].parse().unwrap(),
+        zone: None,
+        sick: false,
         room: LogSpace {
             free_bytes: if word.ends_with('#') { 0 } else { 100 },
             total_bytes: 100,
@@ -49,4 +51,65 @@ fn a_log_rolls_only_to_a_better_set() {
     let rolls = |to, usable, members| is_better(&servers(to), &servers(usable), members, 3);
     assert!(rolls("a b c", "a b", 2) && rolls("a b", "a b", 3) && rolls("a b!", "a", 3));
     assert!(!rolls("a b c", "a b c", 3) && !rolls("a b", "a b c", 3) && !rolls("a c!", "a b!", 2));
+}
+
+/// Each word is a server on a machine of its own, in the zone of its first letter. `?` marks one that is sick.
+fn chosen_in_zones(words: &str, copies: usize) -> String {
+    let server = |word: &str| {
+        let server = servers(word.trim_end_matches('?')).remove(0);
+        let (machine, zone) = (server.member.server.as_str().parse().unwrap(), word[..1].parse().ok());
+        Candidate { machine, zone, sick: word.ends_with('?'), ..server }
+    };
+    let chosen = choose(words.split(' ').map(server).collect(), copies).unwrap();
+    chosen.iter().map(|one| one.member.server.as_str()).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_zone_gets_a_second_copy_only_if_no_other_has_a_sound_server() {
+    assert_eq!(chosen_in_zones("a1 a2 b1 b2 c1", 3), "a1 b1 c1");
+    assert_eq!(chosen_in_zones("a1 a2 a3 b1 b2 b3 c1", 5), "a1 b1 c1 a2 b2");
+    assert_eq!(chosen_in_zones("a1 a2 b1 c1#", 3), "a1 b1 c1");
+    assert_eq!(chosen_in_zones("a1 b1 c1? a2", 3), "a1 b1 a2");
+    assert_eq!(chosen_in_zones("a1 b1 c1! a2", 3), "a1 b1 a2");
+}
+
+/// How many copies each machine gets, if those from `first_owner` on own a log. Zones are runs of names.
+fn copies_on_each(machines: usize, zones: usize, controllers: usize, first_owner: usize) -> Vec<usize> {
+    let nodes = Vec::from_iter((0..machines).map(|index| {
+        let name = format!("m{index:02}");
+        let zone = format!("z{}", index * zones / machines).parse().ok().filter(|_| zones > 1);
+        Node {
+            name: name.parse().unwrap(),
+            machine: name.parse().unwrap(),
+            zone,
+            address: "a:1".parse().unwrap(),
+        }
+    }));
+    let roster = BTreeMap::from_iter(nodes.iter().cloned().map(|Node { name, machine, zone, address }| {
+        let identity = Identity { boot: BootId(1), lineage: Lineage(1) };
+        (name.clone(), LogServerRecord { name, machine, zone, address, identity, folder: 0, draining: false })
+    }));
+    let with_controllers = nodes[..controllers].iter().map(|it| it.machine.clone()).collect();
+    let mut copies = vec![0; machines];
+    for owner in &nodes[first_owner..] {
+        let ring = ring(&roster, &with_controllers, owner);
+        let chosen = spread(ring, 3, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
+        assert_eq!(chosen[0].machine, owner.machine);
+        assert_eq!(BTreeSet::from_iter(chosen.iter().map(|it| &it.zone)).len(), zones);
+        chosen.iter().for_each(|it| copies[it.name.as_str()[1..].parse::<usize>().unwrap()] += 1);
+    }
+    copies
+}
+
+#[test]
+fn every_server_has_the_same_load_however_the_zones_are_named() {
+    assert_eq!(copies_on_each(9, 3, 3, 0), [3; 9]);
+    assert_eq!(copies_on_each(10, 1, 3, 0), [3; 10]);
+    assert_eq!(copies_on_each(80, 3, 0, 0).into_iter().max(), Some(5));
+}
+
+#[test]
+fn in_a_large_cluster_controllers_machines_get_no_copies_of_others_logs() {
+    let copies = copies_on_each(80, 1, 3, 3);
+    assert_eq!((&copies[..3], &copies[3..]), (&[0; 3][..], &[3; 77][..]));
 }

@@ -132,6 +132,7 @@ fn add_host(cluster: &Cluster, number: usize, settings: &LogSettings, rng: &mut 
         // This decides only which servers it prefers. It fails apart from them.
         machine: rng.pick(&cluster.log_servers).node.name().parse().expect("it is a valid name"),
         address: address_of(&cluster.world.node(&name)),
+        zone: None,
     };
     let started = host.clone();
     cluster.add(&name, move |env, registry| {

@@ -183,7 +183,12 @@ impl Deployment {
 
 fn identify(cluster: &Cluster, name: &str) -> Node {
     let address = address_of(&cluster.world.node(name));
-    Node { name: name.parse().expect("it is valid"), machine: name.parse().expect("it is valid"), address }
+    Node {
+        name: name.parse().expect("it is valid"),
+        machine: name.parse().expect("it is valid"),
+        address,
+        zone: None,
+    }
 }
 
 async fn listen(env: &Env, address: &Address) -> Box<dyn Listener> {

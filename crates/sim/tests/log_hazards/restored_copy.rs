@@ -15,7 +15,7 @@ async fn start_copy(Scene { world, cluster, .. }: &Scene, name: &str, backup: Me
     let (env, listener) = (node.env(), node.env().listen(&address).await.unwrap());
     let registry = Location::Embedded(address.clone()).connect(&env);
     node.start(async move |env| drop(embedded::serve(&env, backup.open(&env), listener).await));
-    let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address };
+    let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
     LogClient::new(&world.env(), &registry, cluster.id, node, LogSettings::default())
 }
 

@@ -87,7 +87,7 @@ impl<'a> Copy<'a> {
         let prefix = if self.has_same_addresses && name.starts_with("log-") { "" } else { "copy-" };
         let machine = self.rig.world.node(&format!("{prefix}{name}"));
         let address = machine.address(PORT);
-        let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address };
+        let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
         let registry = Location::Embedded(self.rig.world.node("copy-registry").address(PORT));
         machine.start(|env| program(env.clone(), node, registry.connect(&env)));
         machine.address(PORT)
@@ -103,7 +103,7 @@ impl<'a> Copy<'a> {
             disk.restore(snapshot);
             self.start(
                 &format!("log-{number}"),
-                async move |env, Node { name, machine, address }, registry| {
+                async move |env, Node { name, machine, address, .. }, registry| {
                     let listener = env.listen(&address).await.unwrap();
                     let settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
                     panic!(
@@ -353,7 +353,7 @@ fn a_host_takes_no_routes_from_a_copys_host_that_has_been_given_its_neighbours_a
         }
         gone.crash();
         let (name, address) = (gone.name().clone(), gone.node.address(PORT));
-        let node = Node { machine: name.as_str().parse().unwrap(), name, address };
+        let node = Node { machine: name.as_str().parse().unwrap(), name, address, zone: None };
         let (storage, settings) = (copy.start_own_storage(), rig.deployment.tuning.host.clone());
         let copys_own = copy.start_host(storage.clone());
         let registry = Location::Embedded(world.node("copy-registry").address(PORT));
@@ -642,7 +642,7 @@ fn an_originals_host_that_starts_beside_a_claimed_copy_stops_and_runs_again_once
         world.sleep(30 * SECOND).await;
 
         let (name, address) = (hosts[0].name(), hosts[0].node.address(PORT));
-        let node = Node { machine: name.as_str().parse().unwrap(), name, address };
+        let node = Node { machine: name.as_str().parse().unwrap(), name, address, zone: None };
         let (storage, settings) = (copy.originals_storage(), rig.deployment.tuning.host.clone());
         let registry = Location::Embedded(world.node("registry").address(PORT));
         hosts[0].node.start(async move |env| {

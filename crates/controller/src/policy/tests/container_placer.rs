@@ -42,6 +42,7 @@ impl Hosts {
                 boot: BootId(1),
                 containers: 1,
                 draining: false,
+                zone: None,
             });
         }
         assert_eq!(hosts.after(0), []);

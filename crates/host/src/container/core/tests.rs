@@ -44,7 +44,8 @@ async fn log_client(world: &World) -> LogClient {
     let registry = location.connect(&env);
     Init { shares_storage: true, ..Init::new(&env) }.run(&env, &registry, drop).await.unwrap();
     let address = world.node(World::SCENARIO_NODE).address(1);
-    let node = Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address };
+    let node =
+        Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address, zone: None };
     let settings = LogSettings { entry_bytes: 4 << 10, ..LogSettings::default() };
     LogClient::new(&env, &registry, registry.cluster().await.unwrap(), node, settings)
 }

@@ -119,7 +119,7 @@ impl ClusterCopy {
         let (machine, registry, program) = (format!("copy-{name}"), self.location(), Arc::new(program));
         let address = address_of(&self.world.node(&machine));
         let (name, on) = (name.parse().expect("it is valid"), name.parse().expect("it is valid"));
-        let node = Node { name, machine: on, address: address.clone() };
+        let node = Node { name, machine: on, address: address.clone(), zone: None };
         self.processes.push(Process::new(&self.world, &machine, move |env| {
             let (node, registry, program) = (node.clone(), registry.connect(&env), program.clone());
             async move {

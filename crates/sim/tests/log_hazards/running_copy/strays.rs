@@ -45,6 +45,7 @@ fn add_stray(rig: &Rig, role: &'static str) {
         name: "stray".parse().unwrap(),
         machine: "stray".parse().unwrap(),
         address: machine.address(PORT),
+        zone: None,
     };
     let (disk, files) = (Arc::new(machine.disk()), world.node("files-0").address(PORT));
     point_name_at(world, "registry");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
+use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch, Zone};
 use serde::{Deserialize, Serialize};
 
 use super::Problem;
@@ -40,6 +40,7 @@ pub struct Status {
 pub struct HostStatus {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
     pub up: bool,
     pub draining: bool,
@@ -55,6 +56,7 @@ pub struct HostStatus {
 pub struct LogServerStatus {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
     pub draining: bool,
     /// Why logs avoid it, if it is sick.
