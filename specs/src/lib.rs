@@ -4,6 +4,7 @@ pub mod check;
 pub mod commit;
 pub mod group;
 pub mod ledger;
+pub mod overlap;
 pub mod requests;
 mod set;
 

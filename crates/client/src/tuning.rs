@@ -204,6 +204,10 @@ pub const LEAST_WINDOW_BYTES: usize = SMALL_APPEND_BYTES;
 /// How often in a row a worker does incomplete work again before it tells its stage. One bad event would make it do so
 /// for ever, while a write that is cancelled now and then needs no error.
 pub const MAX_SILENT_REDOS: u32 = 10;
+/// A transaction that a commit has begun is kept for the worker's next write for this long at most, and for this part of
+/// its timeout. So an idle worker soon holds none, and a hung one loses its transaction hardly later than it would have.
+pub const LONGEST_SHELF_LIFE: Duration = Duration::from_secs(1);
+pub const SHELF_LIVES_PER_TIMEOUT: u32 = 16;
 
 // Named writers.
 

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{AbortReason, CommitNumber, Epoch, Error, Event, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Advance, AwaitMerges, Commit, Enlisted, GetMap, GetOutcome, HandIn, NewRequestId, Receipt, Renew,
-    TxnStatus,
+    Abort, Advance, AwaitMerges, Begin, Commit, CommitAndBegin, Enlisted, GetMap, GetOutcome, HandIn,
+    NewRequestId, Receipt, Renew, TxnStatus,
 };
 use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
@@ -177,8 +177,21 @@ impl Transaction {
     /// If this is cancelled, or its outcome is unknown, call it again: a transaction has one outcome. From then on, the
     /// only error that is not of the unknown kind is [`Error::Aborted`].
     pub async fn commit(&mut self) -> Result<CommitNumber> {
+        self.commit_and_begin(None).await.map(|(commit, _)| commit)
+    }
+
+    /// As [`Transaction::commit`]. The same call begins `next`, if the controller can do so at once.
+    pub(crate) async fn commit_and_begin(
+        &mut self,
+        next: Option<Begin>,
+    ) -> Result<(CommitNumber, Option<Enlisted>)> {
         let (receipt, voucher) = self.receipt().await?;
         let request = Commit { txn: self.id(), receipt: Some(receipt), voucher, participants: None };
+        let Some(next) = next else {
+            let commit = self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await?;
+            return Ok((commit, None));
+        };
+        let request = CommitAndBegin { commit: request, next };
         self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await
     }
 

@@ -11,6 +11,7 @@ mod options;
 mod output;
 mod renewal;
 mod slow_start;
+mod spare;
 mod start;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
 use renewal::Renewal;
 use slow_start::SlowStart;
+use spare::Spares;
 
 use crate::tuning::{NEVER, PAUSE_FOR_HEARTBEATS};
 
@@ -65,6 +67,7 @@ pub struct Worker {
     /// Covers the same keys as the reader. `None` while only the controller knows it.
     committed: Option<Position>,
     work: Option<Work>,
+    spares: Spares,
     /// The batch that the stage is working on.
     batch: Option<Given>,
     /// Commits that were lost without the caller's being told so, and whose input has not all been committed since.
@@ -157,6 +160,7 @@ impl Worker {
             reader: Reader::new(source, position.clone(), reading, Some(options.clock())),
             committed: Some(position),
             work: None,
+            spares: Spares::new(hosts, &options),
             batch: None,
             owed: Vec::new(),
             aborted: None,
@@ -340,6 +344,7 @@ impl Worker {
             return Ok(false);
         }
         self.source.hosts().env.count("worker_released_keys");
+        self.spares.discard();
         self.committed = None;
         let share = self.member.release(self.version, self.wanted.clone()).await?;
         self.restart_at(share);
@@ -358,6 +363,8 @@ impl Worker {
 
     fn rewind(&mut self) {
         self.source.hosts().env.count("worker_rewound");
+        self.spares.on_settled(None);
+        self.spares.discard();
         self.committed = None;
         self.aborted.get_or_insert_default().had_input |= self.has_input();
         self.end_work();

@@ -71,7 +71,7 @@ impl Worker {
         // The commit itself may wait for other participants, and one that has hung must still time it out.
         let (flushed, flushed_at) = (renewal.during(transaction.flush()).await, env.now());
         let outcome = match flushed {
-            Ok(()) => transaction.commit().await,
+            Ok(()) => self.commit_flushed().await,
             Err(error) => Err(error),
         };
         if let Err(error) = &outcome {
@@ -101,6 +101,13 @@ impl Worker {
             }
         }
         outcome.map(Some)
+    }
+
+    async fn commit_flushed(&mut self) -> Result<CommitNumber> {
+        let next = self.spares.request(&mut self.member);
+        let (commit, begun) = self.open().await?.0.commit_and_begin(next).await?;
+        self.spares.on_settled(begun);
+        Ok(commit)
     }
 
     /// The worker would otherwise make the same transaction again, and lose it in the same way, for ever.
@@ -219,8 +226,12 @@ impl Worker {
             // A worker that is only moving its position must not end the round for the others.
             let shared = self.options.mode == CommitMode::Stage && tick.events > 0;
             let (timeout, member) = (self.options.transaction_timeout, Some(self.member.membership.clone()));
-            let enlisted =
-                self.begin(Begin { attempt, timeout, member, round: shared.then_some(round) }).await?;
+            let enlisted = match self.spares.take() {
+                Some(spare) => spare,
+                None => {
+                    self.begin(Begin { attempt, timeout, member, round: shared.then_some(round) }).await?
+                }
+            };
             let hosts = self.source.hosts();
             let mut transaction = Transaction::new(hosts, enlisted);
             transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));

@@ -11,7 +11,7 @@ use anabranch_model::{
     ClientId, ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec,
 };
 use anabranch_wire::calls::control::{
-    ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt,
+    Commit, ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::WritePermit;
@@ -109,7 +109,10 @@ impl Rules<'_> {
     fn check(&self, call: &ControlCall) -> Result<()> {
         use ControlCall as C;
         let principal = self.principal;
-        if matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_)) {
+        if matches!(
+            call,
+            C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_) | C::CommitAndBegin(_)
+        ) {
             principal.require_some_events()?;
         }
         match call {
@@ -129,8 +132,10 @@ impl Rules<'_> {
             C::JoinTxn(call) => self.txn(call.request.txn).and(self.member(call.request.member.as_ref())),
             C::Renew(call) => self.txn(call.request.txn),
             C::HandIn(call) => self.txn(call.request.txn).and(self.receipt(&call.request.receipt)),
-            C::Commit(call) => (self.txn(call.request.txn))
-                .and(call.request.receipt.iter().try_for_each(|receipt| self.receipt(receipt))),
+            C::Commit(call) => self.commit(&call.request),
+            C::CommitAndBegin(call) => {
+                self.commit(&call.request.commit).and(self.member(call.request.next.member.as_ref()))
+            }
             C::Abort(call) => self.txn(call.request.txn),
             C::GetOutcome(call) => self.txn(call.request.txn),
             C::AwaitMerges(call) => self.txn(call.request.txn),
@@ -193,6 +198,10 @@ impl Rules<'_> {
 
     fn member(&self, member: Option<&Membership>) -> Result<()> {
         member.map_or(Ok(()), |member| self.group(&member.group))
+    }
+
+    fn commit(&self, commit: &Commit) -> Result<()> {
+        self.txn(commit.txn).and(commit.receipt.iter().try_for_each(|receipt| self.receipt(receipt)))
     }
 
     fn receipt(&self, receipt: &Receipt) -> Result<()> {

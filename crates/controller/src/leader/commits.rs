@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{AbortReason, ContainerId, TxnId};
+use anabranch_model::{AbortReason, CommitNumber, ContainerId, Result, TxnId};
 use anabranch_platform::Timing;
-use anabranch_wire::calls::control::{AwaitMerges, Commit, GetOutcome};
+use anabranch_wire::calls::control::{AwaitMerges, Commit, CommitAndBegin, Enlisted, GetOutcome};
 use anabranch_wire::rpc::Responder;
 
 use super::Leader;
@@ -16,12 +16,42 @@ use crate::state::{Obstacle, Record};
 pub struct Commits {
     blocked: BTreeMap<Obstacle, BTreeSet<TxnId>>,
     /// Each with the time at which it asked.
-    pub callers: BTreeMap<TxnId, Vec<(Responder<Commit>, Instant)>>,
+    callers: BTreeMap<TxnId, Vec<(Caller, Instant)>>,
     pub askers: BTreeMap<TxnId, Vec<Responder<GetOutcome>>>,
     pub awaiting_merges: BTreeMap<TxnId, Vec<Responder<AwaitMerges>>>,
 }
 
+pub enum Caller {
+    Commit(Responder<Commit>),
+    /// With the transaction that the call has begun.
+    CommitAndBegin(Responder<CommitAndBegin>, Option<Enlisted>),
+}
+
+impl Caller {
+    fn is_charged_to(&self, account: &Account) -> bool {
+        match self {
+            Self::Commit(responder) => responder.is_charged_to(account),
+            Self::CommitAndBegin(responder, _) => responder.is_charged_to(account),
+        }
+    }
+
+    fn has_begun_another(&self) -> bool {
+        matches!(self, Self::CommitAndBegin(_, Some(_)))
+    }
+
+    fn finish(self, outcome: Result<CommitNumber>) {
+        match self {
+            Self::Commit(responder) => responder.finish(outcome),
+            Self::CommitAndBegin(responder, begun) => responder.finish(outcome.map(|commit| (commit, begun))),
+        }
+    }
+}
+
 impl Commits {
+    pub fn add_caller(&mut self, txn: TxnId, caller: Caller, now: Instant) {
+        self.callers.entry(txn).or_default().push((caller, now));
+    }
+
     pub fn drop_callers(&mut self) {
         *self = Self { blocked: std::mem::take(&mut self.blocked), ..Self::default() };
     }
@@ -100,6 +130,8 @@ impl Leader {
         let outcome = self.state().transactions.outcome(txn).expect("it has an outcome");
         let env = self.context.env.clone();
         let is_merging = self.state().transactions.is_merging(txn);
+        // A merge proves nothing of a record that came after the decision.
+        let is_certain = is_certain && !callers.iter().any(|(caller, _)| caller.has_begun_another());
         let tell = move || {
             if is_merging {
                 env.count("commit_answered_before_its_merges");

@@ -35,7 +35,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
 pub fn adds_to_state(call: &ControlCall) -> bool {
     use ControlCall as C;
     matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
-        || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_))
+        || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_))
+        || matches!(call, C::Commit(_) | C::CommitAndBegin(_))
 }
 
 /// The calls that wait for room, by the class that they need, oldest first.

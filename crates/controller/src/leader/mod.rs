@@ -419,6 +419,7 @@ impl Leader {
             ControlCall::Renew(call) => self.renew(call),
             ControlCall::HandIn(call) => self.hand_in(call),
             ControlCall::Commit(call) => self.commit(call),
+            ControlCall::CommitAndBegin(call) => self.commit_and_begin(call),
             ControlCall::Abort(call) => self.abort(call),
             ControlCall::GetOutcome(call) => self.get_outcome(call),
             ControlCall::AwaitMerges(call) => self.await_merges(call),

@@ -1,14 +1,15 @@
 //! Calls about transactions.
 
-use anabranch_model::{Error, Result, TxnId};
+use anabranch_model::{CommitNumber, Error, Result, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Attempt, AwaitMerges, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt,
-    Renew, TxnStatus,
+    Abort, Attempt, AwaitMerges, Begin, Commit, CommitAndBegin, Enlisted, GetOutcome, HandIn, JoinTxn,
+    ListTxns, Receipt, Renew, TxnStatus,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::Voucher;
 
 use super::Leader;
+use super::commits::Caller;
 use crate::state::Record;
 
 impl Leader {
@@ -39,16 +40,42 @@ impl Leader {
     }
 
     pub(super) fn commit(&mut self, Inbound { request, responder, .. }: Inbound<Commit>) {
+        let txn = request.txn;
+        match self.ask_to_commit(request) {
+            Some(outcome) => self.journal.answer(responder, outcome),
+            None => self.commits.add_caller(txn, Caller::Commit(responder), self.now),
+        }
+    }
+
+    /// Nothing is begun unless the commit is certain, since only its success can carry the new transaction's id.
+    pub(super) fn commit_and_begin(&mut self, Inbound { request, responder, .. }: Inbound<CommitAndBegin>) {
+        let (txn, next) = (request.commit.txn, request.next);
+        let earlier = self.ask_to_commit(request.commit);
+        if let Some(Err(error)) = earlier {
+            return self.journal.answer(responder, Err(error));
+        }
+        if self.state().transactions.get(txn).is_ok_and(|it| it.is_complete()) {
+            self.decide(txn);
+        }
+        let status = self.state().transactions.status(txn);
+        let begun = matches!(status, Ok(TxnStatus::Committing | TxnStatus::Committed(_)))
+            .then(|| self.enlist(self.state().admit_begin(&next, &self.bounds()), next.attempt).ok())
+            .flatten();
+        match earlier {
+            Some(outcome) => self.journal.answer(responder, outcome.map(|commit| (commit, begun))),
+            None => self.commits.add_caller(txn, Caller::CommitAndBegin(responder, begun), self.now),
+        }
+    }
+
+    /// Gives the answer, unless that must wait for the decision or for merges.
+    fn ask_to_commit(&mut self, request: Commit) -> Option<Result<CommitNumber>> {
         let Commit { txn, receipt, voucher, participants } = request;
         if let Some(Err(error)) = receipt.map(|receipt| self.take_receipt(txn, receipt, voucher)) {
-            return self.journal.answer(responder, Err(error));
+            return Some(Err(error));
         }
         self.propose_any(self.state().transactions.admit_count(txn, participants));
         self.propose_any(self.state().transactions.admit_close(txn));
-        match self.state().transactions.outcome(txn) {
-            Some(outcome) => self.journal.answer(responder, outcome),
-            None => self.commits.callers.entry(txn).or_default().push((responder, self.now)),
-        }
+        self.state().transactions.outcome(txn)
     }
 
     fn take_receipt(&mut self, txn: TxnId, receipt: Receipt, voucher: Voucher) -> Result<()> {

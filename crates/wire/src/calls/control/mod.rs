@@ -54,6 +54,7 @@ crate::service! {
         26: GetOutcome -> TxnStatus,
         27: ListTxns -> Vec<TxnSummary>,
         28: AwaitMerges -> CommitNumber,
+        29: CommitAndBegin -> (CommitNumber, Option<Enlisted>),
         35: GiveUpPieces -> (),
 
         40: JoinGroup -> Membership,

@@ -110,6 +110,15 @@ pub struct Commit {
     pub participants: Option<u32>,
 }
 
+/// As [`Commit`], and then as [`Begin`] if that has been decided as committed, which saves a worker a call and a log write.
+///
+/// The answer lacks the new transaction if the decision had to wait, or if `next` would have been refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitAndBegin {
+    pub commit: Commit,
+    pub next: Begin,
+}
+
 /// Answered as [`Commit`] is, but only once all of the transaction has been merged. It changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitMerges {
