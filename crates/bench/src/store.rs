@@ -6,9 +6,9 @@
 use std::time::{Duration, SystemTime};
 
 pub use anabranch_client::{
-    Ack, Address, Batch, Client, Credentials, Cut, Error, ErrorKind, KeyRange, Position, ReadOptions, Reader,
-    Result, ScalePlan, Secret, Segment, Start, Status, Step, StoredEvent, Stream, StreamMap, Transaction,
-    Worker, Writer,
+    Ack, Address, Batch, Client, Credentials, Cut, Error, ErrorKind, KeyRange, PendingCommit, Position,
+    ReadOptions, Reader, Result, ScalePlan, Secret, Segment, Start, Status, Step, StoredEvent, Stream,
+    StreamMap, Transaction, Worker, Writer,
 };
 use anabranch_client::{
     Autoscale, CommitMode, Grant, Principal, Retention, Right, Settings, StreamSettings, Timestamp,

@@ -61,5 +61,5 @@ pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use stream::Stream;
 pub use transaction::Transaction;
-pub use worker::{Batch, BatchIter, CommitMode, Step, Tick, Worker, WorkerOptions};
+pub use worker::{Batch, BatchIter, CommitMode, PendingCommit, Step, Tick, Worker, WorkerOptions};
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

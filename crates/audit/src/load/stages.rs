@@ -1,13 +1,14 @@
 //! Workers that make one event from each that they read. They abort, are killed, and are replaced alive.
 //!
-//! The first stage's workers each have their own transactions. The second's share one for each tick.
+//! The first stage's workers each have their own transactions, which may be short and overlap. The second's share one for each tick.
 //! The archiving stage commits so seldom that its bulky events may go straight to long-term storage.
 
 use std::time::Duration;
 
 use anabranch_client::{
-    AbortReason, CommitMode, Error, Result, Step, StoredEvent, Transaction, Worker, WorkerOptions,
+    AbortReason, CommitMode, Error, Result, Step, StoredEvent, Transaction, TxnId, Worker, WorkerOptions,
 };
+use futures::FutureExt;
 
 use super::actor::{Actor, Life, Temper};
 use super::transactions::{abort, commit};
@@ -67,6 +68,8 @@ impl Stage {
         let commit_every_ms = match (self.output, life.temper) {
             (Topic::Archived, Temper::Mortal) => 1200,
             (Topic::Archived, _) => 4000,
+            (_, Temper::Patient) => 400,
+            _ if self.mode() == CommitMode::Worker => 20,
             _ => 400,
         };
         let options = WorkerOptions {
@@ -116,6 +119,7 @@ async fn end_round(life: &mut Life, worker: &mut Worker, began: Time) -> Result<
     txn.inspect(|&txn| life.shared.remember(txn));
     let result = match txn {
         Some(txn) if life.one_in(25) => abort(life, txn, worker.abort()).await,
+        Some(txn) if !life.one_in(4) => start_commit(life, worker, txn, began).await,
         Some(txn) => {
             let asking = life.ask(Request::Commit(txn));
             let result = asking
@@ -135,5 +139,22 @@ async fn end_round(life: &mut Life, worker: &mut Worker, began: Time) -> Result<
         // The next step is a tick again.
         Err(error) if !error.is_refusal() && life.rng.bool() => Ok(()),
         other => other,
+    }
+}
+
+/// If the worker goes on during its commit, the answer is recorded when it comes.
+async fn start_commit(life: &Life, worker: &mut Worker, txn: TxnId, began: Time) -> Result<()> {
+    let asking = life.ask(Request::Commit(txn));
+    let started = worker.start_commit().await;
+    let mut answered = Box::pin(async move {
+        let answer = async { started?.await }.await;
+        asking.answer(answer, |number| number.map_or(Answer::Unknown, Answer::Committed))
+    });
+    match (&mut answered).now_or_never() {
+        Some(answer) => answer.map(|_| life.progressed(began)),
+        None => {
+            tokio::spawn(answered);
+            Ok(())
+        }
     }
 }

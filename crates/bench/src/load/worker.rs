@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 use anyhow::Result;
+use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{sleep, timeout};
@@ -34,6 +35,7 @@ struct Worker {
     open_round: Option<u64>,
     spoiled_round: Option<u64>,
     committed: watch::Sender<()>,
+    /// The attempts whose answers come while the worker goes on.
     late_commits: Vec<(usize, JoinHandle<(Answer, Moment)>)>,
     buffer: Vec<u8>,
 }
@@ -239,17 +241,39 @@ impl Worker {
                     || member.transaction().iter().flat_map(|txn| txn.segments()).map(|id| id.0).collect();
                 self.scene.committing(self.clock.now(), segments);
             }
-            member.commit().await.map(drop)
+            match member.start_commit().await {
+                Ok(pending) => {
+                    self.await_answer(pending);
+                    return Ok(());
+                }
+                Err(error) => Err(error),
+            }
         };
         let (now, answer) = (self.clock.now(), store::answer(&outcome));
         *self.attempt() = Attempt { answered: now, answer, ..*self.attempt() };
         self.open_round = None;
         self.scene.had_input(self.number, now);
-        if (request, answer) == (Request::Commit, Answer::Ok) {
-            self.scene.tally.commits.add(1);
-            self.committed.send_replace(());
-        }
         unless_aborted(outcome)
+    }
+
+    /// The worker goes on meanwhile, as one that calls `next_batch` does.
+    fn await_answer(&mut self, pending: store::PendingCommit) {
+        let (scene, clock, committed) = (self.scene.clone(), self.clock, self.committed.clone());
+        let answered = async move {
+            let answer = store::answer(&pending.await);
+            if answer == Answer::Ok {
+                scene.tally.commits.add(1);
+                committed.send_replace(());
+            }
+            (answer, clock.now())
+        };
+        let mut answered = Box::pin(answered);
+        match (&mut answered).now_or_never() {
+            Some(at_once) => (self.attempt().answer, self.attempt().answered) = at_once,
+            None => self.late_commits.push((self.attempts.len() - 1, tokio::spawn(answered))),
+        }
+        self.open_round = None;
+        self.scene.had_input(self.number, self.clock.now());
     }
 
     /// Deals with the end of a life. `None` is a crash. Tells whether there should be another.

@@ -146,7 +146,7 @@ impl Transaction {
             Phase::GivenUp(reason) => return Err(self.confirm_abort(reason).await),
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
-        self.streams.values().for_each(|append_sender| append_sender.change(Shadows::flush));
+        self.start_flush();
         let mut halt = None;
         for append_sender in self.streams.values() {
             halt = halt.or(append_sender
@@ -217,6 +217,11 @@ impl Transaction {
     /// slower way that costs the store far less. An earlier flush is still safe, but has more to wait for.
     pub fn expect_flush_in(&mut self, span: Duration) {
         self.pacing.flush_at = self.hosts.env.now().checked_add(span);
+    }
+
+    /// Sends all that has been written, and waits for nothing.
+    pub(crate) fn start_flush(&self) {
+        self.streams.values().for_each(|append_sender| append_sender.change(Shadows::flush));
     }
 
     pub(crate) fn expect_crowd(&mut self) {

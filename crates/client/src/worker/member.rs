@@ -17,6 +17,7 @@ pub struct Member {
     pub membership: Membership,
     shares: watch::Receiver<Result<Share>>,
     last_attempt: Attempt,
+    reserved_attempt: Option<Attempt>,
     _polling: Task,
 }
 
@@ -30,11 +31,31 @@ impl Member {
         let (sender, shares) = watch::channel(Ok(share.clone()));
         let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, wait, sender));
         let last_attempt = Attempt(hosts.attempt().0 / 2);
-        Ok((Self { hosts: hosts.clone(), membership, shares, last_attempt, _polling: polling }, share))
+        Ok((
+            Self {
+                hosts: hosts.clone(),
+                membership,
+                shares,
+                last_attempt,
+                reserved_attempt: None,
+                _polling: polling,
+            },
+            share,
+        ))
     }
 
     /// Once the controller has seen it, late copies of the earlier ones begin nothing.
     pub fn next_attempt(&mut self) -> Attempt {
+        self.reserved_attempt.take().unwrap_or_else(|| self.latest_attempt())
+    }
+
+    /// Fixes what [`Member::next_attempt`] will give.
+    pub fn reserve_attempt(&mut self) {
+        self.reserved_attempt = Some(self.latest_attempt());
+    }
+
+    /// A new one, which is later than any that is reserved.
+    pub fn latest_attempt(&mut self) -> Attempt {
         self.last_attempt.0 += 1;
         self.last_attempt
     }

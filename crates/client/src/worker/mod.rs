@@ -9,6 +9,7 @@ mod batch_size;
 mod member;
 mod options;
 mod output;
+mod overlap;
 mod renewal;
 mod slow_start;
 mod spare;
@@ -20,6 +21,8 @@ use std::time::{Duration, Instant};
 use anabranch_model::{Error, GroupName, KeyRange, MemberName, Position, Result, Timestamp};
 use anabranch_wire::calls::control::{Advance, Attempt, JoinGroup, Share};
 use bytes::BytesMut;
+use futures::FutureExt;
+use futures::future::OptionFuture;
 
 use crate::reader::BatchLimit;
 use crate::{ReadOptions, Reader, Start, Stream, Transaction, position};
@@ -29,6 +32,8 @@ use batch_size::{BatchSize, Timed};
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
+use overlap::InFlight;
+pub use overlap::PendingCommit;
 use renewal::Renewal;
 use slow_start::SlowStart;
 use spare::Spares;
@@ -64,9 +69,12 @@ pub struct Worker {
     version: u64,
     wanted: Vec<KeyRange>,
     reader: Reader,
-    /// Covers the same keys as the reader. `None` while only the controller knows it.
+    /// As it will be after any commit in flight, for the reader's keys. `None` while only the controller knows it.
     committed: Option<Position>,
     work: Option<Work>,
+    in_flight: Option<InFlight>,
+    /// The last commit went well. After trouble the worker waits for each, so that its window follows what the store takes.
+    may_overlap: bool,
     spares: Spares,
     /// The batch that the stage is working on.
     batch: Option<Given>,
@@ -160,6 +168,8 @@ impl Worker {
             reader: Reader::new(source, position.clone(), reading, Some(options.clock())),
             committed: Some(position),
             work: None,
+            in_flight: None,
+            may_overlap: false,
             spares: Spares::new(hosts, &options),
             batch: None,
             owed: Vec::new(),
@@ -176,6 +186,8 @@ impl Worker {
 
     /// The next events. Call it once the last [`Batch`] has been dealt with, since it commits when that is due. Safe to
     /// cancel. A stage that keeps leaving its work incomplete gets an error, since it may never get any further.
+    ///
+    /// It commits by [`Worker::start_commit`], so with a short interval the last commit may still be under way.
     pub async fn next_batch(&mut self) -> Result<Batch> {
         loop {
             match self.step().await? {
@@ -197,6 +209,9 @@ impl Worker {
             env.sleep(PAUSE_FOR_HEARTBEATS).await;
         }
         loop {
+            if self.in_flight.as_mut().is_some_and(|it| it.answered().now_or_never().is_some()) {
+                self.settle_in_flight().await?;
+            }
             if let Some(tick) = self.tick_due(env.now()) {
                 return Ok(Step::Tick(tick));
             }
@@ -229,6 +244,7 @@ impl Worker {
                 biased;
                 events = self.reader.next(limit), if bytes > 0 => events?.expect("a worker reads for ever"),
                 () = self.member.changed() => continue,
+                Some(()) = OptionFuture::from(self.in_flight.as_mut().map(InFlight::answered)) => continue,
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
             self.work().tick.events += events.len() as u64;
@@ -329,6 +345,10 @@ impl Worker {
 
     /// Takes one step towards reading exactly the keys that the controller wants read. Tells whether it took one.
     async fn follow_share(&mut self) -> Result<bool> {
+        let must_ask = self.committed.is_none() || (!self.wanted.is_empty() && self.work.is_none());
+        if must_ask && self.in_flight.is_some() {
+            return self.settle_in_flight().await.map(|()| true);
+        }
         let Some(committed) = &self.committed else {
             let share = self.member.share().await?;
             self.restart_at(share);
@@ -363,7 +383,10 @@ impl Worker {
 
     fn rewind(&mut self) {
         self.source.hosts().env.count("worker_rewound");
-        self.spares.on_settled(None);
+        self.may_overlap = false;
+        if self.in_flight.is_none() {
+            self.spares.on_settled(None);
+        }
         self.spares.discard();
         self.committed = None;
         self.aborted.get_or_insert_default().had_input |= self.has_input();

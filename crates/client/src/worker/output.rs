@@ -3,14 +3,15 @@
 //! A position is committed only with all the output of the input before it. Work that may lack any is marked as
 //! incomplete, and [`Worker::prepare`], which every commit goes through, aborts it.
 
-use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result};
+use anabranch_model::{AbortReason, CommitNumber, Error, Event, Position, Result, TxnId};
 use anabranch_wire::calls::control::{Begin, Enlisted};
 
 use super::batch_size::{Overrun, Timed};
+use super::overlap::{InFlight, PendingCommit, Request, Settled, is_lost};
 use super::renewal::Renewal;
 use super::{CommitMode, Owed, Work, Worker};
 use crate::transport::Probe;
-use crate::tuning::MAX_SILENT_REDOS;
+use crate::tuning::{LONGEST_OVERLAPPED_INTERVAL, MAX_SILENT_REDOS};
 use crate::{Stream, Transaction, position};
 
 impl Worker {
@@ -61,13 +62,14 @@ impl Worker {
     /// before its next step is given up too. If this is cancelled, was not applied or has an unknown outcome, it can be
     /// called again.
     pub async fn commit(&mut self) -> Result<Option<CommitNumber>> {
+        self.await_turn().await?;
         if self.work.is_none() {
             return Ok(None);
         }
-        self.close_batch()?;
         let (env, was_full) = (self.source.hosts().env.clone(), self.slow_start.wants_commit());
         self.slow_start.begin_wait(env.now());
         let (transaction, renewal) = self.prepare().await?;
+        let txn = transaction.id();
         // The commit itself may wait for other participants, and one that has hung must still time it out.
         let (flushed, flushed_at) = (renewal.during(transaction.flush()).await, env.now());
         let outcome = match flushed {
@@ -79,18 +81,14 @@ impl Worker {
         }
         match &outcome {
             Ok(_) => {
-                let position = self.reader.position();
-                self.silent_redos = 0;
-                self.batch_size.on_commit(self.slow_start.taken_bytes());
-                self.slow_start.on_flushed(flushed_at, self.is_throttled());
-                self.slow_start.on_commit(was_full);
-                self.owed.retain(|owed| position::is_behind(&position, &owed.read_to));
-                self.committed = self.committed.take().map(|_| position);
-                self.end_work();
+                let (position, was_throttled) = (self.reader.position(), self.is_throttled());
+                self.note_committed(txn, Some(&position), was_throttled);
+                self.slow_start.on_flushed(flushed_at, was_throttled);
+                self.move_on(position, was_full);
             }
             Err(Error::Aborted { .. } | Error::GivenUp { .. }) => self.rewind(),
             Err(error @ Error::Forgotten(_)) => {
-                self.owe(error);
+                self.owe(error, self.reader.position());
                 self.rewind();
             }
             // Dropping the work would let a repeat of this call succeed, with nothing committed.
@@ -101,6 +99,95 @@ impl Worker {
             }
         }
         outcome.map(Some)
+    }
+
+    /// As [`Worker::commit`], but a worker that commits several times a second does not wait for the answer. It can go on
+    /// reading and writing meanwhile, and its next commit waits for this one.
+    ///
+    /// If the commit then fails, the work since is given up with it: the next tick comes at once, its commit is
+    /// [`Error::Aborted`], and all the input comes again. Any error but an abort is also returned by the worker's next call.
+    pub async fn start_commit(&mut self) -> Result<PendingCommit> {
+        let env = self.source.hosts().env.clone();
+        let is_short = self.options.commit_every <= LONGEST_OVERLAPPED_INTERVAL
+            && self
+                .work
+                .as_ref()
+                .is_some_and(|work| env.now() <= work.tick.due + LONGEST_OVERLAPPED_INTERVAL);
+        self.await_turn().await?;
+        let is_sound = self.work.as_ref().is_some_and(|work| !work.is_incomplete)
+            && !self.transaction().is_some_and(|it| it.is_over() || it.was_throttled())
+            && !self.slow_start.wants_commit();
+        if !(self.may_overlap && is_short && is_sound && self.options.mode != CommitMode::Stage) {
+            return self.commit().await.map(PendingCommit::answered);
+        }
+        self.prepare().await?;
+        env.count("commit_overlapped");
+        let position = self.reader.position();
+        let read_to = self.has_input().then(|| position.clone());
+        // The next work may need a transaction before this commit's spare comes, and its attempt must be the earlier.
+        self.member.reserve_attempt();
+        let (next, work) = (self.spares.request(&mut self.member), self.work());
+        let (transaction, renewal) =
+            work.transaction.take().zip(work.renewal.take()).expect("it has just been prepared");
+        let (in_flight, pending) = InFlight::start(&env, Request { transaction, renewal, next }, read_to);
+        self.in_flight = Some(in_flight);
+        self.slow_start.begin_wait(env.now());
+        self.slow_start.on_flushed(env.now(), false);
+        self.move_on(position, false);
+        Ok(pending)
+    }
+
+    /// Ends the last batch, and waits for the commit in flight. The open transaction is flushed meanwhile.
+    async fn await_turn(&mut self) -> Result<()> {
+        self.close_batch()?;
+        if let Some(transaction) = self.transaction().filter(|_| self.in_flight.is_some()) {
+            transaction.start_flush();
+        }
+        self.settle_in_flight().await
+    }
+
+    /// Succeeds only once no commit is in flight. Safe to cancel.
+    pub(super) async fn settle_in_flight(&mut self) -> Result<()> {
+        let Some(in_flight) = &mut self.in_flight else { return Ok(()) };
+        match self.work.as_mut().and_then(|work| work.renewal.as_mut()) {
+            Some(renewal) => renewal.during(in_flight.answered()).await,
+            None => in_flight.answered().await,
+        }
+        let env = &self.source.hosts().env;
+        let Settled { outcome, was_throttled } = in_flight.settle(env)?;
+        let InFlight { txn, read_to, .. } = self.in_flight.take().expect("it has just been settled");
+        self.spares.on_settled(outcome.as_ref().ok().and_then(|&(_, begun)| begun));
+        let Err(error) = outcome else {
+            self.note_committed(txn, read_to.as_ref(), was_throttled);
+            return Ok(());
+        };
+        env.count("overlapped_commit_failed");
+        tracing::warn!(%error, "a commit has failed, so the work that followed it is given up too");
+        self.work().is_incomplete = true;
+        read_to.into_iter().for_each(|read_to| self.owe(&error, read_to));
+        match error {
+            Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. } => {
+                Err(out_of_time())
+            }
+            error if is_lost(&error) => Ok(()),
+            refusal => Err(refusal),
+        }
+    }
+
+    fn note_committed(&mut self, txn: TxnId, position: Option<&Position>, was_throttled: bool) {
+        tracing::trace!(%txn, "committed");
+        (self.silent_redos, self.may_overlap) = (0, !was_throttled);
+        if let Some(position) = position {
+            self.owed.retain(|owed| position::is_behind(position, &owed.read_to));
+        }
+    }
+
+    /// For work that has been committed as far as `position`, or whose commit is in flight.
+    fn move_on(&mut self, position: Position, was_full: bool) {
+        self.batch_size.on_commit(self.slow_start.taken_bytes());
+        self.slow_start.on_commit(was_full);
+        self.committed = self.committed.take().map(|_| position);
+        self.end_work();
     }
 
     async fn commit_flushed(&mut self) -> Result<CommitNumber> {
@@ -170,6 +257,7 @@ impl Worker {
 
     /// Stops, as if hung, and gives up the open transaction, flushed and with its position, to be committed later.
     pub async fn abandon(mut self) -> Result<Option<Transaction>> {
+        self.settle_in_flight().await?;
         if self.work.is_some() {
             self.prepare().await?;
             self.flush().await?;
@@ -180,13 +268,13 @@ impl Worker {
     pub(super) async fn commit_or_redo(&mut self) -> Result<()> {
         let (has_input, is_incomplete) =
             (self.has_input(), self.work.as_ref().is_some_and(|work| work.is_incomplete));
-        let Err(error) = self.commit().await else { return Ok(()) };
-        if !matches!(error, Error::Aborted { .. } | Error::GivenUp { .. } | Error::Forgotten(_)) {
+        let Err(error) = self.start_commit().await else { return Ok(()) };
+        if !is_lost(&error) {
             return Err(error);
         }
         tracing::warn!(%error, "going back to the committed position");
         if has_input {
-            self.owe(&error);
+            self.owe(&error, self.reader.position());
         }
         self.silent_redos += u32::from(is_incomplete);
         match error {
@@ -203,9 +291,8 @@ impl Worker {
         }
     }
 
-    /// The reader has not gone back yet, since it does so only once the controller has said where to.
-    fn owe(&mut self, error: &Error) {
-        let read_to = self.reader.position();
+    /// The reader can still tell `read_to` after a rewind, since it goes back only once the controller has said where to.
+    fn owe(&mut self, error: &Error, read_to: Position) {
         self.owed.retain(|owed| position::is_behind(&read_to, &owed.read_to));
         self.owed.push(Owed { error: error.clone(), read_to });
     }
@@ -248,7 +335,7 @@ impl Worker {
     async fn begin(&mut self, request: Begin) -> Result<Enlisted> {
         let probe = if self.options.mode == CommitMode::Worker { Probe::Controller } else { Probe::Gateway };
         match self.source.hosts().insist_promptly(&request, probe).await {
-            // An earlier try began a transaction, so long ago that it has ended and been forgotten.
+            // An earlier try began a transaction that has been forgotten, or the commit in flight has begun a later one.
             Err(Error::Superseded) => {
                 let attempt = self.member.next_attempt();
                 self.work().attempt = attempt;
@@ -268,7 +355,7 @@ impl Worker {
         if is_incomplete && transaction.is_writing() {
             env.count("worker_aborted_incomplete_work");
             tracing::warn!(
-                "a write failed or was cancelled, or a batch was not finished, so its work is given up"
+                "a write or the last commit failed, a write was cancelled, or a batch was not finished, so its work is given up"
             );
             // Whatever the store answers, it gets no receipt now.
             _ = transaction.abort().await;

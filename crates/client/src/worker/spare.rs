@@ -4,6 +4,7 @@
 //! to its timeout, so a stage never has less time than it asked for. One that is left over is aborted. That costs a call,
 //! so a worker asks for a spare only if its last transaction began soon enough to have used one.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,8 @@ pub struct Spares {
     is_wanted: bool,
     /// Kept until the commit is settled, so that its repeats begin the same transaction.
     asked: Option<(Begin, Instant)>,
-    ready: Option<Spare>,
+    /// Oldest first. Each transaction uses one and asks for one, so there are two only if commits have overlapped.
+    ready: VecDeque<Spare>,
 }
 
 struct Spare {
@@ -49,7 +51,7 @@ impl Spares {
             last_commit_at: None,
             is_wanted: false,
             asked: None,
-            ready: None,
+            ready: VecDeque::new(),
         }
     }
 
@@ -58,7 +60,7 @@ impl Spares {
         let now = self.hosts.env.now();
         self.last_commit_at = Some(now);
         if self.is_wanted && self.asked.is_none() {
-            let (attempt, member) = (member.next_attempt(), Some(member.membership.clone()));
+            let (attempt, member) = (member.latest_attempt(), Some(member.membership.clone()));
             self.asked = Some((Begin { attempt, timeout: self.timeout, member, round: None }, now));
         }
         self.asked.as_ref().map(|(begin, _)| begin.clone())
@@ -77,21 +79,22 @@ impl Spares {
             // If this fails, it times out.
             _ = Box::pin(hosts.call_hedged(&Abort { txn }, Probe::Gateway)).await;
         });
-        if let Some(older) = self.ready.replace(Spare { slot, expires_at, disposal }) {
-            older.disposal.detach();
-        }
+        self.ready.push_back(Spare { slot, expires_at, disposal });
     }
 
     /// For a worker that needs a transaction now.
     pub fn take(&mut self) -> Option<Enlisted> {
         let now = self.hosts.env.now();
         self.is_wanted = self.last_commit_at.is_some_and(|at| now < at + self.shelf_life);
-        let spare = self.ready.take_if(|spare| now < spare.expires_at)?;
+        while let Some(expired) = self.ready.pop_front_if(|spare| spare.expires_at <= now) {
+            expired.disposal.detach();
+        }
+        let spare = self.ready.pop_front()?;
         spare.slot.lock().take().inspect(|_| self.hosts.env.count("spare_transaction_used"))
     }
 
-    /// Whatever has aborted one of the member's transactions may have aborted this one too.
+    /// Whatever has aborted one of the member's transactions may have aborted these too.
     pub fn discard(&mut self) {
-        self.ready.take().into_iter().for_each(|spare| spare.disposal.detach());
+        self.ready.drain(..).for_each(|spare| spare.disposal.detach());
     }
 }

@@ -55,7 +55,7 @@ impl Workload {
             source: CHAIN[at],
             sink: CHAIN[at + 1],
             mode: rng.pick(&[CommitMode::Worker, CommitMode::Aligned, CommitMode::Stage]),
-            commit_every: millis(rng, &[100, 400, 1000]),
+            commit_every: millis(rng, &[10, 100, 400, 1000]),
             workers_per_client: rng.pick(&[1, 1, 1, 3]),
         };
         Self {

@@ -42,7 +42,8 @@ impl Actor {
             }
             author = self.play.history.new_author();
             if self.play.is_calm() || !self.rng.one_in(self.play.workload.mishap_odds) {
-                self.commit_work(&mut worker).await?;
+                let started = self.start_commit(&mut worker).await;
+                self.unless_recovered(started)?;
                 continue;
             }
             match self.rng.u8(..5) {
@@ -87,9 +88,34 @@ impl Actor {
         Ok(())
     }
 
-    /// The worker itself recovers from all but being replaced.
     async fn commit_work(&mut self, worker: &mut Worker) -> Result<()> {
-        match self.try_to_commit_work(worker).await {
+        let answer = self.try_to_commit_work(worker).await;
+        self.unless_recovered(answer)
+    }
+
+    /// The worker goes on meanwhile, if its interval is short. Now and then someone else aborts what it is committing.
+    async fn start_commit(&mut self, worker: &mut Worker) -> Result<()> {
+        let Some(txn) = worker.transaction().map(Transaction::id) else {
+            return self.try_to_commit_work(worker).await;
+        };
+        let (history, client) = (self.play.history.clone(), self.client.clone());
+        history.ask_to_commit(txn);
+        let pending =
+            worker.start_commit().await.inspect_err(|error| history.end(txn, &Err(error.clone())))?;
+        let is_raced = !self.play.is_calm() && self.rng.one_in(self.play.workload.mishap_odds);
+        let answered = async move {
+            if is_raced && client.abort(txn).await.is_ok() {
+                history.note_aborted(txn);
+            }
+            pending.await.transpose().inspect(|answer| history.end(txn, answer));
+        };
+        self.env.spawn(answered).detach();
+        Ok(())
+    }
+
+    /// The worker itself recovers from all but being replaced.
+    fn unless_recovered(&mut self, answer: Result<()>) -> Result<()> {
+        match answer {
             Err(replaced @ Error::Replaced { .. }) => return Err(replaced),
             answer => self.judge(answer),
         };
