@@ -74,7 +74,7 @@ pub struct StorageClaim {
 pub struct ForeignAcceptance {
     /// Each container acts on it once, so objects that come later raise the alarm again.
     pub id: u64,
-    /// The registry has since named the storage's newest badge, which may be the other cluster's.
+    /// The registry has since named a badge of the newest generation in the storage, which the other cluster may have begun.
     pub has_adopted_badge: bool,
 }
 

@@ -57,7 +57,6 @@ fn separate_processes_give_the_same_traces() {
 }
 
 #[test]
-#[should_panic(expected = "this is not the cluster's long-term storage")] // Known bug 178
 fn an_original_keeps_its_storage_after_it_has_met_a_copys_badge() {
     let copies = SCENARIOS.iter().find(|scenario| scenario.name == "copies").unwrap();
     copies.run_seed(7_008_816).unwrap();

@@ -10,13 +10,18 @@
 //!
 //! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`). That also
 //! shows a copy of the registry to be one (`ahead`). A copy that is swapped in under a running host is on another volume (`volumes`).
+//!
+//! A copy of the *cluster* may make badges in the same folder, and may stop halfway through one. So the registry only ever
+//! names a badge that one of its own hosts has put in every place, and no unclaimed copy deletes that (`retirement`).
 
 mod ahead;
 mod challenge;
 mod failed_puts;
 mod renewal;
+mod retirement;
 mod volumes;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,7 +40,7 @@ pub(crate) use self::challenge::Challenge;
 use self::failed_puts::FailedPuts;
 use super::probe_schedule::ProbeSchedule;
 use crate::first_start::CLUSTER_FOLDER_PREFIX;
-use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
+use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
 const BADGES: &str = "badges/";
 /// It has the objects by which clusters find each other.
@@ -48,7 +53,9 @@ pub(crate) struct Badged {
     storage: Arc<dyn LongTerm>,
     folder: String,
     /// The latest that the registry is known to have named.
-    latest: Mutex<Badge>,
+    latest: watch::Sender<Badge>,
+    /// Those that this process has begun to put, and has not deleted.
+    made: Mutex<BTreeSet<Badge>>,
     /// Whether the badge has ever been found. By place, so that one which is down holds up no other.
     is_found: Vec<SetOnce<()>>,
     /// Tells the renewal that an object has been put.
@@ -74,7 +81,8 @@ impl Badged {
             swaps: watch::Sender::default(),
             storage,
             folder: format!("{CLUSTER_FOLDER_PREFIX}{cluster}/"),
-            latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
+            latest: watch::Sender::new(Badge { generation: 0, nonce: 0 }),
+            made: Mutex::default(),
             has_grown: Notify::new(),
             looks_for_copies: true,
             probe_schedule: Arc::default(),
@@ -101,7 +109,7 @@ impl Badged {
             Ok::<_, Error>(())
         };
         try_join_all(self.places().map(find)).await?;
-        self.delete_unused_badges().await;
+        self.delete_own_retired_badges().await;
         Ok(())
     }
 
@@ -161,10 +169,17 @@ impl Badged {
             Err(missing @ Error::NotFound(_)) => missing,
             found => return found.map(|()| latest),
         };
-        let names = self.storage.list_place(place, &self.full_name(BADGES)).await?.into_keys();
-        let own = names.filter_map(|name| self.parse(&name).filter(|it| self.object_of(*it, place) == name));
-        let current = own.filter(|it| *it == latest || it.generation > latest.generation);
+        let all = self.badges_in(place).await?.into_iter();
+        let current = all.filter(|it| *it == latest || it.generation > latest.generation);
         current.max_by_key(|it| (*it == latest, it.generation)).ok_or(missing)
+    }
+
+    /// Another place's object does not count, though a listing may show it: two file stores can share a folder.
+    async fn badges_in(&self, place: usize) -> Result<BTreeSet<Badge>> {
+        let names = self.storage.list_place(place, &self.full_name(BADGES)).await?.into_keys();
+        Ok(names
+            .filter_map(|name| self.parse(&name).filter(|it| self.object_of(*it, place) == name))
+            .collect())
     }
 
     /// For a host that has found the badge before. The storage may well come back.
@@ -223,29 +238,12 @@ impl Badged {
         Error::Unavailable(reason)
     }
 
-    /// Hosts that make the first badge at once each leave one, and the registry names only one. The last few generations
-    /// stay whole, for hosts that have yet to hear of the latest, or heard of another before the registry was restored.
-    async fn delete_unused_badges(&self) {
-        let latest = self.latest();
-        let is_unused = |badge: Badge| {
-            (latest.generation == 0 && badge.generation == 0 && badge != latest)
-                || badge.generation + KEPT_BADGES <= latest.generation
-        };
-        let delete = async {
-            let names = self.storage.list(&self.full_name(BADGES)).await?;
-            let unused = names.keys().filter(|name| self.parse(name).is_some_and(is_unused));
-            try_join_all(unused.map(|name| self.storage.delete(name))).await
-        };
-        if let Err(error) = delete.await {
-            tracing::info!(%error, "leaving unused badges until the next is made");
-        }
-    }
-
     /// Gives the badge that counts, which is another host's if that was first.
     async fn agree_on_badge(&self, registry: &Registry, own: Badge) -> Result<Badge> {
         if let Some(first) = registry.get::<Badge>(Badge::KEY).await? {
             return Ok(first.value);
         }
+        self.made.lock().insert(own);
         let put = async |place| self.storage.put(&self.object_of(own, place), vec![CONTENTS]).await;
         try_join_all(self.places().map(put)).await?;
         Ok(match registry.swap(Badge::KEY, None, &own).await? {
@@ -255,20 +253,23 @@ impl Badged {
     }
 
     fn latest(&self) -> Badge {
-        *self.latest.lock()
+        *self.latest.borrow()
     }
 
     /// Answers from the registry may come in any order.
     fn learn_of(&self, badge: Badge) {
-        let mut latest = self.latest.lock();
-        if badge.generation >= latest.generation {
-            *latest = badge;
-        }
+        self.latest.send_if_modified(|it| {
+            badge.generation >= it.generation && std::mem::replace(it, badge) != badge
+        });
     }
 
-    fn object_of(&self, Badge { generation, nonce }: Badge, place: usize) -> String {
-        let stem = self.full_name(&format!("{BADGES}{generation:012}-{nonce:016x}"));
-        self.storage.name_in_each_place(&stem).swap_remove(place)
+    fn object_of(&self, badge: Badge, place: usize) -> String {
+        self.objects_of(badge).swap_remove(place)
+    }
+
+    /// By place.
+    fn objects_of(&self, Badge { generation, nonce }: Badge) -> Vec<String> {
+        self.storage.name_in_each_place(&self.full_name(&format!("{BADGES}{generation:012}-{nonce:016x}")))
     }
 
     fn parse(&self, object: &str) -> Option<Badge> {

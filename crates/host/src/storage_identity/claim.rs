@@ -140,6 +140,7 @@ impl Claim {
                 failed = self.follow_log_servers(logs) => failed,
                 never = self.answer_challenges() => Ok(never),
                 never = self.adopt_accepted_badges() => Ok(never),
+                never = self.delete_held_badges() => Ok(never),
             }
         };
         tokio::select! {
@@ -205,13 +206,10 @@ impl Claim {
 
     /// A copy that has only just started does not object, or it could stop a host of the original's that starts too.
     async fn answer_challenges(&self) -> Infallible {
-        let mut continuity = self.continuity.clone();
-        let is_unbroken =
-            async { continuity.wait_for(|it| it.unbroken_since == Some(OwnerEpoch(0))).await.is_ok() };
         tokio::select! {
             biased;
             () = self.may_object.wait() => {}
-            true = is_unbroken => {}
+            () = self.await_unbroken() => {}
         }
         let mut known = None;
         loop {
@@ -226,6 +224,22 @@ impl Claim {
         }
     }
 
+    /// Returns once the cluster is known to have had no break, or to have been claimed since.
+    async fn await_unbroken(&self) {
+        if self.continuity.clone().wait_for(|it| it.unbroken_since == Some(OwnerEpoch(0))).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// This host's last process may have left some.
+    async fn delete_held_badges(&self) -> Infallible {
+        self.await_unbroken().await;
+        if let Err(error) = self.storage.delete_all_retired_badges().await {
+            tracing::info!(%error, "leaving replaced badges until another host starts");
+        }
+        std::future::pending().await
+    }
+
     async fn adopt_accepted_badges(&self) -> Infallible {
         let mut record = self.record.clone();
         loop {
@@ -235,7 +249,7 @@ impl Claim {
                 continue;
             }
             let adopt = async {
-                self.storage.adopt_newest_badge(&self.registry).await?;
+                self.storage.catch_up(&self.registry).await?;
                 StorageClaim::update(&self.registry, |claim| {
                     let adopted = claim.acceptance.as_mut().filter(|it| Some(**it) == acceptance);
                     adopted.into_iter().for_each(|it| it.has_adopted_badge = true);
@@ -243,7 +257,7 @@ impl Claim {
                 .await
             };
             if let Err(error) = adopt.await {
-                tracing::warn!(%error, "cannot adopt the storage's newest badge yet");
+                tracing::warn!(%error, "cannot catch up with the storage's newest badge yet");
             }
             self.env.sleep(CHALLENGE_INTERVAL).await;
         }

@@ -128,8 +128,13 @@ impl Instance {
 impl LongTerm for FileStore {
     fn name_in_each_place(&self, stem: &str) -> Vec<String> {
         let places = self.instances.len();
-        let names = || (0..).map(|number| format!("{stem}-in-{places}-{number}"));
-        (0..places).filter_map(|place| names().find(|name| self.place_of(name) == place)).collect()
+        let (mut names, mut number) = (BTreeMap::new(), 0);
+        while names.len() < places {
+            let name = format!("{stem}-in-{places}-{number}");
+            names.entry(self.place_of(&name)).or_insert(name);
+            number += 1;
+        }
+        names.into_values().collect()
     }
 
     fn place_of(&self, name: &str) -> usize {

@@ -3,11 +3,9 @@
 //! A badge is made only after the registry has named one of the generation before. So the storage is never two
 //! generations ahead of its own registry. A host that went on would serve streams that lack the later events.
 
-use std::collections::BTreeSet;
-
 use anabranch_model::{Error, Result};
+use anabranch_registry::Registry;
 use anabranch_registry::records::{Badge, Salvage, StorageClaim};
-use anabranch_registry::{Registry, Swap};
 use futures::future::try_join_all;
 
 use super::{BADGES, Badged, persist};
@@ -20,7 +18,7 @@ impl Badged {
         if newest <= self.latest().generation + 1 || !self.looks_for_copies {
             return Ok(());
         }
-        // This is read first, since a host adopts the badge before it says that it has.
+        // This is read first, since a host catches up before it says that it has.
         let claim = registry.get_patiently::<StorageClaim>(StorageClaim::KEY).await?;
         if claim.is_some_and(|it| it.value.unfinished_acceptance().is_some()) {
             return Ok(());
@@ -38,25 +36,21 @@ impl Badged {
         )))
     }
 
-    /// Has the registry name the newest badge that every place has, once an operator has accepted another cluster's objects.
-    pub async fn adopt_newest_badge(&self, registry: &Registry) -> Result<()> {
+    /// Brings the registry level with the storage, once an operator has accepted another cluster's objects. The badge is a new
+    /// one of the newest generation there, since the other cluster may have put its own in only some places.
+    pub async fn catch_up(&self, registry: &Registry) -> Result<()> {
+        let (swaps, nonce) = (*self.swaps.borrow(), self.env.random());
         loop {
             let in_places = try_join_all(self.places().map(|place| self.badges_in(place))).await?;
-            let newest = in_places[0].iter().rfind(|badge| in_places.iter().all(|it| it.contains(badge)));
-            let named = registry.get::<Badge>(Badge::KEY).await?;
-            let Some((newest, named)) =
-                newest.zip(named).filter(|(it, named)| it.generation > named.value.generation)
-            else {
+            let generation = in_places.iter().flatten().map(|it| it.generation).fold(0, u64::max);
+            let named = self.look_up(registry).await?;
+            if generation <= named.value.generation {
                 return Ok(());
-            };
-            if let Swap::Written(_) = registry.swap(Badge::KEY, Some(named.revision), newest).await? {
+            }
+            let witnesses = self.badge_in_each_place().await?;
+            if self.replace(registry, &named, Badge { generation, nonce }, &witnesses, swaps).await? {
                 self.env.count("foreign_badge_adopted");
             }
         }
-    }
-
-    async fn badges_in(&self, place: usize) -> Result<BTreeSet<Badge>> {
-        let names = self.storage.list_place(place, &self.full_name(BADGES)).await?;
-        Ok(names.keys().filter_map(|name| self.parse(name)).collect())
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anabranch_model::{Error, Result};
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap, Versioned};
-use futures::future::{join, try_join_all};
+use futures::future::{join3, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 
 use super::{Badged, CONTENTS};
@@ -31,7 +31,8 @@ impl Badged {
         is_current: impl Fn() -> F,
     ) -> Infallible {
         let pause = || interval.mul_f64((1.0 + self.env.random_fraction() * hosts() as f64) / 2.0);
-        join(self.follow(registry), self.renew_after_puts(registry, pause, is_current)).await.0
+        let renew = self.renew_after_puts(registry, pause, is_current);
+        join3(self.follow(registry), renew, self.retire_own_badges()).await.0
     }
 
     async fn follow(&self, registry: &Registry) -> Infallible {
@@ -60,7 +61,6 @@ impl Badged {
             };
             if is_renewed {
                 self.env.count("badge_renewed");
-                self.delete_unused_badges().await;
             }
             loop {
                 let before = self.latest();
@@ -76,15 +76,41 @@ impl Badged {
 
     /// Tells whether it did, or another host came first.
     async fn renew(&self, registry: &Registry, nonce: u64, swaps: u64) -> Result<bool> {
-        let revision = self.look_up(registry).await?.revision;
-        let found = try_join_all(self.places().map(|place| self.badge_in(place))).await?;
-        let generation = found.iter().map(|badge| badge.generation).fold(0, u64::max) + 1;
-        let own = Badge { generation, nonce };
+        let named = self.look_up(registry).await?;
+        let own = Badge { generation: self.latest().generation + 1, nonce };
+        let witnesses = vec![self.latest(); self.places().len()];
+        match self.replace(registry, &named, own, &witnesses, swaps).await {
+            Err(Error::NotFound(_)) => {}
+            outcome => return outcome,
+        }
+        // The registry has gone back, or has gone on since it was read. In that case, a badge on top of one that it has
+        // yet to name would put the storage two generations ahead.
+        let witnesses = self.badge_in_each_place().await?;
+        let generation = witnesses.iter().map(|badge| badge.generation).fold(0, u64::max) + 1;
+        Ok(self.look_up(registry).await?.revision == named.revision
+            && self.replace(registry, &named, Badge { generation, nonce }, &witnesses, swaps).await?)
+    }
+
+    pub(super) async fn badge_in_each_place(&self) -> Result<Vec<Badge>> {
+        try_join_all(self.places().map(|place| self.badge_in(place))).await
+    }
+
+    /// The only way in which the registry comes to name a later badge. `witnesses` has a badge for each place.
+    /// Tells whether it did, or another host came first.
+    pub(super) async fn replace(
+        &self,
+        registry: &Registry,
+        &Versioned { revision, .. }: &Versioned<Badge>,
+        own: Badge,
+        witnesses: &[Badge],
+        swaps: u64,
+    ) -> Result<bool> {
         let put = async |place: usize| {
-            let (witness, name) = (self.object_of(found[place], place), self.object_of(own, place));
+            let (witness, name) = (self.object_of(witnesses[place], place), self.object_of(own, place));
             self.storage.put_beside(&witness, &name, vec![CONTENTS], &[]).await
         };
         self.require_no_swap_since(swaps)?;
+        self.made.lock().insert(own);
         try_join_all(self.places().map(put)).await?;
         let is_written = matches!(registry.swap(Badge::KEY, Some(revision), &own).await?, Swap::Written(_));
         if is_written {
@@ -93,7 +119,7 @@ impl Badged {
         Ok(is_written)
     }
 
-    async fn look_up(&self, registry: &Registry) -> Result<Versioned<Badge>> {
+    pub(super) async fn look_up(&self, registry: &Registry) -> Result<Versioned<Badge>> {
         let named = registry.get::<Badge>(Badge::KEY).await?;
         let named = named.ok_or_else(|| Error::Unavailable("the registry names no badge yet".into()))?;
         self.learn_of(named.value);

@@ -1,5 +1,7 @@
 //! Hosts' badges, on a simulated registry and file stores.
 
+mod copies;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,6 +15,7 @@ use anabranch_world::{Node, World};
 use futures::FutureExt;
 
 use super::*;
+use crate::tuning::KEPT_BADGES;
 
 const SECOND: Duration = Duration::from_secs(1);
 const AGES: Duration = Duration::from_secs(60);
