@@ -17,3 +17,5 @@ Four places each had their own idea of health: JavaScript in the page, the leade
 - **`node wait` now waits while storage is out.** The runbook's steps for a lost disk therefore do not finish during an outage. They already did not when a merge needed the storage.
 - **A status without the registry is an error that names it.** A status from cached records was the alternative. It could show a drain that had been undone, or come from a leader that had been deposed.
 - **A full etcd is found by a write that changes nothing,** made only when someone asks. An idle cluster makes no writes, so it would not otherwise know.
+- **Good news is checked, and bad news is not.** An idle host probes its storage once a minute, so `node wait` could end just after a mount had gone. Now the leader has every host look before it says that nothing is wrong. The hosts share out the places, so 80 hosts and 80 file stores cost 80 requests, and not 6,400.
+  Probing more often would only have shortened the minute, at a price that is paid while no one is asking. The plain `GetStatus` makes no such check, since elections use it to see whether a leader answers, and hung storage must not delay that.

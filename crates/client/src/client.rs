@@ -9,9 +9,9 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
-    Abort, Begin, Commit, CreateStream, DeleteGroup, GetOutcome, GetStatus, GroupDescription, JoinTxn,
-    ListGroups, ListStreams, ListTxns, NewRequestId, OpenStream, Renew, RequestId, Status, StreamSummary,
-    TakeCut, TxnStatus, TxnSummary,
+    Abort, Begin, Commit, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome, GetStatus,
+    GroupDescription, JoinTxn, ListGroups, ListStreams, ListTxns, NewRequestId, OpenStream, Renew, RequestId,
+    Status, StreamSummary, TakeCut, TxnStatus, TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
@@ -163,8 +163,14 @@ impl Client {
         self.hosts.change(|request_id| DeleteGroup { request_id, group: group.clone() }).await
     }
 
+    /// As the nodes last reported. An idle host's report of long-term storage may be a minute old.
     pub async fn status(&self) -> Result<Status> {
         self.hosts.query(&GetStatus).await
+    }
+
+    /// As [`Client::status`], but if that would show no trouble, every host first makes a request to long-term storage.
+    pub async fn checked_status(&self) -> Result<Status> {
+        self.hosts.query(&GetCheckedStatus).await
     }
 
     /// The secret is drawn here, and only its hash is sent.

@@ -9,6 +9,8 @@ pub const SHORTEST_CONTINUITY_PAUSE: Duration = Duration::from_millis(100);
 pub const LONGEST_CONTINUITY_PAUSE: Duration = Duration::from_secs(5);
 /// A host's challenge takes ten seconds. One that takes this long has trouble with its storage, so another host is asked.
 pub const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A little more than a host gives its storage, and less than the status page waits for the leader.
+pub const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// However short of CPU or overloaded the cluster is, a node that has really failed is found this much later at most.
 pub const LONGEST_SHORTAGE_GRACE: Duration = Duration::from_secs(2);

@@ -8,12 +8,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, BootId, NodeName};
+use anabranch_model::{Address, BootId, NodeName, Result};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::health::{
     Component, HealthCall, Observation, Observe, PROBE_PADDING, RoutesSummary, TimedProbe, USUAL_FACTOR,
 };
-use anabranch_wire::calls::orders::Assignment;
+use anabranch_wire::calls::orders::{Assignment, CheckStorage};
 use anabranch_wire::links::{Links, SAMPLE_INTERVAL, answer_probe};
 use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, Peer, PeerSettings};
@@ -143,13 +143,22 @@ impl Probes {
         self.storage_schedule.probe_now();
     }
 
+    /// Gives what is wrong with the storage now. The reports then show that too, until a probe succeeds.
+    pub async fn check_storage(&self, storage: &Badged, share: CheckStorage) -> Option<String> {
+        let failure = self.failure_of(storage.check(share)).await?;
+        Some(self.storage_failure.lock().insert(failure).clone())
+    }
+
+    async fn failure_of(&self, look: impl Future<Output = Result<()>>) -> Option<String> {
+        let answer = self.env.timeout(STORAGE_PROBE_INTERVAL, look).await;
+        answer.map_or(Some("it does not answer".into()), |it| it.err().map(|error| error.to_string()))
+    }
+
     pub async fn probe_storage(&self, storage: &Badged) -> Infallible {
         let mut swaps = storage.swaps();
         loop {
             if let Some(sample) = self.links.sample(&Component::Storage) {
-                let answer = self.env.timeout(STORAGE_PROBE_INTERVAL, storage.probe()).await;
-                let failure = answer
-                    .map_or(Some("it does not answer".into()), |it| it.err().map(|error| error.to_string()));
+                let failure = self.failure_of(storage.probe()).await;
                 if failure.is_some() {
                     sample.fail()
                 } else {

@@ -195,6 +195,13 @@ impl Host {
                 .answer(responder, |host| async move {
                     host.context.claim.confirm(request.skips_challenge).await
                 }),
+            OrdersCall::CheckStorage(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    let ContainerContext { claim, verdicts, .. } = &host.context;
+                    let failure = host.probes.check_storage(claim.storage(), request).await;
+                    Ok(failure.or_else(|| verdicts.require_checked().err().map(|it| it.to_string())))
+                })
+            }
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
                 responder.finish(self.container(request.container).map(|container| {
                     let mut usage = container.inspect(State::usage);

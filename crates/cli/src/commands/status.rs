@@ -16,7 +16,7 @@ use crate::output::{joined, size, table};
 
 pub fn run(client: &ClientArgs) -> Result<()> {
     let shown = client.run(async |_, client, output| {
-        let status = client.status().await?;
+        let status = client.checked_status().await?;
         let (leader, open) = (&status.leader, status.open_transactions);
         let why = status
             .verdict_on_predecessor

@@ -278,6 +278,7 @@ impl Scene {
         let (hash, client) = (Secret::draw().hash(), "new".parse().unwrap());
         let name = "gone".parse().unwrap();
         vec![
+            (Request::of(GetCheckedStatus), &[Watcher, Root]),
             (Request::of(GetStatus), &[Watcher, Root]),
             (Request::of(GetPending { controllers: 1 }), &[Root]),
             (Request::of(GetDrain { role: NodeRole::Host, name: "no-such-host".parse().unwrap() }), &[Root]),

@@ -158,7 +158,7 @@ impl Rules<'_> {
             C::ListStreams(_) | C::ListTxns(_) | C::ListGroups(_) => Ok(()),
             C::NewRequestId(_) => Ok(()),
             C::GiveUpPieces(_) => principal.require_cluster_admin(),
-            C::GetStatus(_) => principal.require_monitor(),
+            C::GetStatus(_) | C::GetCheckedStatus(_) => principal.require_monitor(),
             C::ChangeNode(_)
             | C::RotateKey(_)
             | C::GetPending(_)

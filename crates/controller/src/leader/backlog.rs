@@ -178,7 +178,7 @@ impl Leader {
     /// either, since it is what answers a client's waiting commits.
     fn require_room_for(&mut self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         match call {
-            ControlCall::GetStatus(_) => {}
+            ControlCall::GetStatus(_) | ControlCall::GetCheckedStatus(_) => {}
             _ if log_space::adds_to_state(call) => self.require_quorum().and(self.journal.require_ready())?,
             _ => self.require_quorum()?,
         }

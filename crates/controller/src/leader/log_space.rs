@@ -22,7 +22,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
             None
         }
         C::GetOutcome(_) | C::AwaitMerges(_) | C::ListTxns(_) | C::Poll(_) | C::ListGroups(_) => None,
-        C::GetStatus(_) | C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
+        C::GetStatus(_) | C::GetCheckedStatus(_) => None,
+        C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
 
         // Without security anyone may delete a stream.
         C::DeleteStream(_) if !is_secure => Some(SpaceClass::Administration),

@@ -27,6 +27,7 @@ mod requests;
 mod route;
 mod scales;
 mod status;
+mod storage_check;
 mod streams;
 mod transactions;
 mod unreadable;
@@ -437,6 +438,7 @@ impl Leader {
             ControlCall::GiveUpPieces(call) => self.give_up_pieces(call),
             ControlCall::RotateKey(call) => self.rotate_key(call),
             ControlCall::GetDrain(call) => self.get_drain(call),
+            ControlCall::GetCheckedStatus(call) => self.get_checked_status(call),
             ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::GetUsage(call) => self.get_usage(call),
             ControlCall::FreeClient(call) => self.free_client(call),

@@ -148,9 +148,13 @@ impl Leader {
             // The placer has told of unserved containers already, and of where they are going.
             let is_awaited =
                 |it: &Problem| it.cause.keeps_from_being_whole() && it.cause != Cause::ContainerNotServed;
-            let problems = Problem::summarize(&status.await?.problems).into_iter().filter(is_awaited);
-            pending.splice(..0, problems.map(|it| format!("{} ({})", it.subject, it.detail)));
+            let mut status = status.await?;
             pending.extend(context.logs.census(None).await?);
+            if pending.is_empty() {
+                status = super::storage_check::check_storage(&context, status).await;
+            }
+            let problems = Problem::summarize(&status.problems).into_iter().filter(is_awaited);
+            pending.splice(..0, problems.map(|it| format!("{} ({})", it.subject, it.detail)));
             Ok(pending)
         };
         self.context.env.spawn(survey.map(|pending| responder.finish(pending))).detach();

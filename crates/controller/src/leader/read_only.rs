@@ -25,6 +25,7 @@ impl Leader {
                 | ControlCall::NewRequestId(_)
                 | ControlCall::ListGroups(_)
                 | ControlCall::GetStatus(_)
+                | ControlCall::GetCheckedStatus(_)
                 | ControlCall::GetPending(_)
                 | ControlCall::GetUsage(_)
                 | ControlCall::GiveUpPieces(_)

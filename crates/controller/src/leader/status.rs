@@ -7,16 +7,17 @@ use anabranch_model::{ContainerId, Error, GroupName, LogId, NodeName, Result, co
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{
-    Cause, GetStatus, HostStatus, LogServerStatus, LogStatus, Problem, Status,
+    Cause, GetCheckedStatus, GetStatus, HostStatus, LogServerStatus, LogStatus, Problem, Status,
 };
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::GetReplicaStatus;
 use anabranch_wire::rpc::{Call, Inbound, Responder};
 use futures::future::{join, try_join3};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 
 use super::backlog::SURVEY_BYTES;
+use super::storage_check::check_storage;
 use super::{ControllerContext, Leader};
 use crate::policy::Observation;
 
@@ -27,6 +28,13 @@ impl Leader {
     pub(super) fn get_status(&mut self, mut call: Inbound<GetStatus>) {
         let status = self.status(&mut call.responder, self.groups_without_workers());
         self.context.env.spawn(status.map(|status| call.responder.finish(status))).detach();
+    }
+
+    pub(super) fn get_checked_status(&mut self, mut call: Inbound<GetCheckedStatus>) {
+        let status = self.status(&mut call.responder, self.groups_without_workers());
+        let context = self.context.clone();
+        let checked = status.and_then(async move |status| Ok(check_storage(&context, status).await));
+        self.context.env.spawn(checked.map(|status| call.responder.finish(status))).detach();
     }
 
     /// Those that have events to read, and that the caller may know of.

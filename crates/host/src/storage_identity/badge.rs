@@ -23,6 +23,7 @@ mod volumes;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
@@ -30,9 +31,10 @@ use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap};
 use anabranch_storage::{Listing, LongTerm, VolumeId};
+use anabranch_wire::calls::orders::CheckStorage;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{join, try_join, try_join_all};
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
@@ -113,15 +115,38 @@ impl Badged {
         Ok(())
     }
 
-    /// Shows that the places whose turn it is can be reached, and are the cluster's.
+    /// Shows that a place can be reached, and is the cluster's. One request to it is enough, if it has volumes.
+    async fn read_badge_in(&self, place: usize) -> Result<()> {
+        self.is_found[place].wait().await;
+        match self.follow_volume(place, self.latest()).await {
+            Ok(()) if self.volumes[place].lock().is_some() => Ok(()),
+            Ok(()) | Err(Error::NotFound(_)) => self.require_badge_in(place).await.map(drop),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// For the places whose turn it is.
     async fn read_badge(&self) -> Result<()> {
         let read = async |place: usize| {
-            self.is_found[place].wait().await;
-            let found = join(self.require_badge_in(place), self.follow_volume(place, self.latest())).await.0;
+            let found = self.read_badge_in(place).await;
             self.probe_schedule.on_outcome(place, found.is_ok());
             found
         };
         try_join_all(self.probe_schedule.begin(self.places().len()).into_iter().map(read)).await.map(drop)
+    }
+
+    /// For this host's share of the places. The probes follow up any that fails or is slow.
+    pub async fn check(&self, CheckStorage { host, hosts }: CheckStorage) -> Result<()> {
+        let read = async |place: usize| {
+            let mut read = pin!(self.read_badge_in(place));
+            let prompt = self.env.timeout(STORAGE_PROBE_INTERVAL / 2, &mut read).await;
+            if prompt != Some(Ok(())) {
+                self.probe_schedule.suspect(place);
+            }
+            if let Some(found) = prompt { found } else { read.await }
+        };
+        let share = self.places().skip(host as usize % self.places().len()).step_by(hosts.max(1) as usize);
+        try_join_all(share.map(read)).await.map(drop)
     }
 
     /// As [`Badged::read_badge`], and it also fails while any place refuses puts (`failed_puts`).

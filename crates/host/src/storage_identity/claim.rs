@@ -162,6 +162,10 @@ impl Claim {
         }
     }
 
+    pub fn storage(&self) -> &Badged {
+        &self.storage
+    }
+
     /// A listing asks each of them.
     pub fn storage_places(&self) -> usize {
         self.storage.places().len()

@@ -8,7 +8,7 @@ use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::control::{
-    DescribeStream, GetStatus, GroupDescription, ListGroups, ListStreams, ListTxns, Status,
+    DescribeStream, GetCheckedStatus, GetStatus, GroupDescription, ListGroups, ListStreams, ListTxns, Status,
     StreamDescription, StreamSummary, TxnSummary,
 };
 use anabranch_wire::rpc::{Call, PeerSettings, Peers};
@@ -16,6 +16,8 @@ use tokio::sync::{Mutex, OnceCell};
 
 /// However many are watching, the leader is asked no more often than this.
 const FRESH_FOR: Duration = Duration::from_secs(1);
+/// The hosts are made to look at long-term storage no more often than this, since each look may be charged for.
+const STORAGE_FRESH_FOR: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct View {
@@ -36,6 +38,7 @@ pub struct Lookout {
     pub(crate) registry: Registry,
     peers: OnceCell<Peers>,
     latest: Mutex<Option<(Instant, Result<Arc<View>>)>>,
+    storage_check_due: Mutex<Instant>,
     /// A description may be very large, and the leader charges no client for what a node asks.
     describing: Mutex<()>,
 }
@@ -47,6 +50,7 @@ impl Lookout {
             registry,
             peers: OnceCell::new(),
             latest: Mutex::default(),
+            storage_check_due: env.now().into(),
             describing: Mutex::default(),
         })
     }
@@ -57,11 +61,20 @@ impl Lookout {
             return view.clone();
         }
         let taken = self.env.wall_clock();
-        let view = match self.ask(GetStatus).await {
+        let view = match self.status().await {
             Ok(status) => Ok(Arc::new(View { taken, contents: self.contents().await, status })),
             Err(error) => Err(error),
         };
         latest.insert((self.env.now(), view)).1.clone()
+    }
+
+    async fn status(&self) -> Result<Status> {
+        let mut due = self.storage_check_due.lock().await;
+        if self.env.now() < *due {
+            return self.ask(GetStatus).await;
+        }
+        *due = self.env.now() + STORAGE_FRESH_FOR;
+        self.ask(GetCheckedStatus).await
     }
 
     async fn contents(&self) -> Result<Contents> {

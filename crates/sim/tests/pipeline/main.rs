@@ -7,6 +7,7 @@ mod crash_points;
 mod crowded_container;
 mod distance;
 mod encrypted_datagrams;
+mod fresh_health;
 mod frozen_owner;
 mod full_queues;
 mod halting;

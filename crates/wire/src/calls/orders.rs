@@ -23,6 +23,7 @@ crate::service! {
         7: GetClientUsage -> BTreeMap<ClientId, Usage>,
         8: SetContinuity -> (),
         9: ConfirmClaim -> ClaimOutcome,
+        20: CheckStorage -> Option<String>,
     }
 }
 
@@ -68,6 +69,16 @@ pub struct ConfirmClaim {
 pub enum ClaimOutcome {
     Unopposed,
     Opposed,
+}
+
+/// Has a host look at long-term storage now. The reply says what is wrong there, if anything.
+///
+/// The hosts share out the storage's places, so that every host and every place is tried, but not every pair.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckStorage {
+    /// Among those that are asked, counted from 0.
+    pub host: u32,
+    pub hosts: u32,
 }
 
 /// Where every container belongs. A host ignores a version no higher than one that it has.

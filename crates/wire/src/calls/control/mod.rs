@@ -70,6 +70,7 @@ crate::service! {
         63: GetUsage -> ClusterUsage,
         64: FreeClient -> (),
         65: RotateKey -> Vec<NodeName>,
+        68: GetCheckedStatus -> Status,
         69: GetDrain -> Pending,
 
         80: Identify -> Identified,

@@ -13,6 +13,10 @@ use crate::calls::orders::ContainerReport;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 
+/// As [`GetStatus`], but if that would show no trouble, every host first looks at long-term storage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCheckedStatus;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub leader: NodeName,
