@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::join;
 
 use super::confirmation::{ControlGroup, Suspicion};
+use super::controllers::Controllers;
 use super::delays::DelayPublisher;
 use super::monitor::{Heard, Monitor, find_hosts};
 use super::{ControllerContext, Event, Events, Leader};
@@ -31,6 +32,7 @@ pub struct Hosts {
     pub serve_all: bool,
     pub meter: Meter,
     pub spread: SegmentPlacer,
+    pub controllers: Controllers,
     monitors: BTreeMap<NodeName, Task>,
     heard: Heard,
     /// The containers that each host last said it serves.
@@ -56,6 +58,7 @@ impl Hosts {
             placer,
             spread: SegmentPlacer::measure(&state.streams, &meter),
             meter,
+            controllers: Controllers::follow(context),
             monitors: BTreeMap::new(),
             heard: Heard::default(),
             serving: BTreeMap::new(),

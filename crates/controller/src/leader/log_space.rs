@@ -22,7 +22,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
             None
         }
         C::GetOutcome(_) | C::AwaitMerges(_) | C::ListTxns(_) | C::Poll(_) | C::ListGroups(_) => None,
-        C::GetStatus(_) | C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
+        C::GetStatus(_) | C::GetCheckedStatus(_) => None,
+        C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
 
         // Without security anyone may delete a stream.
         C::DeleteStream(_) if !is_secure => Some(SpaceClass::Administration),
@@ -35,7 +36,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
 pub fn adds_to_state(call: &ControlCall) -> bool {
     use ControlCall as C;
     matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
-        || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_))
+        || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_))
+        || matches!(call, C::Commit(_) | C::CommitAndBegin(_))
 }
 
 /// The calls that wait for room, by the class that they need, oldest first.

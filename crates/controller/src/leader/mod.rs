@@ -11,6 +11,7 @@ mod balancing;
 mod clients;
 mod commits;
 mod confirmation;
+mod controllers;
 mod delays;
 mod groups;
 mod hosts;
@@ -27,6 +28,7 @@ mod requests;
 mod route;
 mod scales;
 mod status;
+mod storage_check;
 mod streams;
 mod transactions;
 mod unreadable;
@@ -61,6 +63,7 @@ use crate::election::handover::Handover;
 use crate::election::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
+pub use self::controllers::keep_own_record;
 pub use monitor::{follow_links, host_records};
 pub use status::survey_log_servers;
 
@@ -418,6 +421,7 @@ impl Leader {
             ControlCall::Renew(call) => self.renew(call),
             ControlCall::HandIn(call) => self.hand_in(call),
             ControlCall::Commit(call) => self.commit(call),
+            ControlCall::CommitAndBegin(call) => self.commit_and_begin(call),
             ControlCall::Abort(call) => self.abort(call),
             ControlCall::GetOutcome(call) => self.get_outcome(call),
             ControlCall::AwaitMerges(call) => self.await_merges(call),
@@ -435,6 +439,7 @@ impl Leader {
             ControlCall::GiveUpPieces(call) => self.give_up_pieces(call),
             ControlCall::RotateKey(call) => self.rotate_key(call),
             ControlCall::GetDrain(call) => self.get_drain(call),
+            ControlCall::GetCheckedStatus(call) => self.get_checked_status(call),
             ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::GetUsage(call) => self.get_usage(call),
             ControlCall::FreeClient(call) => self.free_client(call),

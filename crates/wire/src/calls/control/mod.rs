@@ -54,6 +54,7 @@ crate::service! {
         26: GetOutcome -> TxnStatus,
         27: ListTxns -> Vec<TxnSummary>,
         28: AwaitMerges -> CommitNumber,
+        29: CommitAndBegin -> (CommitNumber, Option<Enlisted>),
         35: GiveUpPieces -> (),
 
         40: JoinGroup -> Membership,
@@ -69,6 +70,7 @@ crate::service! {
         63: GetUsage -> ClusterUsage,
         64: FreeClient -> (),
         65: RotateKey -> Vec<NodeName>,
+        68: GetCheckedStatus -> Status,
         69: GetDrain -> Pending,
 
         80: Identify -> Identified,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
+use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch, Zone};
 use serde::{Deserialize, Serialize};
 
 use super::Problem;
@@ -12,6 +12,10 @@ use crate::calls::orders::ContainerReport;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
+
+/// As [`GetStatus`], but if that would show no trouble, every host first looks at long-term storage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCheckedStatus;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -40,6 +44,7 @@ pub struct Status {
 pub struct HostStatus {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
     pub up: bool,
     pub draining: bool,
@@ -55,6 +60,7 @@ pub struct HostStatus {
 pub struct LogServerStatus {
     pub name: NodeName,
     pub machine: Machine,
+    pub zone: Option<Zone>,
     pub address: Address,
     pub draining: bool,
     /// Why logs avoid it, if it is sick.
