@@ -482,7 +482,7 @@ impl Candidate {
         let mut chance = leader.timeout();
         loop {
             let (standby, beacon_key) = (self.node.address.clone(), self.context.beacons.key_for_leaders);
-            let (follow, asked) = (Follow { epoch: owner.epoch, standby, beacon_key }, env.now());
+            let follow = Follow { epoch: owner.epoch, standby, beacon_key };
             let mut standings = leader.subscribe(&follow, FOLLOW_WINDOW_BYTES);
             // It may be only the link between the two controllers that has failed.
             let is_serving = env.spawn(witnesses::reach_leader(self.context.clone()));

@@ -3,11 +3,11 @@
 //! A verdict is logged with the placement, so it outlasts its leader, and hosts hear of it with their containers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anabranch_model::NodeName;
 use anabranch_wire::calls::health::{Component, LinkReport, ProbeFaster, Verdict};
 
+use super::hosts::Hosts;
 use super::{ControllerContext, Leader};
 use crate::policy::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 use crate::state::{Placement, PlacementChange, Record};
@@ -35,39 +35,17 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let ControllerContext { env, settings, logs, handover, beacons, gauge, machine, .. } = &self.context;
+        let ControllerContext { env, settings, logs, handover, beacons, .. } = &self.context;
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
-        let mut overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
-        // A load that came after a host was found slow does not explain that.
-        overload.nodes.retain(|it| !matches!(placement.sick.get(it), Some(Verdict::Slow { .. })));
-        for node in overload.nodes.difference(&hosts.placer.overloaded) {
-            tracing::info!("{node} is overloaded, and keeps its containers");
-            env.count("host_found_overloaded");
-        }
-        let own_delay = |host: &NodeName| {
-            beacons.with_pressures(|it| it.of(&Component::Host(host.clone()), now)).map(|it| it.delay)
-        };
-        // Every controller has a host beside it, so a busy machine sheds its containers before it loses the lead.
-        let has_busy_neighbour =
-            hosts.placer.seats_on(machine, placement).any(|(_, seat)| own_delay(&seat.host).is_some());
-        let by_neighbour = if has_busy_neighbour { LONGEST_DELAY_BY_NEIGHBOUR } else { Duration::ZERO };
-        gauge.set_common_delay(overload.longest_common_delay().max(by_neighbour));
-        hosts.placer.overloaded.clone_from(&overload.nodes);
-        let pressed = overload.pressed.clone();
-        hosts.health.record_overload(overload);
+        let pressed = assess_overload(&self.context, hosts, placement, now);
         let timeout = settings.silence_timeout(hosts.placer.largest_snapshot_bytes());
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
         let delays = placement.seats.iter().map(|(&container, seat)| {
-            let observed = evidence.delay(&Component::Host(seat.host.clone()));
-            (
-                container,
-                own_delay(&seat.host)
-                    .unwrap_or_default()
-                    .max(observed)
-                    .max(hosts.placer.takeover_age(container, now)),
-            )
+            let host = Component::Host(seat.host.clone());
+            let delay = evidence.delay(&host).max(pressed.get(&host).copied().unwrap_or_default());
+            (container, delay.max(hosts.placer.takeover_age(container, now)))
         });
         hosts.delays.record(delays, now);
 
@@ -113,7 +91,7 @@ impl Leader {
         hosts.placer.suspects = accused
             .iter()
             .copied()
-            .filter(|it| evidence.is_suspect(it) && !pressed.contains(it))
+            .filter(|it| evidence.is_suspect(it) && !pressed.contains_key(it))
             .cloned()
             .collect();
         let is_doubted = |node: &&Component| !evidence.votes(node).are_in_favour();
@@ -172,6 +150,33 @@ impl Leader {
         // This leader's own log may need that before the record can be durable.
         self.context.logs.avoid(self.state().placement.sick_log_servers());
     }
+}
+
+/// Gives the nodes that are busy and late, with their delays.
+fn assess_overload(
+    ControllerContext { env, beacons, gauge, machine, .. }: &ControllerContext,
+    hosts: &mut Hosts,
+    placement: &Placement,
+    now: Instant,
+) -> BTreeMap<Component, Duration> {
+    let mut overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
+    // A load that came after a host was found slow does not explain that.
+    overload.nodes.retain(|it| !matches!(placement.sick.get(it), Some(Verdict::Slow { .. })));
+    for node in overload.nodes.difference(&hosts.placer.overloaded) {
+        tracing::info!("{node} is overloaded, and keeps its containers");
+        env.count("host_found_overloaded");
+    }
+    // Every controller has a host beside it, so a busy machine sheds its containers before it loses the lead.
+    let has_busy_neighbour = hosts
+        .placer
+        .seats_on(machine, placement)
+        .any(|(_, seat)| overload.pressed.contains_key(&Component::Host(seat.host.clone())));
+    let by_neighbour = if has_busy_neighbour { LONGEST_DELAY_BY_NEIGHBOUR } else { Duration::ZERO };
+    gauge.set_common_delay(overload.longest_common_delay().max(by_neighbour));
+    hosts.placer.overloaded.clone_from(&overload.nodes);
+    let pressed = overload.pressed.clone();
+    hosts.health.record_overload(overload);
+    pressed
 }
 
 /// Each host that is relieved burdens another, so only a few may be at once for how they answer probes. More that

@@ -40,8 +40,8 @@ pub struct Overload {
     pub grace: Duration,
     /// More hosts are this late than could be relieved at once. So a node is slow only if it is far later.
     pub widespread_delay: Duration,
-    /// The nodes that are busy and late, whether or not they are overloaded.
-    pub pressed: BTreeSet<Component>,
+    /// The nodes that are busy and late, whether or not they are overloaded, with their delays.
+    pub pressed: BTreeMap<Component, Duration>,
     /// When each node last gave a sign of life.
     pub heard: BTreeMap<Component, Instant>,
 }
@@ -93,7 +93,11 @@ impl Pressures {
                 .collect(),
             grace,
             widespread_delay,
-            pressed: self.0.iter().filter_map(|(node, it)| it.believed(now).map(|_| node.clone())).collect(),
+            pressed: self
+                .0
+                .iter()
+                .filter_map(|(node, it)| it.believed(now).map(|it| (node.clone(), it.delay)))
+                .collect(),
             heard: self.0.iter().map(|(node, it)| (node.clone(), it.heard)).collect(),
         }
     }

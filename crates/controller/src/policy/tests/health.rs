@@ -244,7 +244,7 @@ fn evidence_that_came_and_went_does_not_lengthen_the_quarantine_for_a_first_rela
 fn under_load_only_a_grave_delay_is_worth_a_move() {
     let is_moved = |(is_pressed, delay_ms): (bool, u64)| {
         let mut ring = Ring::new();
-        ring.overload.pressed.extend(is_pressed.then(|| host(1)));
+        ring.overload.pressed.extend(is_pressed.then(|| (host(1), STEP)));
         ring.run(6 * SECOND, |_, _| Some(3));
         nodes(ring.run(6 * SECOND, |_, to| Some(if *to == host(1) { delay_ms } else { 3 }))) == [host(1)]
     };
