@@ -2,6 +2,7 @@
 
 pub mod allocator;
 pub mod commands;
+mod compactor;
 mod connection;
 mod event_format;
 pub mod exit;

@@ -27,6 +27,7 @@
 mod append;
 mod client;
 mod clients;
+mod compactor;
 mod doubt;
 mod nodes;
 mod position;
@@ -42,11 +43,11 @@ mod worker;
 mod writer;
 
 pub use anabranch_model::{
-    AbortReason, Address, Autoscale, ClientId, ClusterId, CommitNumber, Cut, Epoch, Error, ErrorKind, Event,
-    EventId, Grant, Headers, KeyHash, KeyRange, KeyShare, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent, Offset,
-    Place, Position, Principal, QuotaTable, Quotas, Resource, Result, Retention, Right, Secret, Segment,
-    SegmentId, Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TokenId, TxnId, Usage,
-    WriterGeneration,
+    AbortReason, Address, Autoscale, ClientId, ClusterId, CommitNumber, Compaction, Cut, Epoch, Error,
+    ErrorKind, Event, EventId, Grant, Headers, KeyHash, KeyRange, KeyShare, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES,
+    NewEvent, Offset, Place, Position, Principal, QuotaTable, Quotas, Resource, Result, Retention, Right,
+    Secret, Segment, SegmentId, Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp,
+    TokenId, TxnId, Usage, WriterGeneration,
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
@@ -57,6 +58,7 @@ pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;
 pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
+pub use compactor::Compactor;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use stream::Stream;

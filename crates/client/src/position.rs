@@ -29,16 +29,10 @@ pub fn require_valid(position: &Position, stream: StreamId) -> Result<()> {
     Ok(())
 }
 
-pub fn overlapping(places: &[Place], range: KeyRange) -> &[Place] {
-    let first = places.partition_point(|place| place.range.end() <= range.start());
-    let end = places.partition_point(|place| place.range.start() < range.end());
-    &places[first..end]
-}
-
 /// The parts of `places` that lie in `range`.
 pub fn within(places: &[Place], range: KeyRange) -> impl Iterator<Item = Place> {
     let narrow = move |place: &Place| Some(Place { range: place.range.intersection(range)?, ..*place });
-    overlapping(places, range).iter().filter_map(narrow)
+    Place::overlapping(places, range).iter().filter_map(narrow)
 }
 
 /// `own`, and `other` for the keys that `own` lacks.
@@ -63,7 +57,7 @@ pub fn keys(position: &Position) -> Vec<KeyRange> {
 pub fn differ(one: &Position, other: &Position) -> bool {
     one.places.iter().any(|place| {
         let same = |twin: &Place| (twin.segment.id, twin.offset) == (place.segment.id, place.offset);
-        !overlapping(&other.places, place.range).iter().all(same)
+        !Place::overlapping(&other.places, place.range).iter().all(same)
     })
 }
 
@@ -71,6 +65,6 @@ pub fn differ(one: &Position, other: &Position) -> bool {
 pub fn is_behind(one: &Position, other: &Position) -> bool {
     one.places.iter().any(|place| {
         let is_further = |twin: &Place| (twin.segment.id, twin.offset) > (place.segment.id, place.offset);
-        overlapping(&other.places, place.range).iter().any(is_further)
+        Place::overlapping(&other.places, place.range).iter().any(is_further)
     })
 }

@@ -3,19 +3,21 @@
 use std::sync::Arc;
 
 use anabranch_model::{
-    ContainerId, Error, Position, Result, Segment, StreamId, StreamMap, StreamName, StreamSettings,
-    WriterGeneration,
+    Compaction, ContainerId, Error, KeyRange, Position, Result, Segment, StreamId, StreamMap, StreamName,
+    StreamSettings, WriterGeneration,
 };
 use anabranch_wire::calls::control::{
-    ConfigureStream, DeleteStream, DescribeStream, GetHead, NewRequestId, OpenStream, Scale, ScalePlan,
-    StreamDescription, TakeCut,
+    ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, Scale,
+    ScalePlan, SetCompaction, StreamDescription, TakeCut,
 };
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 
 use crate::append::{Name, SegmentMapCache};
 use crate::transport::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
-use crate::{Allowance, NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
+use crate::{
+    Allowance, NamedWriter, ReadOptions, Reader, StoredEvent, Worker, WorkerOptions, Writer, position,
+};
 
 /// It stays with the stream that it was opened on, even if another later takes the name.
 #[derive(Clone)]
@@ -158,6 +160,30 @@ impl Stream {
                 settled => return Ok(settled?),
             }
         }
+    }
+
+    /// Has the store keep only each key's latest event, and remove the keys that have a [tombstone](crate::Event::tombstone).
+    /// Events without a key all have the empty one. `None` stops that. It is refused for a stream with retention.
+    pub async fn set_compaction(&self, compaction: Option<Compaction>) -> Result<()> {
+        self.hosts().change(|request_id| SetCompaction { request_id, stream: self.id(), compaction }).await
+    }
+
+    /// The cut up to which it has been compacted, if it ever has. Every later event is still there.
+    pub async fn compacted_until(&self) -> Result<Option<Position>> {
+        let base = self.hosts().query(&GetBase { stream: self.id(), keys: KeyRange::ALL }).await?;
+        let places = base.map(|base| base.parts.iter().map(|part| part.cut).collect());
+        Ok(places.map(|places| Position { cluster: Some(self.hosts().cluster()), stream: self.id(), places }))
+    }
+
+    /// A key's latest event, unless it has none or that is a tombstone. It is no older than any that had been acknowledged.
+    pub async fn latest(&self, key: impl AsRef<[u8]>) -> Result<Option<StoredEvent>> {
+        let (key, until) = (Some(key.as_ref().to_vec()), Some(self.tail().await?));
+        let options = ReadOptions { key, until, until_or_later: true, ..ReadOptions::default() };
+        let (mut reader, mut latest) = (self.reader(options).await?, None);
+        while let Some(mut batch) = reader.next_batch().await? {
+            latest = batch.pop();
+        }
+        Ok(latest.filter(|event| !event.is_tombstone()))
     }
 
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.

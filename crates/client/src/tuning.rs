@@ -225,3 +225,26 @@ pub const CROWDED_EVENTS: usize = 16;
 
 /// A setting that is longer than this stands for "never". It is cut to this, so that no sum or product of times overflows.
 pub const NEVER: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+pub mod compaction {
+    use std::time::Duration;
+
+    /// How often a host asks for work. It adds to the length of each pass, and 80 hosts make 160 small calls a second.
+    pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
+    /// The same, in a cluster without a compacted stream. Only the first pass of the first such stream waits for it.
+    pub const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+    /// Small parts spend most of their time waiting for round trips.
+    pub const PARTS_AT_ONCE: usize = 4;
+    /// A part that has made no progress for this long gives up its turn. It is far longer than a failover.
+    pub const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+    /// A part that has failed is read again from its start, so it must not be tried at once.
+    pub const RETRY_PAUSE: Duration = Duration::from_secs(5);
+    /// What a compactor that has crashed had written is kept for this long.
+    pub const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(60);
+    /// How far each source of a part is read ahead.
+    pub const WINDOW_BYTES: u32 = 1 << 20;
+    /// The least distance between the entries of a part's index. A part of 64 MB has 128, and one of 10 GB has 1,600.
+    pub const INDEX_BYTES: u64 = 16 << 10;
+    /// Small events share an allocation of this size.
+    pub const BUFFER_BYTES: usize = 64 << 10;
+}

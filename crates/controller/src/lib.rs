@@ -20,5 +20,6 @@ mod state;
 mod tuning;
 
 pub use election::run;
+pub use policy::CompactionPace;
 pub use settings::{Limits, Settings};
 pub use state::SegmentMemory;

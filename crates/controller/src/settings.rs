@@ -49,6 +49,7 @@ pub struct Settings {
     /// How long events are kept past their age, for a reader group that has not committed them.
     pub retention_patience: Duration,
     pub segment_memory: SegmentMemory,
+    pub compaction: crate::CompactionPace,
     /// How often segments' load is sampled, for autoscaling and placement.
     pub sample_interval: Duration,
     /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
@@ -163,6 +164,7 @@ impl Default for Settings {
                 usual: Duration::from_secs(24 * 3600),
                 least: Duration::from_secs(120),
             },
+            compaction: Default::default(),
             sample_interval: Duration::from_secs(1),
             map_wait: Duration::from_secs(2),
             master_key_interval: Duration::from_secs(3600),

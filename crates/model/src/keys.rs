@@ -30,6 +30,12 @@ impl KeyRange {
         (start < end && end <= Self::ALL.end).then_some(Self { start, end })
     }
 
+    /// The one hash that this key has. Other keys may have it too.
+    pub fn of_key(key: &[u8]) -> Self {
+        let start = KeyHash::of(key).0.into();
+        Self { start, end: start + 1 }
+    }
+
     pub fn start(self) -> u64 {
         self.start
     }

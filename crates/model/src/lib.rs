@@ -3,6 +3,7 @@
 mod access;
 mod checksum;
 pub mod codec;
+mod compaction;
 mod error;
 mod event;
 pub mod formats;
@@ -19,6 +20,7 @@ pub mod topology;
 
 pub use access::{Grant, Principal, Right, Secret, TokenHash};
 pub use checksum::Checksum;
+pub use compaction::Compaction;
 pub use error::{AbortReason, Error, ErrorKind, Result};
 pub use event::{
     Event, EventHeader, Headers, LOSS_MARKER, MAX_EVENT_BYTES, MAX_HEADER_NAME_BYTES, MAX_HEADERS_BYTES,

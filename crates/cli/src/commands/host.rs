@@ -86,6 +86,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let registry = settings.registry.connect(&env);
         let routes = api::routes(&env, node.address.clone(), &registry).merge(monitor::routes(&env, None));
         settings.node.serve_http(&env, Some(&registry), routes).await?;
+        crate::compactor::start(&node, settings.node.certs().cloned(), memory_bytes)?;
         announce(&listener.address());
         Ok(anabranch_host::run(&env, node, registry, storage, listener, chosen).await?)
     })

@@ -47,6 +47,19 @@ pub fn run(settings: &Settings) -> Result<()> {
             events.iter().try_for_each(|event| format.append(event, &mut printed))?;
             print(&printed)
         };
+        let compacted = stream.compacted_until().await?;
+        if compacted.is_some() {
+            let mut base =
+                stream.reader(ReadOptions { until: compacted.clone(), ..ReadOptions::default() }).await?;
+            while let Some(events) = base.next_batch().await.context("cannot salvage the compacted events")? {
+                show(events)?;
+            }
+        }
+        let compacted = compacted.map_or(Vec::new(), |cut| cut.places);
+        let show = |mut events: Vec<StoredEvent>| {
+            events.retain(|event| !event.is_before(&compacted));
+            show(events)
+        };
         let described = stream.describe().await?;
         let containers = (0..described.containers).map(ContainerId);
         let listings = join_all(containers.clone().map(|it| stream.segments_in(it))).await;

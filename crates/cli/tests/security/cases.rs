@@ -325,6 +325,17 @@ impl Scene {
             (Request::of(GetMap { stream, after: Epoch(0) }), USERS),
             (Request::of(GetSegments { stream, through: Epoch(0) }), USERS),
             (Request::of(GetHead { stream }), READERS),
+            (Request::of(GetBase { stream, keys: KeyRange::ALL }), READERS),
+            (Request::of(SetCompaction { request_id, stream, compaction: None }), ADMINS),
+            (Request::of(GetCompactionWork { host: "host".parse().unwrap() }), &[]),
+            (
+                Request::of(FinishPart {
+                    new_base: stream,
+                    keys: KeyRange::ALL,
+                    contents: Default::default(),
+                }),
+                &[],
+            ),
             (Request::of(GetSuccessors { stream, place: self.head.places[0] }), READERS),
             (Request::of(TakeCut { streams: vec![stream] }), READERS),
             (Request::of(ListStreams), Holder::ALL),

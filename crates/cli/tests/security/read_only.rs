@@ -17,6 +17,7 @@ use crate::rig::{AN_HOUR, BINARY, Rig};
 const QUESTIONS: &[&str] = &[
     "DescribeStream",
     "GetCheckedStatus",
+    "GetBase",
     "GetHead",
     "GetMap",
     "GetPending",

@@ -57,6 +57,34 @@ impl Cursor {
         self.position.places[index].offset = offset;
     }
 
+    /// Replaces the place of one of the latest legs.
+    pub fn replace(&mut self, place: Place) {
+        let index = self.index_of(place.range);
+        self.position.places[index] = place;
+    }
+
+    /// The parts of a place, each with where it is to stop.
+    pub fn split_by_limit(&self, place: Place) -> Vec<(Place, Option<Place>)> {
+        let Some(until) = &self.until else { return vec![(place, None)] };
+        within(&until.places, place.range)
+            .map(|limit| (Place { range: limit.range, ..place }, Some(limit)))
+            .collect()
+    }
+
+    /// Lets each key go on at least to `cut`, which must cover all that are being read.
+    pub fn stop_no_sooner_than(&mut self, cut: &[Place]) {
+        let Some(until) = &mut self.until else { return };
+        let later = |limit: Place| {
+            let later = move |it: Place| {
+                if it.next_id() > limit.next_id() { it } else { Place { range: it.range, ..limit } }
+            };
+            within(cut, limit.range).map(later)
+        };
+        if until.places.iter().any(|limit| limit.is_behind(cut)) {
+            until.places = until.places.iter().copied().flat_map(later).collect();
+        }
+    }
+
     /// Moves the place of one of the latest legs past the end of its segment.
     pub fn pass(&mut self, range: KeyRange, successors: &[Segment]) {
         let index = self.index_of(range);
@@ -132,6 +160,9 @@ fn await_earlier_segments<'a>(places: impl Iterator<Item = &'a Place>) -> Vec<bo
 }
 
 fn leg(place: Place, stop: Stop, near: &[Place]) -> Option<Leg> {
+    if place.is_compacted() {
+        return Some(Leg { from: place, until: None });
+    }
     let mut until = if let Stop::At(offset) = stop { Some(offset) } else { None };
     #[cfg(test)]
     COMPARISONS.set(COMPARISONS.get() + near.len());

@@ -1,8 +1,9 @@
 //! Readers: each key's events in the order written, through splits, merges and failovers.
 
 mod allowance;
-mod cursor;
-mod subscription;
+pub(crate) mod base;
+pub(crate) mod cursor;
+pub(crate) mod subscription;
 #[cfg(test)]
 mod tests;
 
@@ -11,15 +12,21 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{CommitNumber, Error, Event, EventId, KeyRange, Offset, Position, Result, SegmentId};
+use anabranch_model::{
+    CommitNumber, Error, Event, EventId, KeyRange, Offset, Place, Position, Result, SegmentId, StreamId,
+};
 use anabranch_platform::Task;
+use anabranch_wire::calls::control::{Base, GetBase};
+use anabranch_wire::calls::events::Subscribe;
 use tokio::sync::mpsc;
 
+use crate::transport::Wait;
 use crate::worker::TickClock;
 use crate::{Stream, position};
 pub use allowance::{Allowance, Room};
+use base::BaseLeg;
 use cursor::{Cursor, Leg};
-use subscription::{Subscription, Tag, VerifiedDelivery};
+use subscription::{LegReader, Subscription, Tag, VerifiedDelivery};
 
 use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES};
 
@@ -40,6 +47,11 @@ pub struct ReadOptions {
     pub from: Start,
     /// Where to stop, such as [`Stream::tail`] or one of a cut's positions. `None` follows the stream for ever.
     pub until: Option<Position>,
+    /// Once compaction has passed `until`, a key's event from before that may have been replaced by one from after it. With
+    /// this, the reader then goes on to a later cut, so it misses no key. Without it, it fails with [`Error::Truncated`].
+    pub until_or_later: bool,
+    /// Only the events of this key, in place of `keys`. Hosts look through the key's segments for them.
+    pub key: Option<Vec<u8>>,
     /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers. `from` and `until` must cover all of these keys.
     /// To change `n`, [join](Position::join) the old readers' positions, and start each new one from that.
     pub keys: KeyRange,
@@ -54,6 +66,8 @@ impl Default for ReadOptions {
         Self {
             from: Start::Head,
             until: None,
+            until_or_later: false,
+            key: None,
             keys: KeyRange::ALL,
             linger: Duration::ZERO,
             buffer_bytes: 32 << 20,
@@ -61,7 +75,13 @@ impl Default for ReadOptions {
     }
 }
 
-/// An event, and where it lies. It shares memory with the others that arrived with it.
+impl ReadOptions {
+    fn key_range(&self) -> KeyRange {
+        self.key.as_deref().map_or(self.keys, KeyRange::of_key)
+    }
+}
+
+/// An event, and where it was first stored. It shares memory with the others that arrived with it.
 #[derive(Clone, Debug)]
 pub struct StoredEvent {
     pub event: Event,
@@ -77,7 +97,14 @@ impl StoredEvent {
         EventId { segment: self.segment, offset: self.offset }
     }
 
-    /// The offset of the segment's next event.
+    /// Whether a reader with these places, which are in key order, is past it.
+    pub fn is_before(&self, places: &[Place]) -> bool {
+        Place::overlapping(places, KeyRange::of_key(self.key()))
+            .iter()
+            .any(|place| self.id() < place.next_id())
+    }
+
+    /// The offset of the segment's next event, unless this one has been compacted.
     pub fn end(&self) -> Offset {
         self.offset + self.encoded().len() as u64
     }
@@ -103,6 +130,14 @@ pub struct Reader {
     stream: Stream,
     cursor: Cursor,
     keys: KeyRange,
+    key: Option<Vec<u8>>,
+    until_or_later: bool,
+    /// The legs that have found their events gone from where they looked, each with its error. They wait for `base_lookup`.
+    displaced: BTreeMap<KeyRange, Error>,
+    /// It was begun after every place had got to where it is, and nothing is read until it has ended.
+    base_lookup: Option<Task<Result<Option<Base>>>>,
+    /// The base that its running legs read.
+    base_id: Option<StreamId>,
     linger_ms: u32,
     clock: Option<TickClock>,
     buffer_bytes: u32,
@@ -132,8 +167,8 @@ enum Head {
     /// The reader began elsewhere, or has returned an event.
     Left,
     Following,
-    /// Retention has moved it.
-    Lost,
+    /// Retention or compaction may have moved it, since a read has failed with this.
+    Lost(Error),
 }
 
 impl Reader {
@@ -149,7 +184,7 @@ impl Reader {
         };
         for given in options.until.iter().chain([&position]) {
             position::require_usable(given, stream)?;
-            given.require_covers(options.keys)?;
+            given.require_covers(options.key_range())?;
         }
         let mut reader = Self::within(stream, position, options, None, allowance);
         reader.objection.take().map_or(Ok(reader), Err)
@@ -174,8 +209,13 @@ impl Reader {
         let (sender, verified_deliveries) = mpsc::channel(1);
         let mut reader = Self {
             stream: stream.clone(),
+            keys: options.key_range(),
             cursor: Cursor::new(position.clone(), options.until),
-            keys: options.keys,
+            key: options.key,
+            until_or_later: options.until_or_later,
+            displaced: BTreeMap::new(),
+            base_lookup: None,
+            base_id: None,
             linger_ms: options.linger.as_millis().try_into().unwrap_or(u32::MAX),
             clock,
             buffer_bytes: options.buffer_bytes,
@@ -219,6 +259,8 @@ impl Reader {
     pub(crate) fn seek(&mut self, position: &Position) {
         let places = position::within(&position.places, self.keys).collect();
         self.cursor.seek(Position { cluster: None, stream: position.stream, places });
+        self.displaced.clear();
+        self.base_lookup = None;
         self.plan();
     }
 
@@ -230,14 +272,25 @@ impl Reader {
                 self.head = Head::Left;
                 return Ok(Some(batch));
             }
-            if self.head == Head::Lost {
-                let head = self.stream.head().await?;
+            if let Head::Lost(error) = &self.head {
+                let (error, head) = (error.clone(), self.stream.head().await?);
+                let pass = |position: &Position| position.places[0].began_after_pass();
+                let is_same_base = pass(&head) > 0 && pass(&head) == pass(self.cursor.position());
                 self.head = Head::Following;
                 self.seek(&head);
+                if is_same_base {
+                    return Err(error);
+                }
             }
             if self.objection.is_some() {
                 self.plan();
                 self.objection.clone().map_or(Ok(()), Err)?;
+            }
+            if let Some(lookup) = &mut self.base_lookup {
+                let found = lookup.await;
+                self.base_lookup = None;
+                self.enter_base(found).or_else(|error| self.fail(error))?;
+                continue;
             }
             if self.finished {
                 return Ok(None);
@@ -248,22 +301,97 @@ impl Reader {
 
     async fn receive(&mut self) -> Result<()> {
         let (tag, verified) = self.verified_deliveries.recv().await.expect("the reader holds a sender");
-        if self.subscriptions.get(&tag.range).is_none_or(|running| running.tag != tag) {
+        let Some(&Running { leg, .. }) = self.subscriptions.get(&tag.range).filter(|it| it.tag == tag) else {
+            return Ok(());
+        };
+        let error = match verified {
+            Ok(verified) => {
+                self.current = Some((tag, verified));
+                return Ok(());
+            }
+            Err(error) => error,
+        };
+        self.subscriptions.remove(&tag.range);
+        let may_be_in_base = match error {
+            Error::NotFound(_) => leg.from.is_compacted(),
+            Error::Truncated { .. } => {
+                !leg.from.is_compacted() && leg.until != Some(Subscribe::ALL_THAT_IS_LEFT)
+            }
+            _ => false,
+        };
+        if !may_be_in_base {
+            return self.fail(error);
+        }
+        self.displaced.insert(tag.range, error);
+        self.look_up_base();
+        Ok(())
+    }
+
+    /// The next read tries again. A reader that has yet to leave the head follows that instead.
+    fn fail(&mut self, error: Error) -> Result<()> {
+        if matches!(error, Error::Truncated { .. }) && self.head == Head::Following {
+            self.stream.hosts().env.count("client_lost_head");
+            self.head = Head::Lost(error);
             return Ok(());
         }
-        match verified {
-            Ok(verified) => self.current = Some((tag, verified)),
-            Err(Error::Truncated { .. }) if self.head == Head::Following => {
-                self.stream.hosts().env.count("client_lost_head");
-                self.subscriptions.remove(&tag.range);
-                self.head = Head::Lost;
-            }
-            Err(error) => {
-                self.subscriptions.remove(&tag.range);
-                self.plan();
-                return Err(error);
+        self.plan();
+        Err(error)
+    }
+
+    fn look_up_base(&mut self) {
+        let places = &self.cursor.position().places;
+        let keys = KeyRange::new(places[0].range.start(), places[places.len() - 1].range.end());
+        let request = GetBase { stream: self.stream.id(), keys: keys.expect("places are in order") };
+        let hosts = self.stream.hosts().clone();
+        self.base_lookup = Some(
+            self.stream
+                .hosts()
+                .env
+                .spawn(async move { hosts.query_until(&request, None, Wait::Suspicious).await }),
+        );
+    }
+
+    /// Moves every place that needs the base into it.
+    fn enter_base(&mut self, found: Result<Option<Base>>) -> Result<()> {
+        let (mut displaced, base) = (std::mem::take(&mut self.displaced), found?);
+        // A stream is truncated, and a base deleted, all at once. So the other legs need not find that out one by one.
+        let is_truncated = displaced.values().any(|error| matches!(error, Error::Truncated { .. }));
+        if std::mem::replace(&mut self.base_id, base.as_ref().map(|base| base.id)) != self.base_id {
+            self.subscriptions.retain(|_, running| !running.leg.from.is_compacted());
+        }
+        if let Some(base) = base.as_ref().filter(|_| self.until_or_later) {
+            self.cursor.stop_no_sooner_than(&Vec::from_iter(base.parts.iter().map(|part| part.cut)));
+        }
+        let mut position = self.cursor.position().clone();
+        for place in std::mem::take(&mut position.places) {
+            let error = displaced.remove(&place.range);
+            let in_base = base.as_ref().and_then(|it| Some((it, base::places_in(it, &place)?)));
+            let (base, places) = match (in_base, error) {
+                (Some(in_base), _) if is_truncated || place.is_compacted() => in_base,
+                (_, Some(error)) => return Err(error),
+                _ if place.is_compacted() => {
+                    return Err(Error::Invalid("that is not a position in this stream".into()));
+                }
+                _ => {
+                    position.places.push(place);
+                    continue;
+                }
+            };
+            base.horizon.require_no_missed_deletion(&place)?;
+            for (place, limit) in places.into_iter().flat_map(|place| self.cursor.split_by_limit(place)) {
+                if let Some(limit) = limit {
+                    base.horizon.require_no_missed_deletion(&limit)?;
+                }
+                position.places.push(Place::compacted(
+                    place.range,
+                    place.next_id(),
+                    place.began_after_pass(),
+                ));
             }
         }
+        self.stream.hosts().env.count("client_entered_base");
+        self.cursor.seek(position);
+        self.plan_with(base.as_ref());
         Ok(())
     }
 
@@ -275,12 +403,22 @@ impl Reader {
             && batch.len() < limit.events
             && let Some(event) = verified.events.pop_front()
         {
-            bytes += event.encoded().len();
-            batch.push(event);
+            if self.key.as_ref().is_none_or(|key| key == event.key()) {
+                bytes += event.encoded().len();
+                batch.push(event);
+            }
         }
-        let offset = verified.events.front().map_or(verified.next, |event| event.offset);
-        self.cursor.advance(tag.range, offset);
-        self.subscriptions.entry(tag.range).and_modify(|running| running.leg.from.offset = offset);
+        let from =
+            &mut self.subscriptions.get_mut(&tag.range).expect("a delivery is of a running leg").leg.from;
+        let next = verified.events.front();
+        if let Some(after) = verified.place_after {
+            *from =
+                next.map_or(after, |next| Place::compacted(tag.range, next.id(), from.began_after_pass()));
+            self.cursor.replace(*from);
+        } else {
+            from.offset = next.map_or(verified.next, |next| next.offset);
+            self.cursor.advance(tag.range, from.offset);
+        }
         if !verified.events.is_empty() {
             self.current = Some((tag, verified));
         } else if verified.ends_leg {
@@ -289,7 +427,11 @@ impl Reader {
                 self.cursor.pass(tag.range, successors);
             }
             // A plan goes through every place, so one at each leg's end would take their square.
-            if verified.successors.is_some() || self.has_waiting_places || self.subscriptions.is_empty() {
+            if verified.successors.is_some()
+                || verified.place_after.is_some()
+                || self.has_waiting_places
+                || self.subscriptions.is_empty()
+            {
                 self.plan();
             }
         }
@@ -297,6 +439,11 @@ impl Reader {
     }
 
     fn plan(&mut self) {
+        self.plan_with(None);
+    }
+
+    /// A new leg in the base needs `base`, and otherwise has it looked up.
+    fn plan_with(&mut self, base: Option<&Base>) {
         let mut legs = self.cursor.legs();
         self.finished = self.cursor.is_finished();
         self.has_waiting_places = legs.len() < self.cursor.unfinished_places();
@@ -314,10 +461,41 @@ impl Reader {
         let mut earlier = std::mem::take(&mut self.subscriptions);
         for leg in legs {
             let kept = earlier.remove(&leg.from.range).filter(|running| running.leg == leg);
-            let running = kept.unwrap_or_else(|| self.subscribe(leg, window_bytes));
-            self.subscriptions.insert(leg.from.range, running);
+            let running = kept.or_else(|| match leg.from.is_compacted() {
+                true => self.subscribe_to_base(base?, leg, window_bytes),
+                false => Some(self.subscribe(leg, window_bytes)),
+            });
+            match running {
+                Some(running) => drop(self.subscriptions.insert(leg.from.range, running)),
+                None if self.base_lookup.is_none() => self.look_up_base(),
+                None => {}
+            }
         }
         self.current.take_if(|(tag, _)| self.subscriptions.get(&tag.range).is_none_or(|it| it.tag != *tag));
+    }
+
+    /// `None` unless all the leg's keys are in one part, and are to stop at one place.
+    fn subscribe_to_base(&mut self, base: &Base, leg: Leg, window_bytes: u32) -> Option<Running> {
+        let (part, from) = base::parts_for(base, &leg.from).find(|(_, place)| *place == leg.from)?;
+        self.serial += 1;
+        let (hosts, tag) = (self.stream.hosts(), Tag { range: from.range, serial: self.serial });
+        let [(_, limit)] = self.cursor.split_by_limit(from)[..] else { return None };
+        let limit = limit.filter(|limit| limit.next_id() < part.cut.next_id());
+        let base_leg = BaseLeg {
+            events: LegReader::new(
+                hosts,
+                base.id,
+                base::leg_in(part, &from),
+                window_bytes,
+                self.allowance.clone(),
+            ),
+            from,
+            end: limit.unwrap_or(Place { range: from.range, ..part.cut }),
+            overtaken: Error::Truncated { segment: part.cut.segment.id, head: part.cut.offset },
+            tag,
+            deliveries: self.sender.clone(),
+        };
+        Some(Running { leg, tag, _task: hosts.env.spawn(base_leg.run()) })
     }
 
     fn subscribe(&mut self, leg: Leg, window_bytes: u32) -> Running {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment, StreamId};
-
+use anabranch_platform::Task;
 use anabranch_wire::calls::control::GetSuccessors;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::Replies;
@@ -31,6 +31,8 @@ pub struct VerifiedDelivery {
     pub ends_leg: bool,
     /// The error of a loss marker at `next`, which is to be given after the events.
     pub loss: Option<Error>,
+    /// For events from a base, this takes the place of `next`.
+    pub place_after: Option<Place>,
 }
 
 /// Tells a subscription from earlier ones for the same keys, whose deliveries may still be on their way.
@@ -52,6 +54,48 @@ pub struct Subscription {
     /// How long deliveries have lately been apart, at most.
     pub usual_gap: Duration,
     pub verified_deliveries: mpsc::Sender<(Tag, Result<VerifiedDelivery>)>,
+}
+
+/// One leg by itself. It does not go on to any successor.
+pub struct LegReader {
+    deliveries: mpsc::Receiver<(Tag, Result<VerifiedDelivery>)>,
+    has_ended: bool,
+    _task: Task,
+}
+
+impl LegReader {
+    pub fn new(
+        hosts: &Arc<Hosts>,
+        stream: StreamId,
+        leg: Leg,
+        window_bytes: u32,
+        allowance: Option<Arc<dyn Allowance>>,
+    ) -> Self {
+        let (verified_deliveries, deliveries) = mpsc::channel(1);
+        let subscription = Subscription {
+            hosts: hosts.clone(),
+            stream,
+            tag: Tag { range: leg.from.range, serial: 0 },
+            leg,
+            linger_ms: 0,
+            clock: None,
+            window_bytes,
+            allowance,
+            usual_gap: Duration::ZERO,
+            verified_deliveries,
+        };
+        Self { deliveries, has_ended: false, _task: hosts.env.spawn(subscription.run()) }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<VerifiedDelivery>> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let shut_down = || Error::Unavailable("the client was shut down".into());
+        let verified = self.deliveries.recv().await.ok_or_else(shut_down)?.1?;
+        self.has_ended = verified.ends_leg;
+        Ok(Some(verified))
+    }
 }
 
 impl Subscription {
@@ -99,8 +143,14 @@ impl Subscription {
         let request = GetSuccessors { stream: self.stream, place: self.leg.from };
         let (successors, next) = (Some(self.hosts.query(&request).await?), self.leg.from.offset);
         self.hosts.env.count("client_passed_forgotten_segment");
-        let verified =
-            VerifiedDelivery { events: VecDeque::new(), next, successors, ends_leg: true, loss: None };
+        let verified = VerifiedDelivery {
+            events: VecDeque::new(),
+            next,
+            successors,
+            ends_leg: true,
+            loss: None,
+            place_after: None,
+        };
         self.verified_deliveries.send((self.tag, Ok(verified))).await.ok();
         Ok(())
     }
@@ -252,6 +302,7 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
                     let next = until.map_or(offset, |until| until.min(offset));
                     let ends_leg = until == Some(next);
                     return Ok(VerifiedDelivery {
+                        place_after: None,
                         events,
                         next,
                         successors: None,
@@ -282,5 +333,6 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
         ends_leg: successors.is_some() || until == Some(next),
         successors,
         loss: None,
+        place_after: None,
     })
 }

@@ -124,6 +124,8 @@ impl Rules<'_> {
             C::DescribeStream(call) => principal.require_sight(&call.request.name),
             C::GetMap(call) => self.sight(call.request.stream),
             C::GetSegments(call) => self.sight(call.request.stream),
+            C::SetCompaction(call) => self.stream(Right::Admin, call.request.stream),
+            C::GetBase(call) => self.stream(Right::Read, call.request.stream),
             C::GetHead(call) => self.stream(Right::Read, call.request.stream),
             C::GetSuccessors(call) => self.stream(Right::Read, call.request.stream),
             C::TakeCut(call) => call.request.streams.iter().try_for_each(|id| self.stream(Right::Read, *id)),
@@ -165,7 +167,9 @@ impl Rules<'_> {
             | C::GetDrain(_)
             | C::GetUsage(_)
             | C::FreeClient(_) => principal.require_cluster_admin(),
-            C::Identify(_) | C::GetOwner(_) => Err(Error::Denied("only a node may make this call".into())),
+            C::Identify(_) | C::GetOwner(_) | C::GetCompactionWork(_) | C::FinishPart(_) => {
+                Err(Error::Denied("only a node may make this call".into()))
+            }
         }
     }
 
@@ -174,7 +178,12 @@ impl Rules<'_> {
     }
 
     fn stream(&self, right: Right, id: StreamId) -> Result<()> {
-        self.state.streams.get(id).map_or(Ok(()), |stream| self.principal.require(right, &stream.name))
+        let Ok(stream) = self.state.streams.get(id) else { return Ok(()) };
+        self.principal.require(right, &stream.name)?;
+        self.principal.require_that(
+            stream.base_of.is_none() || right == Right::Read,
+            "may not change what has been compacted",
+        )
     }
 
     fn sight(&self, id: StreamId) -> Result<()> {

@@ -24,6 +24,7 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         C::GetOutcome(_) | C::AwaitMerges(_) | C::ListTxns(_) | C::Poll(_) | C::ListGroups(_) => None,
         C::GetStatus(_) | C::GetCheckedStatus(_) => None,
         C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
+        C::GetBase(_) | C::GetCompactionWork(_) => None,
 
         // Without security anyone may delete a stream.
         C::DeleteStream(_) if !is_secure => Some(SpaceClass::Administration),
@@ -38,6 +39,7 @@ pub fn adds_to_state(call: &ControlCall) -> bool {
     matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
         || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_))
         || matches!(call, C::Commit(_) | C::CommitAndBegin(_))
+        || matches!(call, C::FinishPart(_))
 }
 
 /// The calls that wait for room, by the class that they need, oldest first.

@@ -413,6 +413,10 @@ impl Leader {
             ControlCall::TakeCut(call) => self.take_cut(call),
             ControlCall::GetSegments(call) => self.get_segments(call),
             ControlCall::GetSuccessors(call) => self.get_successors(call),
+            ControlCall::SetCompaction(call) => self.set_compaction(call),
+            ControlCall::GetBase(call) => self.get_base(call),
+            ControlCall::GetCompactionWork(call) => self.get_compaction_work(call),
+            ControlCall::FinishPart(call) => self.finish_part(call),
             ControlCall::NewRequestId(call) => self.new_request_id(call),
 
             ControlCall::Begin(call) => self.begin(call),

@@ -70,6 +70,7 @@ impl Leader {
             let streams = &self.journal.state().streams;
             self.hosts.meter.sample(span, streams);
             self.hosts.spread = SegmentPlacer::measure(streams, &self.hosts.meter);
+            self.begin_passes();
             self.schedule_autoscaling();
             self.even_out_load();
             self.shed_load();
@@ -114,6 +115,23 @@ impl Leader {
             self.journal.state().streams.iter().filter(|it| it.expired.may_be_due(self.uptime, least))
         {
             self.backlog.add_job(stream.owner(), Job::Forget(stream.id()));
+        }
+    }
+
+    /// Each is admitted after the last has queued its orders, so that together they cannot fill a queue.
+    fn begin_passes(&mut self) {
+        let (pace, limits) = (self.context.settings.compaction, self.bounds().limits);
+        for id in self.streams_where(|stream| stream.compacted.setting.is_some()) {
+            let state = self.state();
+            let Ok(stream) = state.streams.get(id) else { continue };
+            let length = |segment| self.hosts.meter.length(segment, &state.streams);
+            if let Some(record) = state.admit_pass(stream, length, self.uptime, &pace, &limits) {
+                self.context.env.count("compaction_pass_begun");
+                self.propose(record);
+                if self.is_out_of_time() {
+                    break;
+                }
+            }
         }
     }
 

@@ -20,6 +20,7 @@ impl Leader {
                 | ControlCall::ListStreams(_)
                 | ControlCall::DescribeStream(_)
                 | ControlCall::GetHead(_)
+                | ControlCall::GetBase(_)
                 | ControlCall::GetSegments(_)
                 | ControlCall::GetSuccessors(_)
                 | ControlCall::NewRequestId(_)

@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use anabranch_model::{Cut, Error, Result, StreamId};
 use anabranch_wire::calls::control::{
-    ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, GetHead, GetMap, GetSegments,
-    GetSuccessors, History, ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription,
-    StreamSummary, TakeCut,
+    ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, FinishPart, GetBase,
+    GetCompactionWork, GetHead, GetMap, GetSegments, GetSuccessors, History, ListStreams, OpenStream, Scale,
+    SegmentDescription, SetCompaction, StreamDescription, StreamSummary, TakeCut,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -167,6 +167,31 @@ impl Leader {
         self.journal.answer(responder, result);
     }
 
+    pub(super) fn set_compaction(&mut self, Inbound { request, responder, .. }: Inbound<SetCompaction>) {
+        let SetCompaction { request_id, stream, compaction } = request;
+        let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
+            leader.state().streams.admit_set_compaction(stream, compaction)
+        });
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn get_base(&mut self, Inbound { request, responder, .. }: Inbound<GetBase>) {
+        let streams = &self.state().streams;
+        let base = streams.get(request.stream).map(|stream| streams.base(stream, request.keys));
+        self.journal.answer_freshly(responder, base);
+    }
+
+    /// Work that a deposed leader gives out is only wasted, so this need not be fresh.
+    pub(super) fn get_compaction_work(&mut self, call: Inbound<GetCompactionWork>) {
+        let work = self.state().compaction_work(&call.request.host);
+        self.journal.answer(call.responder, Ok(work));
+    }
+
+    pub(super) fn finish_part(&mut self, Inbound { request, responder, .. }: Inbound<FinishPart>) {
+        self.propose_any(self.state().streams.admit_finish_part(request));
+        self.journal.answer(responder, Ok(()));
+    }
+
     pub(super) fn delete_stream(&mut self, call: Inbound<DeleteStream>) {
         let DeleteStream { request_id, stream } = call.request;
         let result = match self.state().streams.admit_delete(stream) {
@@ -244,8 +269,11 @@ impl Leader {
             epoch: stream.latest.epoch,
             segments: segments.len() as u32,
             settings: stream.settings,
+            compaction: stream.compacted.setting,
             bytes: streams.kept_bytes(stream, |segment| meter.length(segment, streams)),
-            stored_bytes: meter.stored_bytes(stream.id(), stream.containers.iter().copied()),
+            stored_bytes: (stream.compacted.hidden_streams().chain([stream.id()]))
+                .map(|id| meter.stored_bytes(id, stream.containers.iter().copied()))
+                .sum(),
             events_per_s: segments.iter().map(|segment| meter.reading(segment.id).events_per_s).sum(),
         }
     }

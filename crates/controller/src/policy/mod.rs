@@ -1,6 +1,7 @@
 //! Judgements that may be wrong without breaking a promise. Nothing here does I/O, and a new leader starts afresh.
 
 mod autoscale;
+mod compaction_pace;
 mod confirmation;
 mod container_placer;
 mod evidence;
@@ -19,6 +20,7 @@ mod tests;
 mod timers;
 
 pub use autoscale::{Autoscaler, Sample};
+pub use compaction_pace::CompactionPace;
 pub use container_placer::{ContainerPlacer, Observation};
 pub use evidence::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 pub use fair_queue::FairQueue;

@@ -23,7 +23,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Purpose, bytes_of};
-use super::position::{Spot, Spots, key_range, span, spots_within};
+use super::position::{Spot, Spots, is_in_order, key_range, span, spots_within};
 use super::{Bounds, Record, State, Stream, Streams, Uptime};
 
 /// Beyond this many ranges, the latest end stands for all keys. Some readers that have missed nothing are then refused.
@@ -113,10 +113,14 @@ impl Streams {
 
     /// The same position, without any segment that has been forgotten. One that is out of order is left for its check.
     pub(super) fn renewed<'a>(&self, stream: &Stream, position: &'a Position) -> Result<Cow<'a, Position>> {
+        if stream.compacted.has_base() && position.stream == stream.id() && is_in_order(position) {
+            let places = position.places.iter().map(|place| stream.compacted.renewed(place));
+            return Ok(Cow::Owned(Position { places: places.collect::<Result<_>>()?, ..*position }));
+        }
         let is_forgotten = |id| self.has_expired(stream, id) && self.segment(id).is_none();
         if position.stream != stream.id()
             || !position.places.iter().any(|place| is_forgotten(place.segment.id))
-            || !position.places.is_sorted_by(|a, b| a.range.end() <= b.range.start())
+            || !is_in_order(position)
         {
             return Ok(Cow::Borrowed(position));
         }

@@ -25,6 +25,12 @@ impl<'a> Unread<'a> {
         let (mut bytes, mut places) = (0.0, Vec::new());
         for place in &position.places {
             match self.streams.has_expired(self.stream, place.segment.id) {
+                _ if place.is_compacted() => {
+                    for (base_bytes, onward) in self.stream.compacted.rest_after(place) {
+                        bytes += base_bytes;
+                        places.push(onward);
+                    }
+                }
                 true => places.extend(starts(self.stream.expired.first_within(place.range), place.range)),
                 false => places.push(*place),
             }

@@ -32,7 +32,11 @@ pub(super) struct Merging {
 
 impl State {
     pub fn admit_open(&self, stream: StreamId) -> Option<Record> {
-        self.streams.get(stream).ok().filter(|it| !it.is_open).map(|_| Record::OpenStream(stream))
+        self.streams
+            .get(stream)
+            .ok()
+            .filter(|it| !it.is_open && it.base_of.is_none())
+            .map(|_| Record::OpenStream(stream))
     }
 
     pub(super) fn open_stream(&mut self, id: StreamId) {

@@ -19,6 +19,9 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
             "NewRequestId",
             fields!(|memory_bytes: u64| Record::RequestIdsIssued { count: 1, memory_bytes }),
         )
+        .added("Stream", "compacted")
+        .added("Stream", "base_of")
+        .added("Streams", "deleting_bases")
         .added("Placement", "begun")
         .added("Group", "origin")
         .added("JoinGroup", "origin")

@@ -8,6 +8,7 @@ mod advances;
 mod begun;
 mod clock;
 mod commit;
+mod compaction;
 mod cuts;
 mod forgetting;
 mod groups;
@@ -127,6 +128,7 @@ pub enum Record {
     ReleaseOrders(ContainerId),
     /// Makes this the stream's first epoch. All before it has been truncated.
     Forget(StreamId, Epoch),
+    Compaction(StreamId, compaction::CompactionStep),
 }
 
 /// What a record did that someone may be waiting for.
@@ -174,7 +176,10 @@ impl State {
                 self.placement.apply(change, self.clock.uptime);
                 self.placement.seats.keys().for_each(|&container| self.queues.add(container));
             }
-            Record::Progress(progress) => self.note_progress(progress),
+            Record::Progress(progress) => {
+                self.note_progress(progress);
+                self.note_cuts_of_passes();
+            }
             Record::WithholdOrders(containers) => {
                 containers.into_iter().for_each(|container| self.queues.withhold(container))
             }
@@ -193,6 +198,7 @@ impl State {
             }
             Record::Scale(stream) => self.scale(stream),
             Record::Cut { streams, retention_cuts, owner } => self.begin_cut(&streams, retention_cuts, owner),
+            Record::Compaction(stream, step) => self.step_compaction(stream, step),
             Record::Retain(stream) => self.retain(stream),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
 

@@ -32,6 +32,10 @@ pub fn key_range(span: &Range<u64>) -> KeyRange {
     KeyRange::new(span.start, span.end).expect("a span of keys is not empty")
 }
 
+pub fn is_in_order(position: &Position) -> bool {
+    position.places.is_sorted_by(|a, b| a.range.end() <= b.range.start())
+}
+
 pub fn spots_of(position: &Position) -> impl Iterator<Item = (KeyRange, Spot)> {
     position
         .places
@@ -58,8 +62,11 @@ impl Streams {
                     && life.final_length().is_none_or(|length| place.offset <= length)
             })
         };
-        let ordered = position.places.is_sorted_by(|a, b| a.range.end() <= b.range.start());
-        if position.stream != stream || !ordered || !position.places.iter().all(real) {
+        let is_in_base = |place: &Place| {
+            place.is_compacted() && self.get(stream).is_ok_and(|it| it.compacted.contains(place))
+        };
+        let is_valid = |place: &Place| real(place) || is_in_base(place);
+        if position.stream != stream || !is_in_order(position) || !position.places.iter().all(is_valid) {
             return Err(Error::Invalid(format!("that is not a position in stream {stream}")));
         }
         Ok(())
@@ -100,7 +107,11 @@ impl Streams {
         stream: StreamId,
         spots: impl Iterator<Item = (KeyRange, Spot)>,
     ) -> Position {
+        let compacted = self.get(stream).ok().map(|stream| &stream.compacted);
         let place = |(range, spot): (KeyRange, Spot)| {
+            if let Some(place) = compacted.and_then(|compacted| compacted.place(range, spot)) {
+                return place;
+            }
             let segment = self.segment(spot.segment).expect("a group's segments are kept").segment;
             Place { range, segment, offset: spot.offset }
         };

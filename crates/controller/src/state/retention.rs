@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, SegmentId, StreamId};
+use anabranch_model::{Epoch, KeyRange, Offset, Place, Position, Retention, Segment, SegmentId, StreamId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,16 @@ impl Retained {
 
     pub(super) fn note_forgotten(&mut self, segments: usize) {
         self.reached -= segments;
+    }
+
+    /// All that the stream ever took before its head.
+    pub(super) fn head_bytes(&self) -> u64 {
+        self.head.bytes
+    }
+
+    pub(super) fn drop_milestones(&mut self) {
+        self.milestones.clear();
+        self.encoded_bytes = bytes_of(&self.head);
     }
 
     fn newest(&self) -> &Milestone {
@@ -129,6 +139,14 @@ impl Stream {
 
 impl Streams {
     pub fn head(&self, stream: &Stream) -> Position {
+        match stream.compacted.place(KeyRange::ALL, Spot { segment: SegmentId(0), offset: Offset(0) }) {
+            Some(place) => Position { cluster: None, stream: stream.id(), places: vec![place] },
+            None => self.uncompacted_head(stream),
+        }
+    }
+
+    /// Where the oldest events are that still lie in the stream's own segments.
+    pub(super) fn uncompacted_head(&self, stream: &Stream) -> Position {
         let Retained { head, head_segments, .. } = &stream.retained;
         let places = self.lives(head_segments).map(|life| life.segment).zip(&head.offsets);
         let places = places.map(|(segment, &offset)| Place { range: segment.range, segment, offset });
@@ -173,14 +191,15 @@ impl State {
             return stream.has_expired_events(now).then(|| Record::Retain(stream.id()));
         }
         // If every limit has been lifted since the head moved, nothing is a reason to stop waiting.
+        let age = retention.age.or(stream.compacted.has_base().then_some(Duration::ZERO));
         let may_wait = retention.bytes.is_none()
-            && retention.age.is_none_or(|age| now.since(retained.head.at) < age.saturating_add(patience));
+            && age.is_none_or(|age| now.since(retained.head.at) < age.saturating_add(patience));
         (!(may_wait && self.may_need_expired(stream))).then(|| Record::Retain(stream.id()))
     }
 
     /// Whether some group has yet to commit events that lie before the head. If that is too much work to find out, it
     /// is taken to be so, which only delays the truncation a little.
-    fn may_need_expired(&self, stream: &Stream) -> bool {
+    pub(super) fn may_need_expired(&self, stream: &Stream) -> bool {
         let expired = self.streams.before_head(stream);
         let comparisons = self.groups.positions_in(stream.id()).flat_map(|committed| {
             expired.iter().flat_map(move |&(segment, offset)| {
@@ -189,6 +208,15 @@ impl State {
             })
         });
         comparisons.enumerate().any(|(count, is_short)| is_short || count >= MAX_STEPS)
+    }
+
+    /// For a stream without retention. What lies before its present head cannot wait any longer.
+    pub(super) fn move_head(&mut self, id: StreamId, head: Milestone) {
+        self.retain(id);
+        let retained = &mut self.streams.stream_mut(id).retained;
+        (retained.head, retained.truncated) = (head, false);
+        retained.drop_milestones();
+        self.streams.follow_head(id);
     }
 
     pub(super) fn retain(&mut self, id: StreamId) {

@@ -13,6 +13,7 @@ use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
+use super::compaction::Compacted;
 use super::forgetting::Expired;
 use super::retention::Retained;
 use super::scale::Plan;
@@ -37,6 +38,8 @@ pub struct Streams {
     streams: BTreeMap<StreamId, Stream>,
     segments: BTreeMap<SegmentId, SegmentLife>,
     deleting: BTreeMap<StreamName, Deleting>,
+    /// For each deleted base, how many containers have yet to drop it.
+    deleting_bases: BTreeMap<StreamId, usize>,
 }
 
 /// A deleted stream that can still be written, since some containers have yet to drop it.
@@ -81,6 +84,9 @@ pub struct Stream {
     pub expired: Expired,
     /// What its sealed segments' lists of successors take.
     pub(super) successors_bytes: u64,
+    pub compacted: Compacted,
+    /// It is a base of this stream. It then has that one's name, so that the same rights apply, and is in no listing.
+    pub base_of: Option<StreamId>,
     pub(super) bill: Bill,
 }
 
@@ -174,13 +180,18 @@ impl Streams {
         ids.iter().map(|&id| self.segment(id).expect("a stream's segments exist"))
     }
 
-    /// What retention has left of a stream. `length` is asked only about segments that have no final one.
+    /// What retention or compaction has left of a stream. `length` is asked only about segments that have no final one.
     pub fn kept_bytes(&self, stream: &Stream, length: impl Fn(SegmentId) -> Offset) -> u64 {
+        self.written_bytes(stream, length).saturating_sub(stream.retained.truncated_bytes)
+            + stream.compacted.base_bytes()
+    }
+
+    pub(super) fn written_bytes(&self, stream: &Stream, length: impl Fn(SegmentId) -> Offset) -> u64 {
         let recent = stream.published.iter().chain([&stream.latest]).flat_map(|map| &map.segments);
         let recent = Vec::from_iter(BTreeSet::from_iter(recent.map(|segment| segment.id)));
         let growing = self.lives(&recent).filter(|life| life.final_length().is_none());
         let growing_bytes: u64 = growing.map(|life| length(life.segment.id).max(life.start).0).sum();
-        (stream.sealed_bytes + growing_bytes).saturating_sub(stream.retained.truncated_bytes)
+        stream.sealed_bytes + growing_bytes
     }
 
     pub fn last_segment(&self) -> SegmentId {
@@ -213,8 +224,15 @@ impl Streams {
         settings: StreamSettings,
         limits: &Limits,
     ) -> Result<Option<Record>> {
-        let is_change = self.get(id)?.settings != settings;
+        let stream = self.get(id)?;
+        let is_change = stream.settings != settings;
         require_valid(&settings, limits)?;
+        if stream.compacted.is_in_use() && settings.retention != Default::default() {
+            return Err(Error::Invalid(format!(
+                "{} is compacted, so it cannot have a retention limit",
+                stream.name
+            )));
+        }
         Ok(is_change.then_some(Record::ConfigureStream(id, settings)))
     }
 
@@ -294,14 +312,42 @@ impl State {
             + LIVE_SEGMENT_BYTES * live
             + stream.successors_bytes
             + stream.retained.encoded_bytes
+            + stream.compacted.encoded_bytes
             + stream.expired.encoded_bytes;
-        for (resource, amount) in [(Resource::Streams, 1), (Resource::Segments, live), (MetadataBytes, bytes)]
+        let (streams, live) = if stream.base_of.is_some() { (0, 0) } else { (1, live) };
+        for (resource, amount) in
+            [(Resource::Streams, streams), (Resource::Segments, live), (MetadataBytes, bytes)]
         {
             self.accounts.set(&mut stream.bill, resource, amount);
         }
     }
 
     pub(super) fn create_stream(&mut self, request: CreateStream, sites: &[Site], owner: Owner) {
+        let id = self.add_stream(&request, sites, owner, None);
+        self.streams.names.insert(request.name, id);
+    }
+
+    /// With a segment beside each of the stream's present ones.
+    pub(super) fn create_base(&mut self, of: StreamId) -> StreamId {
+        let stream = self.streams.stream_mut(of);
+        let sites = Vec::from_iter(stream.latest.segments.iter().map(|it| (it.range, it.container)));
+        let (name, segments, owner) = (stream.name.clone(), sites.len() as u32, stream.owner().clone());
+        let request =
+            CreateStream { request_id: stream.created_by, name, segments, settings: Default::default() };
+        // No container is passed over for being away, so none is owed segments when it is back.
+        let spread_over = self.placement.spread_over.clone();
+        let id = self.add_stream(&request, &sites, owner, Some(of));
+        self.placement.spread_over = spread_over;
+        id
+    }
+
+    fn add_stream(
+        &mut self,
+        request: &CreateStream,
+        sites: &[Site],
+        owner: Owner,
+        base_of: Option<StreamId>,
+    ) -> StreamId {
         let id = self.streams.last_stream.next();
         self.streams.last_stream = id;
         let segments = self.create_segments(id, &request.name, sites);
@@ -324,12 +370,14 @@ impl State {
             retained: Retained::from_the_start(&segments),
             expired: Expired::default(),
             successors_bytes: 0,
+            compacted: Compacted::default(),
+            base_of,
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),
         };
-        self.streams.names.insert(request.name, id);
         self.streams.streams.insert(id, stream);
         self.charge_stream(id);
+        id
     }
 
     pub(super) fn create_segments(
@@ -354,6 +402,7 @@ impl State {
     pub(super) fn delete_stream(&mut self, id: StreamId) {
         let stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
         self.streams.names.remove(&stream.name);
+        stream.compacted.hidden_streams().for_each(|base| self.delete_base(base));
         let lives = stream.segments.iter().filter_map(|segment| self.streams.segments.remove(segment));
         let planned = stream.plan.into_iter().flat_map(|plan| plan.successors);
         let segments = lives.map(|life| life.segment).chain(planned);
@@ -370,7 +419,24 @@ impl State {
         self.changes.push(Change::Stream(id));
     }
 
+    /// No writer can append to a base, so nothing waits for this.
+    pub(super) fn delete_base(&mut self, id: StreamId) {
+        let mut base = self.streams.streams.remove(&id).expect("a base is deleted once");
+        self.accounts.clear(&mut base.bill);
+        base.segments.iter().for_each(|segment| drop(self.streams.segments.remove(segment)));
+        self.streams.deleting_bases.insert(id, base.containers.len());
+        for container in base.containers {
+            self.queues.push(container, Order::Delete { stream: id });
+        }
+        self.note_published(id, base.awaiting_publication);
+        self.changes.push(Change::Stream(id));
+    }
+
     pub(super) fn note_deleted(&mut self, id: StreamId) {
+        if let Some(containers_left) = self.streams.deleting_bases.remove(&id) {
+            self.streams.deleting_bases.extend((containers_left > 1).then(|| (id, containers_left - 1)));
+            return;
+        }
         let deleting = &mut self.streams.deleting;
         let (name, stream) = deleting.iter_mut().find(|it| it.1.id == id).expect("a deletion was ordered");
         stream.containers_left -= 1;

@@ -5,6 +5,7 @@
 //! afford the round trip for one, and carries an [`Attempt`] instead.
 
 mod clients;
+mod compaction;
 mod groups;
 mod nodes;
 mod owners;
@@ -20,6 +21,7 @@ use anabranch_model::{
 use serde::{Deserialize, Serialize};
 
 pub use clients::*;
+pub use compaction::*;
 pub use groups::*;
 pub use nodes::*;
 pub use owners::*;
@@ -75,6 +77,11 @@ crate::service! {
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,
+
+        100: SetCompaction -> (),
+        101: GetBase -> Option<Base>,
+        102: GetCompactionWork -> CompactionWork,
+        103: FinishPart -> (),
     }
 }
 

@@ -1,8 +1,8 @@
 //! Streams, their epochs, and cuts.
 
 use anabranch_model::{
-    ContainerId, Epoch, KeyRange, Offset, Place, Segment, SegmentId, StreamId, StreamName, StreamSettings,
-    Timestamp,
+    Compaction, ContainerId, Epoch, KeyRange, Offset, Place, Segment, SegmentId, StreamId, StreamName,
+    StreamSettings, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,7 @@ pub struct StreamSummary {
     pub epoch: Epoch,
     pub segments: u32,
     pub settings: StreamSettings,
+    pub compaction: Option<Compaction>,
     /// As last reported, without what has been truncated.
     pub bytes: u64,
     /// The size of its objects in long-term storage as last reported, with whatever in them is no longer needed.

@@ -1,0 +1,200 @@
+//! Writes the parts of new bases. One runs beside each host, and is a client like any other, with a node's rights.
+//!
+//! It keeps nothing and holds no lease. A part's bytes follow from its pass alone, and go into its segment in one
+//! transaction. So however many compactors try, the segment begins with one whole copy, and only that is ever read.
+//! A part is reported only once it has been read back, since the events that it replaces are then deleted.
+
+mod input;
+mod survivors;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anabranch_model::{
+    Address, Error, KeyRange, NodeName, Offset, Place, Result, StreamId, StreamMap, StreamName,
+};
+use anabranch_platform::{Env, Task};
+use anabranch_wire::calls::control::{FinishPart, GetCompactionWork, PartContents, PartWork, PassWork};
+use bytes::BytesMut;
+use futures::FutureExt;
+use tokio::sync::Semaphore;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::input::Input;
+use self::survivors::Survivors;
+use crate::reader::base::with_origin;
+use crate::reader::cursor::Leg;
+use crate::reader::subscription::LegReader;
+use crate::tuning::compaction::*;
+use crate::writer::Buffer;
+use crate::{Client, Settings, Stream};
+
+/// For a host's process. Applications have no use for it.
+pub struct Compactor {
+    /// The host whose containers it works in, and where that listens.
+    pub host: NodeName,
+    pub address: Address,
+    /// The most keys that it has in memory, at about 30 bytes each. A part with more is read more often.
+    pub max_keys: usize,
+}
+
+struct Shared {
+    client: Client,
+    max_keys: usize,
+    parts: Semaphore,
+    /// Only one part at a time has its keys in memory.
+    keys: Semaphore,
+}
+
+struct Job {
+    shared: Arc<Shared>,
+    stream: StreamId,
+    name: StreamName,
+    new_base: Arc<StreamMap>,
+    work: PartWork,
+}
+
+impl Compactor {
+    pub async fn run(self, env: Env) -> Infallible {
+        let settings =
+            Settings { datagrams: false, write_deadline: Some(STALL_TIMEOUT), ..Settings::default() };
+        let client = loop {
+            match Client::connect_with(&env, std::slice::from_ref(&self.address), settings.clone()).await {
+                Ok(client) => break client,
+                Err(_) => env.sleep(IDLE_POLL_INTERVAL).await,
+            }
+        };
+        let (parts, keys) = (Semaphore::new(PARTS_AT_ONCE), Semaphore::new(1));
+        let shared = Arc::new(Shared { client, max_keys: self.max_keys, parts, keys });
+        let (request, mut jobs) = (GetCompactionWork { host: self.host }, BTreeMap::new());
+        loop {
+            let mut pause = IDLE_POLL_INTERVAL;
+            if let Ok(work) = shared.client.hosts.query(&request).await {
+                jobs = follow(&shared, work.passes, jobs);
+                pause = if work.expects_more { POLL_INTERVAL } else { pause };
+            }
+            env.sleep(pause).await;
+        }
+    }
+}
+
+type Jobs = BTreeMap<(StreamId, KeyRange), Task>;
+
+/// Starts the jobs that are wanted and not running, and ends those that are no longer wanted.
+fn follow(shared: &Arc<Shared>, passes: Vec<PassWork>, mut earlier: Jobs) -> Jobs {
+    earlier.retain(|_, task| task.now_or_never().is_none());
+    let mut jobs = Jobs::new();
+    for PassWork { stream, name, new_base, parts } in passes {
+        let new_base = Arc::new(new_base);
+        for work in parts {
+            let id = (new_base.stream, work.cut.range);
+            let start = || {
+                let job = Job {
+                    shared: shared.clone(),
+                    stream,
+                    name: name.clone(),
+                    new_base: new_base.clone(),
+                    work,
+                };
+                shared.client.hosts.env.spawn(job.run())
+            };
+            jobs.insert(id, earlier.remove(&id).unwrap_or_else(start));
+        }
+    }
+    jobs
+}
+
+impl Job {
+    async fn run(self) {
+        if let Err(error) = self.compact().await {
+            tracing::warn!(stream = %self.name, keys = %self.work.cut.range, %error, "cannot compact yet");
+            self.env().count("compaction_failed");
+            self.env().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn compact(&self) -> Result<()> {
+        let Shared { client, max_keys, parts, keys } = &*self.shared;
+        let _turn = parts.acquire().await;
+        let survivors = {
+            let _turn = keys.acquire().await;
+            Survivors::find(self.env(), || self.input(), *max_keys).await?
+        };
+        let (contents, digest) = self.write(&survivors).await?;
+        self.env().count("compacted_part_written");
+        if self.read_back(contents.length).await? != digest {
+            return Err(Error::Damaged("a compacted part is not as it was written".into()));
+        }
+        let request = FinishPart { new_base: self.new_base.stream, keys: self.work.cut.range, contents };
+        client.hosts.query(&request).await
+    }
+
+    /// Gives a digest of what it has committed, too.
+    async fn write(&self, survivors: &Survivors) -> Result<(PartContents, u64)> {
+        let client = &self.shared.client;
+        let (mut contents, mut digest, mut indexed) = (PartContents::default(), 0, Offset(0));
+        let (mut transaction, mut renewed) = (client.begin(TRANSACTION_TIMEOUT).await?, self.env().now());
+        let base = Stream::new(&client.hosts, &Buffer::new(0), self.name.clone(), (*self.new_base).clone());
+        let horizon = self.work.old_base.as_ref().map_or(&[][..], |base| &base.horizon.cut);
+        let (mut input, mut number) = (self.input(), 0);
+        let (mut buffer, mut scratch) = (BytesMut::new(), Vec::new());
+        while let Some(events) = input.next().await? {
+            for event in events {
+                number += 1;
+                if !survivors.contains(number - 1) || (event.is_tombstone() && event.is_before(horizon)) {
+                    continue;
+                }
+                // So the index, and what a reader has to skip, both grow with the square root of the part.
+                if contents.length - indexed >= (INDEX_BYTES * contents.length.0).isqrt().max(INDEX_BYTES) {
+                    indexed = contents.length;
+                    contents.index.push((event.id(), indexed));
+                }
+                if buffer.capacity() < event.encoded().len() + 32 {
+                    buffer = BytesMut::with_capacity(BUFFER_BYTES);
+                }
+                let event = with_origin(&event, &mut buffer, &mut scratch);
+                contents.length += event.encoded().len() as u64;
+                contents.has_tombstones |= event.is_tombstone();
+                digest = xxh3_64_with_seed(event.encoded(), digest);
+                transaction.write_event(&base, &event).await?;
+            }
+            if self.env().now() > renewed + TRANSACTION_TIMEOUT / 4 {
+                renewed = self.env().now();
+                transaction.renew(TRANSACTION_TIMEOUT).await?;
+            }
+        }
+        if number != survivors.events() {
+            return Err(Error::Damaged("two readings of the same events differ".into()));
+        }
+        transaction.commit().await?;
+        Ok((contents, digest))
+    }
+
+    async fn read_back(&self, length: Offset) -> Result<u64> {
+        let range = self.work.cut.range;
+        let from = Place { range, segment: self.new_base.overlapping(range)[0], offset: Offset(0) };
+        let (hosts, leg) = (&self.shared.client.hosts, Leg { from, until: Some(length) });
+        let (mut part, mut digest) =
+            (LegReader::new(hosts, self.new_base.stream, leg, WINDOW_BYTES, None), 0);
+        while let Some(verified) = unless_stalled(self.env(), part.next()).await? {
+            digest =
+                verified.events.iter().fold(digest, |digest, it| xxh3_64_with_seed(it.encoded(), digest));
+        }
+        Ok(digest)
+    }
+
+    fn input(&self) -> Input {
+        Input::new(&self.shared.client.hosts, self.stream, &self.work)
+    }
+
+    fn env(&self) -> &Env {
+        &self.shared.client.hosts.env
+    }
+}
+
+/// A read waits for ever for a container that is away, and other parts would wait for its turn.
+async fn unless_stalled<T>(env: &Env, read: impl Future<Output = Result<T>>) -> Result<T> {
+    let stalled = || Err(Error::Unavailable("events cannot be read at present".into()));
+    env.timeout(STALL_TIMEOUT, read).await.unwrap_or_else(stalled)
+}

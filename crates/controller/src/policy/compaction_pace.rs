@@ -1,0 +1,32 @@
+//! When a compacted stream gets its next pass. Every pass writes all the live data again, so passes must be earned.
+
+use std::time::Duration;
+
+/// A quiet stream is rewritten no faster than this, for each of its segments.
+const QUIET_BYTES_PER_S: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CompactionPace {
+    /// A pass costs a transaction for each segment, so it is not hurried for less than this much in each.
+    pub least_segment_bytes: u64,
+    /// How soon a small stream has a pass after any write at all. A single tombstone can make most of it garbage.
+    pub quiet_interval: Duration,
+}
+
+impl Default for CompactionPace {
+    fn default() -> Self {
+        Self { least_segment_bytes: 512 << 10, quiet_interval: Duration::from_secs(15) }
+    }
+}
+
+impl CompactionPace {
+    /// So much new data starts a pass at once. Half of the base keeps a busy stream within twice its live data, with room
+    /// for the base's ids and for what is written during the pass.
+    pub(crate) fn enough_bytes(&self, base_bytes: u64, segments: usize) -> u64 {
+        (base_bytes / 2).max(self.least_segment_bytes * segments as u64).max(1)
+    }
+
+    pub(crate) fn longest_wait(&self, base_bytes: u64, segments: usize) -> Duration {
+        self.quiet_interval.max(Duration::from_secs(base_bytes / (QUIET_BYTES_PER_S * segments as u64)))
+    }
+}

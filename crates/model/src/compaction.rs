@@ -1,0 +1,60 @@
+//! Compacted streams, and places in the part of one that has been compacted.
+//!
+//! That part is read in the order of its events' ids, so a place in it is only the least id that has yet to be read.
+//! The segment in that id may have been forgotten, and need not have had all the place's keys.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ContainerId, EventId, KeyRange, Place, Segment};
+
+/// Set in the container of a place in the compacted part. The other bits are [`Place::began_after_pass`].
+const COMPACTED: u32 = 1 << 31;
+
+/// A compacted stream keeps each key's latest event, and lets the earlier ones go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    /// The least time for which a tombstone stays, so that readers who are behind learn of the deletion.
+    pub keep_tombstones: Duration,
+}
+
+impl Default for Compaction {
+    fn default() -> Self {
+        Self { keep_tombstones: Duration::from_secs(24 * 3600) }
+    }
+}
+
+impl Place {
+    /// A place in the compacted part of a stream.
+    pub fn compacted(range: KeyRange, next: EventId, began_after_pass: u32) -> Self {
+        let container = ContainerId(COMPACTED | began_after_pass);
+        Self { range, segment: Segment { id: next.segment, container, range }, offset: next.offset }
+    }
+
+    pub fn is_compacted(&self) -> bool {
+        self.segment.container.0 & COMPACTED != 0
+    }
+
+    /// How many passes of compaction there had been when its reader began at the head, or 0 if that is not known. The
+    /// reader has seen no value that those passes removed, so it does not need their tombstones.
+    pub fn began_after_pass(&self) -> u32 {
+        if self.is_compacted() { self.segment.container.0 & !COMPACTED } else { 0 }
+    }
+
+    /// Every event of its keys that has a lower id has been read.
+    pub fn next_id(&self) -> EventId {
+        EventId { segment: self.segment.id, offset: self.offset }
+    }
+
+    /// Whether any of `places`, which are in key order, is further on with some of its keys.
+    pub fn is_behind(&self, places: &[Self]) -> bool {
+        Self::overlapping(places, self.range).iter().any(|other| self.next_id() < other.next_id())
+    }
+
+    /// Those of `places`, which are in key order, that have any of these keys.
+    pub fn overlapping(places: &[Self], keys: KeyRange) -> &[Self] {
+        let first = places.partition_point(|place| place.range.end() <= keys.start());
+        &places[first..places.partition_point(|place| place.range.start() < keys.end())]
+    }
+}

@@ -1,0 +1,8 @@
+//! Compacted streams, in whole clusters.
+
+mod readers;
+#[expect(dead_code, reason = "it is shared with the pipeline's tests")]
+#[path = "../pipeline/rig.rs"]
+mod rig;
+mod storms;
+mod table;

@@ -1,0 +1,235 @@
+//! What compaction keeps, and what each kind of reader then gets.
+
+use std::time::Duration;
+
+use anabranch_client::{
+    Compaction, Error, Event, Position, ReadOptions, Retention, Start, StoredEvent, StreamSettings,
+    Timestamp, WorkerOptions,
+};
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND};
+use crate::table::*;
+
+/// An empty value stands for a tombstone.
+async fn put(rig: &Rig, pairs: impl IntoIterator<Item = (impl ToString, impl ToString)>) {
+    let mut writer = rig.stream.writer();
+    for (key, value) in pairs.into_iter().map(|(key, value)| (key.to_string(), value.to_string())) {
+        let tombstone = Event::tombstone(&mut Default::default(), key.as_bytes(), Timestamp(1)).unwrap();
+        match value.is_empty() {
+            true => writer.write_event(tombstone).await.unwrap(),
+            false => writer.write(key, value).await.unwrap(),
+        };
+    }
+    writer.flush().await.unwrap();
+}
+
+fn from(position: &Position) -> ReadOptions {
+    ReadOptions { from: Start::At(position.clone()), ..Default::default() }
+}
+
+/// In the order of their keys.
+async fn pairs(rig: &Rig, options: ReadOptions) -> Result<String, Error> {
+    let (mut events, _) = read(&rig.stream, options).await?;
+    events.sort_by_key(|event| event.key().to_vec());
+    Ok(Vec::from_iter(events.iter().map(|it| format!("{}={}", text(it.key()), text(it.payload())))).join(" "))
+}
+
+async fn await_pairs(rig: &Rig, wanted: &str) {
+    let is_wanted = async || {
+        let found = pairs(rig, Default::default()).await;
+        (found.as_deref() == Ok(wanted)).then_some(()).ok_or(format!("{found:?}"))
+    };
+    rig.deployment.require(wanted, is_wanted).await;
+}
+
+#[test]
+fn each_keys_latest_event_is_kept_with_its_id_and_commit_across_scales() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, hasty(), 3).await;
+        for (round, segments) in [7, 2, 5, 1, 4].into_iter().enumerate() {
+            put(&rig, (round * 20..100).map(|key| (key, round))).await;
+            let mut transaction = rig.client.begin(AGES).await.unwrap();
+            transaction.write(&rig.stream, (round * 20).to_string(), "committed").await.unwrap();
+            rig.scale(segments).await;
+            transaction.commit().await.unwrap();
+        }
+        let latest = |events: Vec<StoredEvent>| {
+            let facts =
+                |it: StoredEvent| (text(it.key()), (it.id(), it.commit, it.time(), text(it.payload())));
+            std::collections::BTreeMap::from_iter(events.into_iter().map(facts))
+        };
+        let before = latest(read(&rig.stream, Default::default()).await.unwrap().0);
+        rig.stream.set_compaction(Some(Compaction::default())).await.unwrap();
+        add_compactors(&rig, "compactor", 5);
+        for (round, segments) in [1, 6, 2].into_iter().enumerate() {
+            await_pass(&rig).await;
+            let (mut events, _) = read(&rig.stream, Default::default()).await.unwrap();
+            events.retain(|event| event.key() != b"other");
+            assert_eq!((events.len(), latest(events)), (100, before.clone()));
+            rig.scale(segments).await;
+            put(&rig, [("other", round)]).await;
+        }
+        assert_eq!(rig.stream.latest("21").await.unwrap().unwrap().payload(), b"1");
+        assert!(world.count("compaction_out_of_keys") > 0 && world.count("segments_forgotten") > 0);
+        assert_eq!(rig.client.streams().await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_reader_in_the_base_goes_on_exactly_through_passes_scales_and_restarts() {
+    World::run(2, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        put(&rig, (0..600).map(|key| (key, format!("{key:01000}")))).await;
+        await_pass(&rig).await;
+        let small = |options| ReadOptions { buffer_bytes: 0, ..options };
+        let (mut reader, mut keys) =
+            (rig.stream.reader(small(Default::default())).await.unwrap(), Vec::new());
+        for (round, segments) in [1, 5, 2, 1, 3, 4].into_iter().enumerate() {
+            while keys.len() < 100 * (round + 1) {
+                keys.extend(text(reader.next_event().await.unwrap().unwrap().key()).parse::<u32>());
+            }
+            rig.scale(segments).await;
+            put(&rig, [("other", round)]).await;
+            await_pass(&rig).await;
+            if round % 3 == 2 {
+                reader = rig.stream.reader(small(from(&reader.position()))).await.unwrap();
+            }
+        }
+        keys.sort_unstable();
+        assert_eq!(keys, Vec::from_iter(0..600));
+        assert_eq!(pairs(&rig, from(&reader.position())).await.unwrap(), "other=5");
+    });
+}
+
+#[test]
+fn an_open_transaction_outlasts_passes_and_then_wins() {
+    World::run(3, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        let mut transaction = rig.client.begin(AGES).await.unwrap();
+        transaction.write(&rig.stream, "a", "committed").await.unwrap();
+        transaction.flush().await.unwrap();
+        for segments in [1, 4] {
+            rig.scale(segments).await;
+            put(&rig, [("a", segments)]).await;
+            await_pass(&rig).await;
+        }
+        assert_eq!(pairs(&rig, Default::default()).await.unwrap(), "a=4");
+        transaction.commit().await.unwrap();
+        await_pairs(&rig, "a=committed").await;
+    });
+}
+
+#[test]
+fn a_deleted_key_leaves_storage_and_a_reader_that_would_miss_that_is_refused() {
+    World::run(4, async |world| {
+        let rig = start(&world, hasty(), 30 * SECOND).await;
+        put(&rig, [("card-17", "its secret"), ("a", "1"), ("b", "a lasting value")]).await;
+        let saved = rig.stream.tail().await.unwrap();
+        rig.await_tiering().await;
+        assert!(is_in_storage(&rig, "its secret"));
+        put(&rig, [("card-17", "")]).await;
+        await_pass(&rig).await;
+        world.sleep(10 * SECOND).await;
+        assert!(!is_in_storage(&rig, "its secret"));
+        assert_eq!(pairs(&rig, from(&saved)).await.unwrap(), "card-17=");
+        assert!(rig.stream.latest("card-17").await.unwrap().is_none());
+
+        await_pairs(&rig, "a=1 b=a lasting value").await;
+        assert!(matches!(pairs(&rig, from(&saved)).await, Err(Error::Truncated { .. })));
+        // One that began after the value had gone has missed nothing, however low the ids that it has got to.
+        let mut fresh = rig.stream.reader(Default::default()).await.unwrap();
+        fresh.next_event().await.unwrap();
+        assert_eq!(read(&rig.stream, from(&fresh.position())).await.unwrap().0.len(), 1);
+        world.sleep(10 * SECOND).await;
+        assert!(!is_in_storage(&rig, "card-17") && is_in_storage(&rig, "a lasting value"));
+
+        rig.stream.delete().await.unwrap();
+        let is_empty =
+            async || rig.deployment.objects().is_empty().then_some(()).ok_or("objects remain".into());
+        rig.deployment.require("an empty store", is_empty).await;
+    });
+}
+
+#[test]
+fn a_tombstone_waits_for_a_group_that_has_stopped() {
+    World::run(5, async |world| {
+        let rig = start(&world, hasty(), Duration::ZERO).await;
+        put(&rig, [("a", "1")]).await;
+        let take_one = async || {
+            let mut worker = rig.stream.worker("group", WorkerOptions::default()).await.unwrap();
+            let events = Vec::from_iter(rig.deployment.finish("a batch", worker.next_batch()).await);
+            worker.commit().await.unwrap();
+            worker.leave().await.unwrap();
+            events[0].is_tombstone()
+        };
+        assert!(!take_one().await);
+        put(&rig, [("a", "")]).await;
+        world.sleep(30 * SECOND).await;
+        assert!(rig.client.group("group").await.unwrap().lag_bytes > 0);
+        assert!(take_one().await);
+        await_pairs(&rig, "").await;
+    });
+}
+
+#[test]
+fn a_read_up_to_a_cut_that_compaction_has_passed_never_leaves_a_key_out_in_silence() {
+    World::run(6, async |world| {
+        let rig = start(&world, hasty(), 20 * SECOND).await;
+        put(&rig, [("a", "1"), ("b", "1")]).await;
+        let until = ReadOptions { until: Some(rig.stream.tail().await.unwrap()), ..Default::default() };
+        put(&rig, [("a", "")]).await;
+        await_pass(&rig).await;
+        assert!(matches!(pairs(&rig, until.clone()).await, Err(Error::Truncated { .. })));
+        assert_eq!(pairs(&rig, ReadOptions { key: Some("b".into()), ..until.clone() }).await.unwrap(), "b=1");
+        assert_eq!(
+            pairs(&rig, ReadOptions { until_or_later: true, ..until.clone() }).await.unwrap(),
+            "a= b=1"
+        );
+        await_pairs(&rig, "b=1").await;
+        assert!(matches!(pairs(&rig, until).await, Err(Error::Truncated { .. })));
+    });
+}
+
+#[test]
+fn a_stream_settles_within_twice_its_live_data_at_the_usual_pace() {
+    World::run(7, async |world| {
+        let rig = start(&world, Default::default(), AGES).await;
+        for round in 0..40 {
+            put(&rig, (0..500).map(|key| (format!("{key:08}"), format!("{round:0100}")))).await;
+            world.sleep(SECOND).await;
+        }
+        put(&rig, (0..300).map(|key| (format!("{key:08}"), ""))).await;
+        let live_bytes = 200 * (22 + 8 + 100);
+        let has_settled = async || {
+            let summary = rig.stream.describe().await.unwrap().summary;
+            let fits = |bytes| (live_bytes..=2 * live_bytes).contains(&bytes);
+            (fits(summary.bytes) && summary.stored_bytes.is_some_and(fits))
+                .then_some(())
+                .ok_or(format!("{summary:?}"))
+        };
+        rig.deployment.require("a small stream", has_settled).await;
+    });
+}
+
+#[test]
+fn a_stream_has_either_retention_or_compaction() {
+    World::run(8, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        let retaining =
+            StreamSettings { retention: Retention { age: Some(SECOND), bytes: None }, autoscale: None };
+        put(&rig, [("a", "1")]).await;
+        await_pass(&rig).await;
+        rig.stream.set_compaction(None).await.unwrap();
+        assert!(matches!(rig.stream.configure(retaining).await, Err(Error::Invalid(_))));
+        put(&rig, [("a", "2")]).await;
+
+        let other = rig.client.create_stream("other", 1, retaining).await.unwrap();
+        assert!(matches!(other.set_compaction(Some(Compaction::default())).await, Err(Error::Invalid(_))));
+        other.writer().write("a", "1").await.unwrap();
+        world.sleep(10 * SECOND).await;
+        other.configure(StreamSettings::default()).await.unwrap();
+        assert!(matches!(other.set_compaction(Some(Compaction::default())).await, Err(Error::Invalid(_))));
+        assert_eq!(pairs(&rig, Default::default()).await.unwrap(), "a=1 a=2");
+    });
+}

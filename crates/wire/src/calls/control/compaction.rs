@@ -1,0 +1,123 @@
+//! Compacted streams.
+//!
+//! A *pass* reads a stream up to a cut, and writes each key's latest event to a new *base*. That is a hidden stream, with
+//! one segment, or *part*, for each place of the cut. The stream's own segments are then truncated at the cut.
+
+use anabranch_model::{
+    Compaction, Error, EventId, KeyRange, NodeName, Offset, Place, Result, Segment, StreamId, StreamMap,
+    StreamName,
+};
+use serde::{Deserialize, Serialize};
+
+use super::RequestId;
+
+/// With `None`, no further pass is made. What has been compacted stays so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetCompaction {
+    pub request_id: RequestId,
+    pub stream: StreamId,
+    pub compaction: Option<Compaction>,
+}
+
+/// As much of the stream's base as has any of these keys, if a pass has ever been finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBase {
+    pub stream: StreamId,
+    pub keys: KeyRange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    /// The hidden stream.
+    pub id: StreamId,
+    /// In key order.
+    pub parts: Vec<BasePart>,
+    pub horizon: TombstoneHorizon,
+}
+
+/// The latest event before `cut` of each of that place's keys, in the order of their ids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BasePart {
+    pub cut: Place,
+    /// Of the hidden stream.
+    pub segment: Segment,
+    pub contents: PartContents,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartContents {
+    /// The segment is longer if the part was written twice, and the rest is then ignored.
+    pub length: Offset,
+    pub has_tombstones: bool,
+    /// Some of its events' ids, in order, each with its offset in the part.
+    pub index: Vec<(EventId, Offset)>,
+}
+
+impl PartContents {
+    /// No event before this offset has so high an id.
+    pub fn seek(&self, id: EventId) -> Offset {
+        let before = &self.index[..self.index.partition_point(|(indexed, _)| *indexed <= id)];
+        before.last().map_or(Offset(0), |(_, offset)| *offset)
+    }
+}
+
+/// The tombstones before the cut of one pass may be gone. By default none is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TombstoneHorizon {
+    pub pass: u32,
+    pub cut: Vec<Place>,
+}
+
+impl TombstoneHorizon {
+    /// Refuses a reader that may have seen a value, and would never learn that its key has been deleted.
+    pub fn require_no_missed_deletion(&self, place: &Place) -> Result<()> {
+        match Place::overlapping(&self.cut, place.range).iter().find(|it| place.next_id() < it.next_id()) {
+            Some(end) if place.began_after_pass() < self.pass => {
+                Err(Error::Truncated { segment: end.segment.id, head: end.offset })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn within(&self, keys: KeyRange) -> Self {
+        Self { pass: self.pass, cut: Place::overlapping(&self.cut, keys).to_vec() }
+    }
+}
+
+/// Only for hosts: the parts that are to be written in the host's containers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCompactionWork {
+    pub host: NodeName,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompactionWork {
+    pub passes: Vec<PassWork>,
+    /// Whether any stream is compacted.
+    pub expects_more: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassWork {
+    pub stream: StreamId,
+    pub name: StreamName,
+    pub new_base: StreamMap,
+    pub parts: Vec<PartWork>,
+}
+
+/// It never changes during a pass, so whoever writes the part writes the same bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartWork {
+    pub old_base: Option<Base>,
+    /// Where the events that are not in that begin.
+    pub from: Vec<Place>,
+    pub cut: Place,
+}
+
+/// Only for hosts: the part has been committed, and read back. Only the first such call counts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishPart {
+    pub new_base: StreamId,
+    pub keys: KeyRange,
+    pub contents: PartContents,
+}
