@@ -191,6 +191,15 @@ impl Env {
         }
     }
 
+    /// See [`TlsLayer::connect_to_other_program`].
+    pub async fn connect_to_other_program(&self, address: &Address) -> io::Result<Socket> {
+        let socket = self.platform.connect(address).await?;
+        match &self.tls_layer {
+            Some(tls_layer) => tls_layer.connect_to_other_program(socket, address).await,
+            None => Ok(socket),
+        }
+    }
+
     /// Finds out who is calling on an accepted socket. It takes as long as the caller likes.
     pub async fn admit(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
         match &self.tls_layer {

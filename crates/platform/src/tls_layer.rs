@@ -25,4 +25,9 @@ pub enum Caller {
 pub trait TlsLayer: Send + Sync + 'static {
     async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket>;
     async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)>;
+
+    /// For a server that is not Anabranch, and may use TLS in other ways.
+    async fn connect_to_other_program(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
+        self.connect(socket, address).await
+    }
 }

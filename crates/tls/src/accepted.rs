@@ -1,4 +1,4 @@
-//! A server's end of a client's connection, once the handshake is over.
+//! A server's end of an HTTPS connection, once the handshake is over.
 //!
 //! TLS keeps the parts of a record or of a handshake message until that is whole, and the client chooses when. So the
 //! server is told how much that is, and the connection fails if more than two records' worth brings no data.
@@ -13,11 +13,8 @@ use anabranch_platform::Socket;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
-use crate::records::Records;
+use crate::records::{BUFFER_FACTOR, Records};
 use crate::stream::{Joined, split};
-
-/// TLS's buffer grows by doubling.
-const BUFFER_FACTOR: usize = 2;
 
 type ByRecord = Join<Records, Box<dyn AsyncWrite + Send + Unpin>>;
 

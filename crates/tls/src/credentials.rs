@@ -17,7 +17,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::short_chains::ShortChains;
 use crate::stream::{join, split};
-use crate::unusable;
+use crate::{record_layer, unusable};
 
 pub const TOKEN_VARIABLE: &str = "ANABRANCH_TOKEN";
 const TOKEN_FILE_VARIABLE: &str = "ANABRANCH_TOKEN_FILE";
@@ -34,7 +34,7 @@ impl Credentials {
     /// `ca` is the cluster's `ca.pem`.
     pub fn new(ca: impl AsRef<Path>, token: Secret) -> Result<Self> {
         let config = trusting(roots(ca.as_ref())?).with_no_client_auth();
-        Ok(Self { config: Arc::new(config), token: Some(token) })
+        Ok(Self { config: with_extractable_keys(config), token: Some(token) })
     }
 
     /// From `ANABRANCH_CA`, and `ANABRANCH_TOKEN_FILE` or `ANABRANCH_TOKEN`. `None` if none of them is set.
@@ -77,17 +77,24 @@ impl fmt::Debug for Credentials {
 #[async_trait]
 impl TlsLayer for Credentials {
     async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
-        let name = ServerName::try_from(address.host().to_owned()).map_err(io::Error::other)?;
-        let mut stream = TlsConnector::from(self.config.clone()).connect(name, join(socket)).await?;
+        let mut socket = record_layer::connect(socket, self.config.clone(), server_name(address)?).await?;
         if let Some(token) = &self.token {
-            stream.write_all(&token.0).await?;
+            socket.writer.write_all(&token.0).await?;
         }
-        Ok(split(stream))
+        Ok(socket)
+    }
+
+    async fn connect_to_other_program(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
+        Ok(split(TlsConnector::from(self.config.clone()).connect(server_name(address)?, join(socket)).await?))
     }
 
     async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
         Ok((socket, Caller::Stranger))
     }
+}
+
+fn server_name(address: &Address) -> io::Result<ServerName<'static>> {
+    ServerName::try_from(address.host().to_owned()).map_err(io::Error::other)
 }
 
 /// Prefers AES-128 and X25519, which cost the least. Handshakes run on the thread that serves everyone else.
@@ -105,6 +112,12 @@ pub(crate) fn trusting(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig,
     let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider()).build();
     let verifier = Arc::new(ShortChains(verifier.expect("there is a root, and no list of revocations")));
     builder.expect("ring has the default versions").dangerous().with_custom_certificate_verifier(verifier)
+}
+
+/// The [`record_layer`] needs that.
+pub(crate) fn with_extractable_keys(mut config: ClientConfig) -> Arc<ClientConfig> {
+    config.enable_secret_extraction = true;
+    Arc::new(config)
 }
 
 pub(crate) fn roots(path: &Path) -> Result<Arc<RootCertStore>> {

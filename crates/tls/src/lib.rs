@@ -2,11 +2,15 @@
 //!
 //! A cluster has an [`Authority`] of its own. Whoever holds a certificate from it is a node ([`NodeCerts`]). A client
 //! has no certificate: it checks the host's, and then sends its token as the first bytes inside TLS ([`Credentials`]).
+//!
+//! The cluster's own connections use TLS 1.3, with the fast [`record_layer`]. HTTPS and etcd may need TLS 1.2, so rustls
+//! handles their records.
 
 mod accepted;
 mod authority;
 mod credentials;
 mod node;
+mod record_layer;
 mod records;
 mod short_chains;
 mod stream;

@@ -12,27 +12,26 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ServerConfig};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt};
+use tokio::io::AsyncReadExt;
 use tokio_rustls::TlsAcceptor;
 
 use crate::accepted::{self, by_record};
-use crate::credentials::{certificates, provider, roots, trusting};
+use crate::credentials::{certificates, provider, roots, trusting, with_extractable_keys};
+use crate::record_layer::{self, Accepted};
 use crate::short_chains::ShortChains;
-use crate::stream::{join, split};
+use crate::stream::join;
 use crate::{Credentials, unusable};
 
 pub const CA_FILE: &str = "ca.pem";
 pub const CERTIFICATE_FILE: &str = "node.pem";
 pub const KEY_FILE: &str = "node.key";
 
-const FIRST_BYTE_OF_TLS: u8 = 0x16;
-
 #[derive(Clone)]
 pub struct NodeCerts {
     certificate: CertificateDer<'static>,
     own: Credentials,
     for_bearers: Arc<ClientConfig>,
-    calls: TlsAcceptor,
+    pub(crate) calls: Arc<ServerConfig>,
     https: TlsAcceptor,
 }
 
@@ -53,7 +52,8 @@ impl NodeCerts {
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
             config.send_tls13_tickets = 0;
-            Ok::<_, rustls::Error>(TlsAcceptor::from(Arc::new(config)))
+            config.enable_secret_extraction = true;
+            Ok::<_, rustls::Error>(Arc::new(config))
         };
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
         let verifier = verifier.allow_unauthenticated().build().map_err(unusable(folder))?;
@@ -63,10 +63,10 @@ impl NodeCerts {
         own.alpn_protocols = vec![b"h2".into()];
         Ok(Self {
             certificate: chain[0].clone(),
-            own: Credentials { config: Arc::new(own), token: None },
-            for_bearers: Arc::new(trusting(roots).with_no_client_auth()),
+            own: Credentials { config: with_extractable_keys(own), token: None },
+            for_bearers: with_extractable_keys(trusting(roots).with_no_client_auth()),
             calls: acceptor(Arc::new(ShortChains(verifier))).map_err(unusable(folder))?,
-            https: acceptor(WebPkiClientVerifier::no_client_auth()).map_err(unusable(folder))?,
+            https: acceptor(WebPkiClientVerifier::no_client_auth()).map_err(unusable(folder))?.into(),
         })
     }
 
@@ -100,19 +100,20 @@ impl TlsLayer for NodeCerts {
         self.own.connect(socket, address).await
     }
 
+    async fn connect_to_other_program(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
+        self.own.connect_to_other_program(socket, address).await
+    }
+
     async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
-        let mut plain = join(socket);
-        if plain.fill_buf().await?.first() != Some(&FIRST_BYTE_OF_TLS) {
-            return Ok((split(plain), Caller::Stranger));
+        match record_layer::accept(socket, self.calls.clone()).await? {
+            Accepted::Plain(socket) => Ok((socket, Caller::Stranger)),
+            Accepted::Certified(socket) => Ok((socket, Caller::Node)),
+            Accepted::Anonymous(mut socket) => {
+                let mut token = Secret(Default::default());
+                socket.reader.read_exact(&mut token.0).await?;
+                Ok((socket, Caller::Bearer(token)))
+            }
         }
-        let mut stream = self.calls.accept(by_record(plain)).await?;
-        if stream.get_ref().1.peer_certificates().is_some() {
-            stream.get_mut().0.reader_mut().pass_all();
-            return Ok((split(stream), Caller::Node));
-        }
-        let (mut socket, mut token) = (accepted::socket(stream), Secret(Default::default()));
-        socket.reader.read_exact(&mut token.0).await?;
-        Ok((socket, Caller::Bearer(token)))
     }
 }
 
@@ -130,6 +131,7 @@ mod tests {
 
     use super::*;
     use crate::Authority;
+    use crate::stream::split;
 
     #[tokio::test]
     async fn a_handshake_uses_only_the_algorithms_that_are_quick() {
@@ -138,7 +140,8 @@ mod tests {
         let certs = NodeCerts::load(&machine).unwrap();
         let (near, far) = tokio::io::duplex(1 << 16);
         let connect = TlsConnector::from(certs.for_bearers.clone()).connect("a".try_into().unwrap(), near);
-        let (client, _server) = tokio::try_join!(connect, certs.calls.accept(far)).unwrap();
+        let (client, _server) =
+            tokio::try_join!(connect, TlsAcceptor::from(certs.calls).accept(far)).unwrap();
         let agreed = client.get_ref().1;
         assert_eq!(agreed.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
         assert_eq!(agreed.negotiated_cipher_suite().unwrap().suite(), CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -179,7 +182,7 @@ mod tests {
         caller.client_auth_cert_resolver = maze();
         let server = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
         let server = server.unwrap().with_no_client_auth().with_cert_resolver(maze());
-        let hostile_caller = (Arc::new(caller), certs.calls.clone());
+        let hostile_caller = (Arc::new(caller), TlsAcceptor::from(certs.calls.clone()));
         let hostile_server = (certs.own.config.clone(), TlsAcceptor::from(Arc::new(server)));
         for (caller, server) in [hostile_caller, hostile_server] {
             let (near, far) = tokio::io::duplex(1 << 20);

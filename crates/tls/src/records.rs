@@ -15,12 +15,17 @@ use crate::stream::Buffered;
 /// It ends with the length of the body, in two bytes.
 const HEADER_BYTES: usize = 5;
 /// The largest record with its overhead, and an update of the key before it, which may be padded to the same size.
-const MAX_BYTES_WITHOUT_DATA: usize = 33 << 10;
+pub const MAX_BYTES_WITHOUT_DATA: usize = 33 << 10;
+/// A buffer for an unfinished record may be so many times as large as what has arrived.
+pub const BUFFER_FACTOR: usize = 2;
+
+pub fn without_data() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the peer has sent more than two TLS records without any data")
+}
 
 pub struct Records {
     reader: Buffered,
-    /// `None` if all is passed on as it comes.
-    place: Option<Place>,
+    place: Place,
     /// `None` during the handshake, which has limits of its own.
     pub bytes_without_data: Option<usize>,
 }
@@ -58,12 +63,7 @@ impl Place {
 
 impl Records {
     pub fn new(reader: Buffered) -> Self {
-        Self { reader, place: Some(Place::START), bytes_without_data: None }
-    }
-
-    /// For a node, which is trusted, and sends much.
-    pub fn pass_all(&mut self) {
-        self.place = None;
+        Self { reader, place: Place::START, bytes_without_data: None }
     }
 }
 
@@ -71,14 +71,13 @@ impl AsyncRead for Records {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Self { reader, place, bytes_without_data } = self.get_mut();
         if *bytes_without_data > Some(MAX_BYTES_WITHOUT_DATA) {
-            let reason = "the caller has sent more than two TLS records without any data";
-            return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, reason)));
+            return Poll::Ready(Err(without_data()));
         }
-        let budget = if place.is_some() { Some(ready!(coop::poll_proceed(context))) } else { None };
+        let budget = ready!(coop::poll_proceed(context));
         let ready = ready!(Pin::new(&mut *reader).poll_fill_buf(context))?;
-        budget.inspect(|budget| budget.made_progress());
+        budget.made_progress();
         let ready = &ready[..ready.len().min(out.remaining())];
-        let bytes = place.as_mut().map_or(ready.len(), |place| place.advance(ready));
+        let bytes = place.advance(ready);
         out.put_slice(&ready[..bytes]);
         Pin::new(reader).consume(bytes);
         bytes_without_data.iter_mut().for_each(|sum| *sum += bytes);

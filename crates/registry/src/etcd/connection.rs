@@ -36,7 +36,7 @@ pub struct Connection {
 impl Connection {
     /// Its socket comes from `env`, so a secure node speaks mutual TLS to etcd as it does to other nodes.
     pub async fn open(env: &Env, address: &Address) -> Result<Self, RegistryFault> {
-        let socket = env.connect(address).await.map_err(unreachable)?;
+        let socket = env.connect_to_other_program(address).await.map_err(unreachable)?;
         let mut socket = Some(TokioIo::new(tokio::io::join(socket.reader, socket.writer)));
         let only_once = tower::service_fn(move |_| {
             std::future::ready(socket.take().ok_or_else(|| std::io::Error::other("the connection has ended")))
