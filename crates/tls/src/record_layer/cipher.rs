@@ -1,12 +1,13 @@
 //! The keys of a connection.
 //!
 //! No nonce is used twice under a key: a [`Cipher`] owns its key, cannot be cloned, and counts every record that it is given.
+//! The ciphers are AWS-LC's, which use AVX-512 where ring's do not, and can encrypt from one buffer into another.
 
 use std::io;
 use std::sync::atomic::AtomicBool;
 
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, UnboundKey};
 use parking_lot::Mutex;
-use ring::aead::{self, Aad, LessSafeKey, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::crypto::cipher::{Iv, Nonce, make_tls13_aad};
 use rustls::kernel::KernelConnection;
@@ -87,6 +88,16 @@ impl Cipher {
         let nonce = self.next_nonce();
         let sealed = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), text);
         tag.copy_from_slice(sealed.expect("a record is not too long for its cipher").as_ref());
+    }
+
+    /// As [`Cipher::seal`], without copying the `content` first.
+    pub fn seal_from(&mut self, kind: u8, content: &[u8], record: &mut [u8]) {
+        let (header, rest) = record.split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&make_tls13_aad(rest.len()));
+        let ((text, trailer), nonce) = (rest.split_at_mut(content.len()), self.next_nonce());
+        let sealed =
+            self.key.seal_out_of_place_scatter(nonce, Aad::from(header), content, text, &[kind], trailer);
+        sealed.expect("the record fits its content");
     }
 
     /// Opens the record that is `area[start..]`, and moves its content to the front of `area`. Also gives its kind.

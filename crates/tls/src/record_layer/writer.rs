@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use tokio::io::AsyncWrite;
 
 use super::cipher::{Cipher, KeySchedule};
@@ -68,18 +68,17 @@ impl Writer {
             end = self.seal_message(HANDSHAKE, KEY_UPDATE, room);
             self.cipher = self.keys.next_for_sending()?;
         }
-        let (mut parts, mut part) = (parts.iter(), &[][..]);
+        let mut source = Source { part: &[], later: parts };
         for start in (0..data_bytes).step_by(MAX_CONTENT_BYTES) {
             let content_bytes = MAX_CONTENT_BYTES.min(data_bytes - start);
             let record = &mut room[end..][..content_bytes + OVERHEAD_BYTES];
-            let mut content = &mut record[HEADER_BYTES..][..content_bytes];
-            while !content.is_empty() {
-                if part.is_empty() {
-                    part = parts.next().expect("the parts hold that much");
+            match source.take_whole(content_bytes) {
+                Some(content) => self.cipher.seal_from(DATA, content, record),
+                None => {
+                    source.gather(&mut record[HEADER_BYTES..][..content_bytes]);
+                    self.cipher.seal(DATA, record);
                 }
-                part.copy_to_slice(content.split_off_mut(..part.len().min(content.len())).expect("it fits"));
             }
-            self.cipher.seal(DATA, record);
             end += record.len();
         }
         Ok(end)
@@ -90,6 +89,33 @@ impl Writer {
         record[HEADER_BYTES..][..message.len()].copy_from_slice(message);
         self.cipher.seal(kind, record);
         record.len()
+    }
+}
+
+/// What is left of a vectored write.
+struct Source<'a> {
+    part: &'a [u8],
+    later: &'a [IoSlice<'a>],
+}
+
+impl<'a> Source<'a> {
+    fn skip_empty_parts(&mut self) {
+        while self.part.is_empty() {
+            self.part = self.later.split_off_first().expect("no more is taken than was written");
+        }
+    }
+
+    /// Takes nothing unless the next `bytes` lie in one part.
+    fn take_whole(&mut self, bytes: usize) -> Option<&'a [u8]> {
+        self.skip_empty_parts();
+        self.part.split_off(..bytes)
+    }
+
+    fn gather(&mut self, mut room: &mut [u8]) {
+        while !room.is_empty() {
+            self.skip_empty_parts();
+            room.put((&mut self.part).take(room.len()));
+        }
     }
 }
 
