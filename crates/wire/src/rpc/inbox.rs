@@ -1,4 +1,7 @@
-//! Reads frames from a socket, with a buffer that suits the traffic: small for a terminal, large for a log.
+//! Reads frames from a socket.
+//!
+//! A connection has a buffer only while it has bytes, so thousands of them take turns with a few, which are warm. A small
+//! frame is copied out of that. A large one gets a buffer of its own size, into which the rest of it is read.
 
 use std::future::poll_fn;
 use std::io;
@@ -8,19 +11,21 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use anabranch_model::Error;
-use bytes::{Bytes, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::connection_limits::ConnectionPermit;
 use super::frame::{Decoded, Frame};
 use super::hello::Denial;
 
-const MIN_READ_BYTES: usize = 4 << 10;
-const MAX_READ_BYTES: usize = 256 << 10;
-const KEPT_BYTES: usize = 16 << 10;
+/// Room for two whole records of TLS, which are decrypted in place.
+const FIRST_READ_BYTES: usize = 40 << 10;
+/// Room after a large frame, for the overhead of TLS. A read that leaves room also shows that the socket is empty.
+const SPARE_BYTES: usize = 4 << 10;
+const MAX_BYTES_BEFORE_YIELD: usize = 256 << 10;
 /// A buffer this small is part of what any connection costs.
 const UNCOUNTED_BYTES: usize = 8 << 10;
-/// A client's frame may keep a buffer that is so many times its size.
+/// A frame may keep a buffer that is so many times its size.
 const MOST_KEPT_FACTOR: usize = 4;
 
 /// Why a connection ended.
@@ -46,13 +51,14 @@ impl From<Error> for Broken {
 pub(super) struct Inbox {
     reader: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
-    read_bytes: usize,
     bytes_since_yield: usize,
     seat: Option<Arc<ConnectionPermit>>,
     /// All of the buffer's allocation, of which `buffer` may be only the tail.
     buffer_bytes: usize,
-    /// What the reader itself keeps, and how much of that the seat has been charged.
-    reader_bytes: Option<(Arc<AtomicUsize>, usize)>,
+    /// What the reader itself keeps.
+    reader_bytes: Option<Arc<AtomicUsize>>,
+    /// What the seat has been charged for both.
+    charged_bytes: usize,
 }
 
 impl Inbox {
@@ -63,14 +69,14 @@ impl Inbox {
             buffer_bytes: 0,
             reader_bytes: None,
             buffer: BytesMut::new(),
-            read_bytes: MIN_READ_BYTES,
+            charged_bytes: 0,
             bytes_since_yield: 0,
         }
     }
 
     /// See [`Socket::kept_bytes`](anabranch_platform::Socket::kept_bytes).
     pub fn counting(self, kept_bytes: Option<Arc<AtomicUsize>>) -> Self {
-        Self { reader_bytes: kept_bytes.map(|kept_bytes| (kept_bytes, 0)), ..self }
+        Self { reader_bytes: kept_bytes, ..self }
     }
 
     pub fn has_bytes(&self) -> bool {
@@ -81,14 +87,20 @@ impl Inbox {
         while self.buffer.len() < bytes {
             self.fill(bytes - self.buffer.len()).await?;
         }
-        Ok(self.buffer.split_to(bytes).freeze())
+        let taken = Bytes::copy_from_slice(&self.buffer.split_to(bytes));
+        self.settle();
+        Ok(taken)
     }
 
     /// Calls `heard` whenever bytes arrive, because a large frame on a slow link is no sign of death.
     pub async fn next(&mut self, heard: impl Fn()) -> Result<Frame, Broken> {
         loop {
             match Frame::decode(&mut self.buffer)? {
-                Decoded::Frame(frame) => return Ok(self.detach(frame)),
+                Decoded::Frame(frame) => {
+                    let frame = self.detach(frame);
+                    self.settle();
+                    return Ok(frame);
+                }
                 Decoded::Incomplete { missing_bytes } => self.fill(missing_bytes).await?,
             }
             heard();
@@ -97,7 +109,7 @@ impl Inbox {
 
     /// A call is charged for its own bytes, so it must not keep a much larger buffer for as long as it waits.
     fn detach(&self, frame: Frame) -> Frame {
-        if self.seat.is_none() || self.buffer_bytes <= MOST_KEPT_FACTOR * frame.bytes() {
+        if self.buffer_bytes <= MOST_KEPT_FACTOR * frame.bytes() {
             return frame;
         }
         Frame {
@@ -109,65 +121,75 @@ impl Inbox {
 
     async fn fill(&mut self, missing_bytes: usize) -> io::Result<()> {
         // A busy connection must not keep the thread from the quiet ones.
-        if self.bytes_since_yield >= MAX_READ_BYTES {
+        if self.bytes_since_yield >= MAX_BYTES_BEFORE_YIELD {
             self.bytes_since_yield = 0;
             tokio::task::yield_now().await;
         }
         if !self.buffer.is_empty() {
             self.make_room_for_rest(missing_bytes).await;
         }
-        let read = poll_fn(|cx| self.poll_read(cx)).await?;
+        let read = poll_fn(|cx| self.poll_read(cx, missing_bytes)).await?;
         if read == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the other end"));
         }
         self.bytes_since_yield += read;
-        self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        // When buffers are scarce, a connection that gets on is the last to be closed.
+        if let Some(seat) = self.seat.as_ref().filter(|_| self.charged_bytes > 0) {
+            seat.moved(0, 0);
+        }
         Ok(())
     }
 
     /// Making room moves what has arrived of a frame, so it is made once, for all of it.
     async fn make_room_for_rest(&mut self, missing_bytes: usize) {
         if self.buffer.capacity() - self.buffer.len() < missing_bytes {
-            self.count(self.buffer.len() + missing_bytes);
+            self.buffer_bytes = self.fitting_bytes(missing_bytes);
+            self.settle();
             // Connections that are closed to make room must have let go of it first.
             if self.seat.as_ref().is_some_and(|seat| seat.buffers_are_scarce()) {
                 tokio::task::yield_now().await;
             }
-            self.buffer.reserve(missing_bytes + MIN_READ_BYTES);
-            self.count(self.buffer.capacity());
+            self.move_to_buffer_of(self.buffer_bytes);
         }
     }
 
-    /// No large buffer is kept between frames. Thousands of connections then take turns with a few, which are warm.
-    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        if self.buffer.is_empty() && self.buffer.capacity() < self.read_bytes {
-            self.buffer.reserve(self.read_bytes);
-            self.count(self.buffer.capacity());
+    fn fitting_bytes(&self, missing_bytes: usize) -> usize {
+        self.buffer.len() + missing_bytes + SPARE_BYTES
+    }
+
+    fn move_to_buffer_of(&mut self, bytes: usize) {
+        let mut buffer = BytesMut::with_capacity(bytes);
+        buffer.extend_from_slice(&self.buffer);
+        (self.buffer, self.buffer_bytes) = (buffer, bytes);
+    }
+
+    fn poll_read(&mut self, cx: &mut Context<'_>, missing_bytes: usize) -> Poll<io::Result<usize>> {
+        if self.buffer.is_empty() {
+            self.move_to_buffer_of(FIRST_READ_BYTES);
         }
-        let read = pin!(self.reader.read_buf(&mut self.buffer)).poll(cx);
-        self.count_reader();
-        if read.is_ready() {
-            self.count(self.buffer_bytes);
-        } else if self.buffer.is_empty() && self.buffer_bytes > KEPT_BYTES {
-            self.buffer = BytesMut::new();
-            self.count(0);
+        // What one read brings is still in the processor's cache when it is decrypted.
+        let mut room = (&mut self.buffer).limit(MAX_BYTES_BEFORE_YIELD);
+        let read = pin!(self.reader.read_buf(&mut room)).poll(cx);
+        if read.is_pending() {
+            self.bytes_since_yield = 0;
+            if !self.buffer.is_empty() && self.buffer_bytes > 2 * self.fitting_bytes(missing_bytes) {
+                self.move_to_buffer_of(self.fitting_bytes(missing_bytes));
+            }
+            self.settle();
         }
         read
     }
 
-    fn count_reader(&mut self) {
-        if let (Some(seat), Some((kept_bytes, charged_bytes))) = (&self.seat, &mut self.reader_bytes) {
-            let before = std::mem::replace(charged_bytes, kept_bytes.load(Relaxed));
-            if before != *charged_bytes {
-                seat.moved(before, *charged_bytes);
-            }
+    /// Before any wait, lets go of an empty buffer, and charges the seat for what is kept.
+    fn settle(&mut self) {
+        if self.buffer.is_empty() {
+            self.move_to_buffer_of(0);
         }
-    }
-
-    fn count(&mut self, buffer_bytes: usize) {
-        let before = std::mem::replace(&mut self.buffer_bytes, buffer_bytes);
-        if let Some(seat) = self.seat.as_ref().filter(|_| before.max(buffer_bytes) > UNCOUNTED_BYTES) {
-            seat.moved(before.saturating_sub(UNCOUNTED_BYTES), buffer_bytes.saturating_sub(UNCOUNTED_BYTES));
+        let Some(seat) = &self.seat else { return };
+        let reader_bytes = self.reader_bytes.as_ref().map_or(0, |bytes| bytes.load(Relaxed));
+        let bytes = self.buffer_bytes.saturating_sub(UNCOUNTED_BYTES) + reader_bytes;
+        if bytes != self.charged_bytes {
+            seat.moved(std::mem::replace(&mut self.charged_bytes, bytes), bytes);
         }
     }
 }

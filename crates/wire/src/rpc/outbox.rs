@@ -26,9 +26,9 @@ use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
 const COPY_BELOW_BYTES: usize = 2048;
 const MAX_PARTS_PER_WRITE: usize = 256;
 const MAX_BYTES_BEFORE_YIELD: usize = 512 << 10;
-/// A buffer that has grown beyond this is not kept for use again, since there may be thousands of them.
-const MAX_KEPT_BYTES: usize = 16 << 10;
-/// Nor does a client's connection keep room for more parts than this, once they have been sent.
+/// Most frames fit this, so a new buffer seldom has to grow.
+const FIRST_BUFFER_BYTES: usize = 512;
+/// A client's connection keeps room for no more parts than this, once they have been sent.
 const MAX_KEPT_PARTS: usize = 32;
 /// A connection that has charged replies among this much, and sends nothing for this long, is given up.
 const JAMMED_BYTES: usize = 256 << 10;
@@ -71,7 +71,7 @@ struct Queue {
     parts: VecDeque<Bytes>,
     /// Small things that follow `parts`, gathered into one.
     gathered: BytesMut,
-    /// How much the last buffer held that was not kept. The next begins as large, and need not grow.
+    /// How much the last write's last buffer held. The next begins as large, and need not grow.
     expected_bytes: usize,
     unsent_bytes: usize,
     sent_bytes: u64,
@@ -83,11 +83,17 @@ struct Queue {
 
 impl Queue {
     fn cut(&mut self) {
-        if !self.gathered.is_empty() && self.gathered.capacity() > MAX_KEPT_BYTES {
-            self.expected_bytes = self.gathered.len().min(MAX_BYTES_BEFORE_YIELD);
-            self.parts.push_back(std::mem::take(&mut self.gathered).freeze());
-        } else if !self.gathered.is_empty() {
+        if !self.gathered.is_empty() {
             self.parts.push_back(self.gathered.split().freeze());
+        }
+    }
+
+    /// Keeps no buffer, since there may be thousands of idle connections.
+    fn cut_for_write(&mut self) {
+        let gathered = std::mem::take(&mut self.gathered);
+        if !gathered.is_empty() {
+            self.expected_bytes = gathered.len().min(MAX_BYTES_BEFORE_YIELD);
+            self.parts.push_back(gathered.freeze());
         }
     }
 }
@@ -117,8 +123,10 @@ impl Outbox {
         if queue.closed {
             return Ok(0);
         }
-        let expected_bytes = std::mem::take(&mut queue.expected_bytes);
-        queue.gathered.reserve(expected_bytes);
+        if queue.gathered.capacity() == 0 {
+            queue.gathered =
+                BytesMut::with_capacity(std::mem::take(&mut queue.expected_bytes).max(FIRST_BUFFER_BYTES));
+        }
         let start = queue.gathered.len();
         queue.gathered.put_bytes(0, HEADER_BYTES);
         head.put(&mut queue.gathered);
@@ -224,7 +232,7 @@ impl Outbox {
                     parts.shrink_to(MAX_KEPT_PARTS);
                 }
                 let mut queue = self.queue.lock();
-                queue.cut();
+                queue.cut_for_write();
                 std::mem::swap(&mut parts, &mut queue.parts);
                 self.set_behind(&mut queue, false);
                 alarm = None;
