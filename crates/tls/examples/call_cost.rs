@@ -3,7 +3,6 @@
 //! Calls go one at a time, so both ends sleep in between, and their bodies are not in the processor's cache.
 //!
 //! `cargo run --release -p anabranch-tls --example call_cost`
-#![expect(clippy::disallowed_methods, reason = "each end has a real thread, whose CPU time is its own")]
 
 use std::time::Duration;
 
