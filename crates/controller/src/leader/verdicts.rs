@@ -35,7 +35,7 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let ControllerContext { env, settings, logs, handover, beacons, .. } = &self.context;
+        let ControllerContext { settings, logs, handover, beacons, .. } = &self.context;
         hosts.judged = now;
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
