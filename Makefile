@@ -63,6 +63,7 @@ soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- ledger $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- pipeline $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- redelivery $(FROM_SEED) --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- stateful $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- copies $(FROM_SEED) --seeds $(SEEDS)
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60

@@ -7,6 +7,7 @@ pub mod ledger;
 pub mod overlap;
 pub mod requests;
 mod set;
+pub mod state;
 
 pub use set::Set;
 

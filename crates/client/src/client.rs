@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, ClusterId, CommitNumber, Cut, Error, GroupName, NodeName, Principal, Result, Secret, StreamId,
-    StreamMap, StreamName, StreamSettings, TokenId, TxnId,
+    Address, ClusterId, CommitNumber, Cut, Error, GroupName, KeyRange, NodeName, Principal, Result, Secret,
+    StreamId, StreamMap, StreamName, StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::stream::StreamState;
 use crate::transport::{Hosts, Probe, Wait};
 use crate::writer::Buffer;
-use crate::{Credentials, Settings, Stream, Transaction, position, transaction};
+use crate::{Credentials, KeyState, Settings, Stream, Transaction, position, state, transaction};
 
 /// A cluster's client, which never talks to another cluster than the one that it first met. Clones share its connections, batches and buffer.
 #[derive(Clone)]
@@ -83,8 +83,10 @@ impl Client {
         for stream in streams {
             self.hosts.require_cluster("that stream", stream.hosts().cluster())?;
         }
-        let mut cut =
-            self.hosts.query(&TakeCut { streams: streams.iter().map(|it| it.id()).collect() }).await?;
+        let mut cut = self
+            .hosts
+            .query(&TakeCut { streams: streams.iter().map(|it| it.id()).collect(), keys: KeyRange::ALL })
+            .await?;
         cut.positions.iter_mut().for_each(|it| position::name_cluster(it, &self.hosts));
         Ok(cut)
     }
@@ -157,7 +159,15 @@ impl Client {
         groups.pop().ok_or_else(|| Error::NotFound(format!("group {name}")))
     }
 
-    /// Refused while the group has members.
+    /// What a group has committed for one key, if anything. It includes every commit that has been answered.
+    ///
+    /// This is for operators: a host goes through the key's whole segment of the changelog to answer.
+    pub async fn state_of(&self, group: &str, key: impl AsRef<[u8]>) -> Result<Option<KeyState>> {
+        let Some(changelog) = self.group(group).await?.changelog else { return Ok(None) };
+        state::look_up(&self.stream(changelog.as_str()).await?, key.as_ref()).await
+    }
+
+    /// Deletes its positions and its state. Refused while the group has members.
     pub async fn delete_group(&self, name: &str) -> Result<()> {
         let group: GroupName = name.parse()?;
         self.hosts.change(|request_id| DeleteGroup { request_id, group: group.clone() }).await

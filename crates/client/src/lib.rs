@@ -33,6 +33,7 @@ mod nodes;
 mod position;
 mod reader;
 mod settings;
+mod state;
 mod stream;
 #[cfg(test)]
 mod testing;
@@ -61,7 +62,8 @@ pub use client::Client;
 pub use compactor::Compactor;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
+pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::Stream;
 pub use transaction::Transaction;
-pub use worker::{Batch, BatchIter, CommitMode, PendingCommit, Step, Tick, Worker, WorkerOptions};
+pub use worker::{Batch, BatchIter, CommitMode, PendingCommit, State, Step, Tick, Worker, WorkerOptions};
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

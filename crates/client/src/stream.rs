@@ -1,6 +1,7 @@
 //! A handle on one stream.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{
     Compaction, ContainerId, Error, KeyRange, Position, Result, Segment, StreamId, StreamMap, StreamName,
@@ -88,14 +89,25 @@ impl Stream {
 
     /// Where its oldest events are.
     pub async fn head(&self) -> Result<Position> {
-        let mut head = self.hosts().query(&GetHead { stream: self.id() }).await?;
+        self.head_within(self.hosts().settings.call_deadline).await
+    }
+
+    pub(crate) async fn head_within(&self, deadline: Option<Duration>) -> Result<Position> {
+        let mut head =
+            self.hosts().query_until(&GetHead { stream: self.id() }, deadline, Wait::Suspicious).await?;
         position::name_cluster(&mut head, self.hosts());
         Ok(head)
     }
 
     /// A cut of this stream: just after all that has been acknowledged, and inside no transaction.
     pub async fn tail(&self) -> Result<Position> {
-        let mut cut = self.hosts().query(&TakeCut { streams: vec![self.id()] }).await?;
+        self.tail_of(KeyRange::ALL, self.hosts().settings.call_deadline).await
+    }
+
+    /// As [`Stream::tail`], for only the segments that have some of these keys.
+    pub(crate) async fn tail_of(&self, keys: KeyRange, deadline: Option<Duration>) -> Result<Position> {
+        let request = TakeCut { streams: vec![self.id()], keys };
+        let mut cut = self.hosts().query_until(&request, deadline, Wait::Suspicious).await?;
         cut.positions.iter_mut().for_each(|it| position::name_cluster(it, self.hosts()));
         cut.positions.pop().ok_or_else(|| Error::Malformed("a cut without a position".into()))
     }

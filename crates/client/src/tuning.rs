@@ -248,3 +248,16 @@ pub mod compaction {
     /// Small events share an allocation of this size.
     pub const BUFFER_BYTES: usize = 64 << 10;
 }
+
+// Keyed state.
+
+/// A worker's memory for state is in this many parts. One is for its open transaction's changes, one for those being
+/// committed, one for the schedule of timers, and the rest for the cache.
+pub const STATE_MEMORY_PARTS: usize = 8;
+/// One part in this many of a map's memory caches its file. That need hold only the B-tree's branches, since the
+/// operating system caches the leaves.
+pub const SPILL_FILE_CACHE_PARTS: usize = 8;
+/// A full map moves one part in this many to disk at a time, which keeps the pause to tens of milliseconds.
+pub const SPILLS_PER_SWEEP: usize = 64;
+/// When many values expire at once, input and ticks get their turn after this many.
+pub const SCHEDULE_ITEMS_PER_STEP: usize = 4096;

@@ -55,3 +55,16 @@ pub const MOST_LEADER_RELAPSES: u32 = 3;
 pub const GRACE_PER_LEADER_RELAPSE: Duration = Duration::from_millis(300);
 /// A change is a relapse until this long after the leader has ceased to be spared. It spans several waves of commits.
 pub const LEADER_RELAPSE_WITHIN: Duration = Duration::from_secs(30);
+
+// Changelogs.
+
+/// A changelog starts with its source's segments, and grows with its load, up to this many.
+pub const CHANGELOG_SEGMENTS: u32 = 256;
+/// A host goes through a whole segment for each member that restores part of it, so few should share one.
+pub const MEMBERS_PER_CHANGELOG_SEGMENT: usize = 4;
+/// Changes of state are small and come in large appends, so a segment takes this many with ease.
+pub const CHANGELOG_EVENTS_PER_S: f64 = 50_000.0;
+/// They come only at commits, so the load is averaged over several of those.
+pub const CHANGELOG_REACT_S: u32 = 90;
+/// Only a restore that is under way needs a changelog's tombstones, and it starts again if one goes too soon.
+pub const CHANGELOG_TOMBSTONE_TIME: Duration = Duration::from_secs(600);

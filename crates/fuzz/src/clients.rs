@@ -84,7 +84,7 @@ impl<'a> Scene<'a> {
             map: StreamMap::clone(&map),
             positions: vec![position.clone()],
             member: Membership { group: name("group"), member: name("a"), generation: Generation(1) },
-            share: Share { version: 0, position, wanted: Vec::new() },
+            share: Share { version: 0, position, wanted: Vec::new(), has_state: false },
             txn: TxnId(0),
             receipt: Receipt {
                 participant: Participant(0),
@@ -341,7 +341,7 @@ impl<'a> Scene<'a> {
             8..11 => caller.call(ConfigureStream { request_id, stream, settings, replaces: None }).await?,
             11..14 => {
                 let streams = vec![stream; caller.dice.pick(&[1, 1, 0, 2])];
-                positions.extend(caller.call(TakeCut { streams }).await?.positions);
+                positions.extend(caller.call(TakeCut { streams, keys: KeyRange::ALL }).await?.positions);
             }
             _ => {
                 let split =

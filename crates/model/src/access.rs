@@ -106,11 +106,26 @@ pub struct Principal {
 impl Principal {
     /// Whether it has any right to the stream.
     pub fn sees(&self, stream: &StreamName) -> bool {
+        if stream.as_changelog().is_some() {
+            return self.may(Right::Read, stream) || self.may(Right::Monitor, stream);
+        }
         self.grants.iter().any(|grant| stream.as_str().starts_with(&grant.prefix))
     }
 
+    /// A group's changelog is open to whoever may use the group: its owner, and its sources' administrators.
     pub fn may(&self, right: Right, stream: &StreamName) -> bool {
-        self.grants.iter().any(|grant| grant.includes(right) && stream.as_str().starts_with(&grant.prefix))
+        let Some(changelog) = stream.as_changelog() else { return self.is_granted(right, stream.as_str()) };
+        let on_sources = |right| changelog.sources().all(|source| self.is_granted(right, source));
+        let is_owner = changelog.owner.is_none_or(|owner| owner == self.client.as_str());
+        match right {
+            Right::Read | Right::Write if is_owner => on_sources(Right::Read),
+            Right::Monitor => on_sources(right),
+            _ => on_sources(Right::Admin),
+        }
+    }
+
+    fn is_granted(&self, right: Right, stream: &str) -> bool {
+        self.grants.iter().any(|grant| grant.includes(right) && stream.starts_with(&grant.prefix))
     }
 
     pub fn may_read_some_stream(&self) -> bool {

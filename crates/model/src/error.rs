@@ -140,6 +140,8 @@ pub enum AbortReason {
     WriteDeadline,
     #[error("a segment that it wrote to is gone, with its stream or because it was replaced long ago")]
     SegmentGone,
+    #[error("it wrote to the state of a group, which only that group's workers may do")]
+    ForeignState,
 }
 
 impl Error {

@@ -1,6 +1,7 @@
 //! The words that every part of Anabranch shares. Nothing here does I/O.
 
 mod access;
+mod changelog_name;
 mod checksum;
 pub mod codec;
 mod compaction;
@@ -19,6 +20,7 @@ mod token;
 pub mod topology;
 
 pub use access::{Grant, Principal, Right, Secret, TokenHash};
+pub use changelog_name::{ChangelogName, MAX_SOURCES};
 pub use checksum::Checksum;
 pub use compaction::Compaction;
 pub use error::{AbortReason, Error, ErrorKind, Result};

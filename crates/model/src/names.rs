@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{ChangelogName, Error, Result};
 
 const MAX_NAME_BYTES: usize = 200;
 const MAX_HOST_BYTES: usize = 253;
@@ -54,7 +54,12 @@ macro_rules! name {
     };
 }
 
-name!(StreamName, "stream name", check_name);
+name!(
+    /// One that a user has chosen, or a [`ChangelogName`].
+    StreamName,
+    "stream name",
+    check_stream_name
+);
 name!(
     /// Whom a token is for. Writer names, transactions and groups belong to a client, whichever token it uses.
     ClientName,
@@ -97,6 +102,15 @@ impl Address {
     /// Without the brackets of an IPv6 address.
     pub fn host(&self) -> &str {
         self.0.rsplit_once(':').expect("an address is host:port").0.trim_matches(['[', ']'])
+    }
+}
+
+fn check_stream_name(text: &str) -> Result<(), &'static str> {
+    match ChangelogName::split(text) {
+        Some(changelog) if changelog.sources().count() <= crate::MAX_SOURCES => {
+            changelog.sources().chain([changelog.group]).chain(changelog.owner).try_for_each(check_name)
+        }
+        _ => check_name(text),
     }
 }
 

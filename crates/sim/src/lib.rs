@@ -25,4 +25,4 @@ pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 
 pub const SCENARIOS: &[Scenario] =
-    &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::REDELIVERY, pipeline::COPIES];
+    &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::REDELIVERY, pipeline::COPIES, pipeline::STATEFUL];

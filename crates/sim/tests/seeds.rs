@@ -30,6 +30,11 @@ fn no_late_copy_of_any_call_undoes_what_was_answered_and_every_call_is_copied() 
 }
 
 #[test]
+fn no_balance_drifts_and_every_timer_fires_once() {
+    assert!(simulate("stateful", 200, None).contains("200 seeds passed"));
+}
+
+#[test]
 fn an_original_loses_nothing_to_a_copy_that_is_made_at_any_moment_and_shares_its_storage() {
     assert!(simulate("copies", 100, None).contains("100 seeds passed"));
 }

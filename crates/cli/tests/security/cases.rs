@@ -267,6 +267,7 @@ impl Scene {
         vec![
             (Request::of(Poll { member: member(), seen: None }), OF_GROUP),
             (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
+            (Request::of(OpenChangelog { member: member() }), OF_GROUP),
             (Request::of(LeaveGroup { member: member() }), OF_GROUP),
             (join(member().group), &[Reader]),
             (Request::of(DeleteGroup { request_id: self.request_id, group: member().group }), OF_GROUP),
@@ -337,7 +338,7 @@ impl Scene {
                 &[],
             ),
             (Request::of(GetSuccessors { stream, place: self.head.places[0] }), READERS),
-            (Request::of(TakeCut { streams: vec![stream] }), READERS),
+            (Request::of(TakeCut { streams: vec![stream], keys: KeyRange::ALL }), READERS),
             (Request::of(ListStreams), Holder::ALL),
             (Request::of(NewRequestId), Holder::ALL),
             (Request::of(ConfigureStream { request_id, stream, settings, replaces: None }), ADMINS),

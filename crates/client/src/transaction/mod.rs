@@ -246,6 +246,10 @@ impl Transaction {
         matches!(self.phase, Phase::Writing)
     }
 
+    pub(crate) fn has_receipt(&self) -> bool {
+        matches!(self.phase, Phase::Final(..))
+    }
+
     pub(crate) fn unacknowledged_bytes(&self) -> usize {
         self.streams.values().map(|append_sender| append_sender.look(Shadows::unacknowledged_bytes)).sum()
     }

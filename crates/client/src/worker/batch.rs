@@ -7,9 +7,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use crate::StoredEvent;
+use crate::{StoredEvent, Timer};
 
-/// At least one event, all from one segment. It has been dealt with once `for event in batch`, or `in &batch`, has run
+/// At least one event, all from one segment, or else at least one [timer](Batch::timers) and no events.
+///
+/// It has been dealt with once `for event in batch`, or `in &batch`, has run
 /// to its end. If any such loop ends early, the worker gives up all since its last commit, and that input comes again.
 ///
 /// It can also be used as a slice, as by `batch.iter()` or `batch.chunks(10)`. The worker cannot see how far that got,
@@ -21,6 +23,7 @@ use crate::StoredEvent;
 #[derive(Debug)]
 pub struct Batch {
     events: Vec<StoredEvent>,
+    timers: Vec<Timer>,
     progress: Arc<Progress>,
 }
 
@@ -62,8 +65,14 @@ pub struct BatchIter<I> {
 }
 
 impl Batch {
-    pub(super) fn new(events: Vec<StoredEvent>, progress: Arc<Progress>) -> Self {
-        Self { events, progress }
+    pub(super) fn new(events: Vec<StoredEvent>, timers: Vec<Timer>, progress: Arc<Progress>) -> Self {
+        Self { events, timers, progress }
+    }
+
+    /// The timers that have fired, in the order of their times. A stage that sets any must loop over these in every
+    /// batch, as it does over the events, and the same rules hold for that loop.
+    pub fn timers(&self) -> BatchIter<std::slice::Iter<'_, Timer>> {
+        BatchIter::new(self.timers.iter(), self.progress.clone())
     }
 }
 
@@ -93,8 +102,12 @@ impl<'a> IntoIterator for &'a Batch {
     }
 }
 
-impl<I> BatchIter<I> {
+impl<I: ExactSizeIterator> BatchIter<I> {
     fn new(events: I, progress: Arc<Progress>) -> Self {
+        // A loop over what the batch does not have shows nothing.
+        if events.len() == 0 {
+            return Self { events, progress: None };
+        }
         progress.has_had_a_loop.store(true, Relaxed);
         progress.open_loops.fetch_add(1, Relaxed);
         Self { events, progress: Some(progress) }

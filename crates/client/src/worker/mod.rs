@@ -6,6 +6,7 @@
 
 mod batch;
 mod batch_size;
+mod keyed;
 mod member;
 mod options;
 mod output;
@@ -18,17 +19,19 @@ mod start;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, GroupName, KeyRange, MemberName, Position, Result, Timestamp};
+use anabranch_model::{Error, EventHeader, GroupName, KeyRange, MemberName, Position, Result, Timestamp};
 use anabranch_wire::calls::control::{Advance, Attempt, JoinGroup, Share};
 use bytes::BytesMut;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 
 use crate::reader::BatchLimit;
-use crate::{ReadOptions, Reader, Start, Stream, Transaction, position};
+use crate::state::StateStore;
+use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Timer, Transaction, position};
 use batch::Progress;
 pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
+pub use keyed::State;
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
@@ -48,9 +51,10 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tick {
-    /// A tick comes early if another worker is waiting for keys, the transaction is lost, or larger ones have failed.
+    /// A tick comes early if another worker is waiting for keys, the transaction is lost, larger ones have failed, or
+    /// its changes of state have filled their memory.
     pub due: Instant,
-    /// How many have been read since the last commit.
+    /// How many have been read since the last commit. A timer that has fired counts as one.
     pub events: u64,
 }
 
@@ -68,9 +72,14 @@ pub struct Worker {
     /// Of the latest share that has been acted on.
     version: u64,
     wanted: Vec<KeyRange>,
+    /// Until a release has been answered, a late copy of it could still take keys away.
+    is_releasing: bool,
     reader: Reader,
     /// As it will be after any commit in flight, for the reader's keys. `None` while only the controller knows it.
     committed: Option<Position>,
+    state: StateStore,
+    /// Timers and events take turns, so that neither can starve the other.
+    is_timers_turn: bool,
     work: Option<Work>,
     in_flight: Option<InFlight>,
     /// The last commit went well. After trouble the worker waits for each, so that its window follows what the store takes.
@@ -152,7 +161,9 @@ impl Worker {
             origin: Some(start.origin),
             timeout: options.member_timeout,
         };
-        let (member, Share { version, position, wanted }) = Member::join(hosts, request).await?;
+        let (member, Share { version, position, wanted, has_state }) = Member::join(hosts, request).await?;
+        let mut state = StateStore::new(hosts, &member.membership, &options);
+        state.grant(&position::keys(&position), has_state);
         start.warn_unless_applied(&hosts.env, &member);
         let reading = ReadOptions {
             from: Start::At(position.clone()),
@@ -165,8 +176,11 @@ impl Worker {
             member,
             version,
             wanted,
+            is_releasing: false,
             reader: Reader::new(source, position.clone(), reading, Some(options.clock())),
             committed: Some(position),
+            state,
+            is_timers_turn: false,
             work: None,
             in_flight: None,
             may_overlap: false,
@@ -203,6 +217,7 @@ impl Worker {
         let env = self.source.hosts().env.clone();
         self.close_batch()?;
         self.aborted = None;
+        self.state.fold_committed()?;
         // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
         if self.busy > self.batch_size.usual_limit / 2 {
             self.busy = Duration::ZERO;
@@ -240,21 +255,53 @@ impl Worker {
                     bytes,
                 }
             };
+            let is_restoring = self.state.is_restoring();
+            let takes_input = bytes > 0 && !is_restoring && !self.state.is_full();
+            let until_timer =
+                self.state.next_due().filter(|_| takes_input).map(|due| due.since(env.wall_clock()));
+            let is_timer_due = until_timer.is_some_and(|wait| wait.is_zero());
+            let wake_at = until_timer.map_or(wake_at, |wait| wake_at.min(env.now() + wait.min(NEVER)));
             let events = tokio::select! {
                 biased;
-                events = self.reader.next(limit), if bytes > 0 => events?.expect("a worker reads for ever"),
+                events = self.reader.next(limit), if takes_input && !(is_timer_due && self.is_timers_turn) => {
+                    events?.expect("a worker reads for ever")
+                }
+                () = async {}, if is_timer_due => Vec::new(),
+                restored = self.state.restore_some(), if is_restoring => {
+                    restored?;
+                    continue;
+                }
                 () = self.member.changed() => continue,
                 Some(()) = OptionFuture::from(self.in_flight.as_mut().map(InFlight::answered)) => continue,
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
-            self.work().tick.events += events.len() as u64;
-            let bytes = events.iter().map(|event| event.encoded().len()).sum();
-            let progress = Arc::<Progress>::default();
-            self.batch =
-                Some(Given { progress: progress.clone(), events: events.len(), bytes, given_at: env.now() });
-            self.slow_start.take(bytes);
-            return Ok(Step::Events(Batch::new(events, progress)));
+            self.state.set_clock(env.wall_clock());
+            self.is_timers_turn = !events.is_empty();
+            let timers = if events.is_empty() { self.state.take_due(limit().events)? } else { Vec::new() };
+            if !(events.is_empty() && timers.is_empty()) {
+                return Ok(Step::Events(self.give(events, timers)));
+            }
+            if self.state.has_changes() {
+                self.work();
+            }
+            tokio::task::yield_now().await;
         }
+    }
+
+    /// The state of the keys that it holds.
+    pub fn state(&mut self) -> State<'_> {
+        State(self)
+    }
+
+    fn give(&mut self, events: Vec<StoredEvent>, timers: Vec<Timer>) -> Batch {
+        let count = events.len() + timers.len();
+        self.work().tick.events += count as u64;
+        let timers_bytes = timers.iter().map(|timer| EventHeader::BYTES + timer.key.len());
+        let bytes = events.iter().map(|event| event.encoded().len()).chain(timers_bytes).sum();
+        let (progress, given_at) = (Arc::<Progress>::default(), self.source.hosts().env.now());
+        self.batch = Some(Given { progress: progress.clone(), events: count, bytes, given_at });
+        self.slow_start.take(bytes);
+        Batch::new(events, timers, progress)
     }
 
     pub fn transaction(&self) -> Option<&Transaction> {
@@ -332,8 +379,11 @@ impl Worker {
                 self.work().tick.due = now;
             }
         }
+        if self.state.has_failed() {
+            self.work().is_incomplete = true;
+        }
         let Work { tick, transaction, is_incomplete, .. } = self.work.as_mut()?;
-        let is_done = !self.wanted.is_empty() || self.slow_start.wants_commit();
+        let is_done = !self.wanted.is_empty() || self.slow_start.wants_commit() || self.state.is_full();
         if (is_done && self.options.mode != CommitMode::Stage)
             || *is_incomplete
             || transaction.as_ref().is_some_and(Transaction::is_over)
@@ -350,11 +400,17 @@ impl Worker {
             return self.settle_in_flight().await.map(|()| true);
         }
         let Some(committed) = &self.committed else {
-            let share = self.member.share().await?;
+            self.state.settle().await?;
+            let share = match self.is_releasing {
+                true => self.member.release(self.version, self.wanted.clone()).await?,
+                false => self.member.share().await?,
+            };
+            self.is_releasing = false;
             self.restart_at(share);
             return Ok(true);
         };
-        if let Some(Share { version, position, wanted }) = self.member.share_after(self.version)? {
+        if let Some(Share { version, position, wanted, has_state }) = self.member.share_after(self.version)? {
+            self.state.grant(&position::keys(&position), has_state);
             self.committed = Some(position::extended(committed, &position));
             self.reader.seek(&position::extended(&self.reader.position(), &position));
             (self.version, self.wanted) = (version, wanted);
@@ -365,14 +421,14 @@ impl Worker {
         }
         self.source.hosts().env.count("worker_released_keys");
         self.spares.discard();
-        self.committed = None;
-        let share = self.member.release(self.version, self.wanted.clone()).await?;
-        self.restart_at(share);
+        (self.committed, self.is_releasing) = (None, true);
+        self.state.release(&self.wanted)?;
         Ok(true)
     }
 
     fn restart_at(&mut self, share: Share) {
         self.reader.seek(&share.position);
+        self.state.grant(&position::keys(&share.position), share.has_state);
         self.owed.retain(|owed| position::is_behind(&share.position, &owed.read_to));
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(share.position));
     }
@@ -389,6 +445,7 @@ impl Worker {
         }
         self.spares.discard();
         self.committed = None;
+        self.state.roll_back();
         self.aborted.get_or_insert_default().had_input |= self.has_input();
         self.end_work();
     }

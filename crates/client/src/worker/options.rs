@@ -1,5 +1,6 @@
 //! How a worker joins its stage, and when it commits.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anabranch_model::Timestamp;
@@ -47,6 +48,10 @@ pub struct WorkerOptions {
     /// A batch has been dealt with only once [`Worker::finish_batch`](crate::Worker::finish_batch) says so, and not at
     /// the end of a loop over it. A stage needs this to write after such a loop.
     pub explicit_finish: bool,
+    /// About the most memory that the worker's [state](crate::State) takes. The rest is kept on disk.
+    pub state_memory_bytes: usize,
+    /// Where that is. `None` is the system's folder for temporary files. The files have no names, and go with the process.
+    pub state_folder: Option<PathBuf>,
 }
 
 impl Default for WorkerOptions {
@@ -63,6 +68,8 @@ impl Default for WorkerOptions {
             idle_commit_every: Duration::from_secs(60),
             buffer_bytes: ReadOptions::default().buffer_bytes,
             explicit_finish: false,
+            state_memory_bytes: 256 << 20,
+            state_folder: None,
         }
     }
 }

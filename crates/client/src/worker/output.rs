@@ -37,6 +37,7 @@ impl Worker {
         // Only success takes the mark away again, so a cancellation leaves it too.
         let was_incomplete = std::mem::replace(&mut self.work().is_incomplete, true);
         self.require_batch_unfinished()?;
+        stream.name().require_not_changelog("write to")?;
         self.renew_if_late().await;
         let (transaction, renewal) = self.open().await?;
         unless_aborted(renewal.during(transaction.write_event(stream, event)).await)?;
@@ -175,7 +176,7 @@ impl Worker {
     }
 
     fn note_committed(&mut self, txn: TxnId, position: Option<&Position>, was_throttled: bool) {
-        tracing::trace!(%txn, "committed");
+        self.state.on_commit(txn);
         (self.silent_redos, self.may_overlap) = (0, !was_throttled);
         if let Some(position) = position {
             self.owed.retain(|owed| position::is_behind(position, &owed.read_to));
@@ -349,9 +350,12 @@ impl Worker {
     /// that others share. Once a receipt has been made, no later write belongs to its input.
     async fn prepare(&mut self) -> Result<(&mut Transaction, &mut Renewal)> {
         self.finish_batch();
-        let (advance, is_incomplete) = (self.advance(), self.work().is_incomplete);
+        let (advance, is_incomplete) = (self.advance(), self.work().is_incomplete || self.state.has_failed());
         let env = self.source.hosts().env.clone();
-        let (transaction, renewal) = self.open().await?;
+        self.open().await?;
+        let Some(Work { transaction: Some(transaction), renewal: Some(renewal), .. }) = &mut self.work else {
+            unreachable!("it has just been opened");
+        };
         if is_incomplete && transaction.is_writing() {
             env.count("worker_aborted_incomplete_work");
             tracing::warn!(
@@ -359,6 +363,13 @@ impl Worker {
             );
             // Whatever the store answers, it gets no receipt now.
             _ = transaction.abort().await;
+        }
+        if transaction.is_writing() {
+            match renewal.during(self.state.write_changes(transaction)).await {
+                // The commit will tell.
+                Ok(()) | Err(Error::Aborted { .. } | Error::GivenUp { .. }) => {}
+                Err(error) => return Err(error),
+            }
         }
         transaction.set_advance(advance);
         Ok((transaction, renewal))

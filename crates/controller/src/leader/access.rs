@@ -154,6 +154,7 @@ impl Rules<'_> {
             C::Poll(call) => self.group(&call.request.member.group),
             C::Release(call) => self.group(&call.request.member.group),
             C::LeaveGroup(call) => self.group(&call.request.member.group),
+            C::OpenChangelog(call) => self.group(&call.request.member.group),
             C::DeleteGroup(call) => self.group(&call.request.group),
 
             // Each shows only what is the caller's to see.

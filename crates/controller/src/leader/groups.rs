@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{Generation, GroupName};
+use anabranch_model::{Generation, GroupName, Result, StreamId};
 use anabranch_wire::calls::control::{
-    DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, Poll, Release,
+    ChangelogMap, ControlCall, DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, OpenChangelog,
+    Poll, Release,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
 use super::backlog::Job;
 use crate::policy::Timers;
-use crate::state::Subject;
+use crate::state::{Record, Subject};
 
 /// How many patiences a new leader adds to members' timeouts, for them to find it.
 const FAILOVER_GRACE: u32 = 3;
@@ -120,6 +121,32 @@ impl Leader {
         self.note_alive(&member, Duration::ZERO);
         let released = self.enact(self.state().admit_release(request, &self.bounds()));
         self.journal.answer_freshly(responder, released.and_then(|()| self.state().share(&member)));
+    }
+
+    pub(super) fn open_changelog(&mut self, call: Inbound<OpenChangelog>) {
+        let id = match self.find_or_create_changelog(&call.request.member) {
+            Ok(id) => id,
+            Err(error) => return self.journal.answer_freshly(call.responder, Err(error)),
+        };
+        let stream = self.state().streams.get(id).ok();
+        match stream.and_then(|it| Some((it.name.clone(), it.published.as_deref()?.clone()))) {
+            Some((name, map)) => self.journal.answer(call.responder, Ok(ChangelogMap { name, map })),
+            None => self.waits.hold(id, ControlCall::OpenChangelog(call)),
+        }
+    }
+
+    /// It may give a former changelog of the same name, whose deletion the caller must wait for.
+    fn find_or_create_changelog(&mut self, member: &Membership) -> Result<StreamId> {
+        if let Some(id) = self.state().groups.changelog_of(member)? {
+            return Ok(id);
+        }
+        let plan = self.state().plan_changelog(&member.group, &self.context.settings.limits)?;
+        if let Some(former) = self.state().streams.deleting(&plan.name) {
+            return Ok(former);
+        }
+        let (name, sites, owner) = (plan.name.clone(), self.place_stream(&plan)?, self.bounds().client());
+        self.enact(Ok(Some(Record::CreateChangelog(member.group.clone(), plan.into(), sites, owner))))?;
+        Ok(self.state().streams.named(&name)?.id())
     }
 
     pub(super) fn leave_group(&mut self, Inbound { request, responder, .. }: Inbound<LeaveGroup>) {

@@ -14,7 +14,7 @@ use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
 use super::backlog::Account;
-use crate::state::{CutId, Obstacle, Record, Stream, StreamPart, Subject};
+use crate::state::{CutId, Obstacle, Record, Site, Stream, StreamPart, Subject};
 
 #[derive(Default)]
 pub struct Waits {
@@ -44,7 +44,7 @@ impl Waits {
         self.cuts.retain(|_, responder| !responder.is_charged_to(account));
     }
 
-    fn hold(&mut self, stream: StreamId, call: ControlCall) {
+    pub fn hold(&mut self, stream: StreamId, call: ControlCall) {
         self.calls.entry(stream).or_default().push(call);
     }
 }
@@ -78,6 +78,11 @@ impl Leader {
     }
 
     fn admit_create(&mut self, request: &CreateStream) -> Result<Record> {
+        request.name.require_not_changelog("create")?;
+        Ok(Record::CreateStream(request.clone().into(), self.place_stream(request)?, self.bounds().client()))
+    }
+
+    pub(super) fn place_stream(&mut self, request: &CreateStream) -> Result<Vec<Site>> {
         let ranges = self.state().streams.admit_create(request, &self.context.settings.limits)?;
         self.state().require_room_to_create(request, &self.bounds())?;
         let sites = self.hosts.spread.place(&ranges, &[], &self.containers_for_new_segments())?;
@@ -86,7 +91,7 @@ impl Leader {
             sites.iter().map(|site| site.1),
             &self.context.settings.limits,
         )?;
-        Ok(Record::CreateStream(request.clone().into(), sites, self.bounds().client()))
+        Ok(sites)
     }
 
     pub(super) fn open_stream(&mut self, call: Inbound<OpenStream>) {
@@ -151,7 +156,7 @@ impl Leader {
         {
             return self.waits.hold(scaling, ControlCall::TakeCut(call));
         }
-        match self.enact(state.admit_cut(streams, &self.bounds()).map(Some)) {
+        match self.enact(state.admit_cut_of(streams, call.request.keys, &self.bounds()).map(Some)) {
             Ok(()) => drop(self.waits.cuts.insert(self.state().cuts.last(), call.responder)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }

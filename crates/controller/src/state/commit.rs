@@ -120,6 +120,7 @@ impl State {
         if receipt.advances.iter().any(|advance| self.groups.member(&advance.member).is_err()) {
             return Err(AbortReason::MemberReplaced);
         }
+        self.check_changelog_writers(receipt, &transaction.members)?;
         if transaction.pieces + pieces_in(receipt) > bounds.limits.pieces {
             return Err(AbortReason::TooManyPieces);
         }

@@ -141,6 +141,7 @@ impl Streams {
         if stream.compacted.setting == setting {
             return Ok(None);
         }
+        stream.name.require_not_changelog("change the compaction of")?;
         // A reader from before the head could not tell events that have expired from those that are superseded.
         if stream.has_retention() || (stream.retained.head_bytes() > 0 && !stream.compacted.has_base()) {
             return Err(Error::Invalid(format!(
@@ -249,7 +250,7 @@ impl State {
         let stream = self.streams.stream_mut(id);
         let (opening, owner) = (Milestone::opening(stream), stream.owner().clone());
         let parts = vec![None; stream.latest.segments.len()];
-        self.begin_cut(&[id], 0, owner);
+        self.begin_cut(&[id], KeyRange::ALL, 0, owner);
         let (cut_id, new_base) = (self.cuts.last(), self.create_base(id));
         let compacted = &mut self.streams.stream_mut(id).compacted;
         compacted.pass = Some(Pass { new_base, cut_id, cut: None, opening, parts }.into());

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::{
-    ContainerId, Cut, Epoch, Error, Offset, OrderNumber, Place, Position, Result, StreamId,
+    ContainerId, Cut, Epoch, Error, KeyRange, Offset, OrderNumber, Place, Position, Result, StreamId,
 };
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
@@ -71,18 +71,23 @@ impl Stream {
 }
 
 impl State {
-    /// The streams must be published.
+    #[cfg(test)]
     pub fn admit_cut(&self, streams: &[StreamId], bounds: &Bounds) -> Result<Record> {
+        self.admit_cut_of(streams, KeyRange::ALL, bounds)
+    }
+
+    /// The streams must be published.
+    pub fn admit_cut_of(&self, streams: &[StreamId], keys: KeyRange, bounds: &Bounds) -> Result<Record> {
         let owner = bounds.client();
-        self.require_cuttable(streams, &owner, &bounds.limits)?;
-        let bytes = self.cut_bytes(streams, &owner);
+        self.require_cuttable(streams, keys, &owner, &bounds.limits)?;
+        let bytes = self.cut_bytes(streams, keys, &owner);
         let ((own_bytes, all_bytes), (own_room, all_room)) =
             (self.accounts.cuts_of(&owner), bounds.room_for_cuts(&owner));
         if own_bytes + bytes > own_room || all_bytes + bytes > all_room {
             self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
         }
         self.require_share_for_cut(streams, &owner, bytes, bounds)?;
-        Ok(self.cut_record(streams, owner, bounds))
+        Ok(self.cut_record(streams, keys, owner, bounds))
     }
 
     /// A cut stays until it is measured, even if its caller has given up. Those that wait for a stuck container must leave
@@ -112,12 +117,13 @@ impl State {
         let is_due = stream.has_retention()
             && stream.is_published()
             && !stream.cuts_under_way.contains_key(stream.owner());
-        (is_due && self.require_cuttable(&[stream.id()], stream.owner(), &bounds.limits).is_ok())
-            .then(|| self.cut_record(&[stream.id()], stream.owner().clone(), bounds))
+        (is_due
+            && self.require_cuttable(&[stream.id()], KeyRange::ALL, stream.owner(), &bounds.limits).is_ok())
+        .then(|| self.cut_record(&[stream.id()], KeyRange::ALL, stream.owner().clone(), bounds))
     }
 
     /// A stream whose owner is out of room keeps no more milestones than it has, and its retention grows coarser.
-    fn cut_record(&self, streams: &[StreamId], owner: Owner, bounds: &Bounds) -> Record {
+    fn cut_record(&self, streams: &[StreamId], keys: KeyRange, owner: Owner, bounds: &Bounds) -> Record {
         let has_room = |stream: &Stream| {
             let more = (MetadataBytes, bytes_of(&Offset(u64::MAX)) * stream.latest.segments.len() as u64);
             !stream.has_retention()
@@ -125,17 +131,23 @@ impl State {
         };
         let may_grow = streams.iter().all(|&id| self.streams.get(id).is_ok_and(has_room));
         let retention_cuts = if may_grow { bounds.limits.retention_cuts } else { 0 };
-        Record::Cut { streams: streams.to_vec(), retention_cuts, owner }
+        Record::Cut { streams: streams.to_vec(), retention_cuts, owner, keys }
     }
 
-    fn cut_bytes(&self, streams: &[StreamId], owner: &Owner) -> u64 {
+    fn cut_bytes(&self, streams: &[StreamId], keys: KeyRange, owner: &Owner) -> u64 {
         let streams = streams.iter().filter_map(|&id| self.streams.get(id).ok());
         let positions =
-            streams.map(|stream| POSITION_BYTES + PLACE_BYTES * stream.latest.segments.len() as u64);
+            streams.map(|stream| POSITION_BYTES + PLACE_BYTES * stream.latest.overlapping(keys).len() as u64);
         bytes_of(owner) + positions.sum::<u64>()
     }
 
-    fn require_cuttable(&self, streams: &[StreamId], owner: &Owner, limits: &Limits) -> Result<()> {
+    fn require_cuttable(
+        &self,
+        streams: &[StreamId],
+        keys: KeyRange,
+        owner: &Owner,
+        limits: &Limits,
+    ) -> Result<()> {
         if streams.is_empty() || streams.iter().collect::<BTreeSet<_>>().len() < streams.len() {
             return Err(Error::Invalid("a cut is of one or more streams, each named once".into()));
         }
@@ -146,15 +158,21 @@ impl State {
             }
             self.queues.require_room(
                 Some(stream),
-                latest.segments.iter().map(|segment| segment.container),
+                latest.overlapping(keys).iter().map(|segment| segment.container),
                 limits,
             )?;
         }
         Ok(())
     }
 
-    pub(super) fn begin_cut(&mut self, streams: &[StreamId], retention_cuts: usize, owner: Owner) {
-        let (bytes, mut bill) = (self.cut_bytes(streams, &owner), Bill::new(owner));
+    pub(super) fn begin_cut(
+        &mut self,
+        streams: &[StreamId],
+        keys: KeyRange,
+        retention_cuts: usize,
+        owner: Owner,
+    ) {
+        let (bytes, mut bill) = (self.cut_bytes(streams, keys, &owner), Bill::new(owner));
         self.accounts.set(&mut bill, TransactionBytes, bytes);
         *self.accounts.cut_bytes.entry(bill.owner.clone()).or_default() += bytes;
         let mut cut = PendingCut { positions: Vec::new(), unmeasured: BTreeMap::new(), retention_cuts, bill };
@@ -163,7 +181,7 @@ impl State {
             assert!(stream.is_published(), "a predecessor could still grow behind this cut");
             *stream.cuts_under_way.entry(cut.bill.owner.clone()).or_default() += 1;
             let mut places = Vec::new();
-            for &segment in &stream.latest.segments {
+            for &segment in stream.latest.overlapping(keys) {
                 cut.unmeasured.entry(segment.container).or_default().push((index, places.len()));
                 places.push(Place { range: segment.range, segment, offset: Offset(0) });
             }
@@ -207,7 +225,12 @@ impl State {
         for (position, opening) in cut.positions {
             if let Some(stream) = self.streams.find_mut(position.stream) {
                 stream.end_cut(&cut.bill.owner);
-                stream.note_milestone(opening.advanced_to(&position, self.clock.uptime), cut.retention_cuts);
+                if position.require_covers(KeyRange::ALL).is_ok() {
+                    stream.note_milestone(
+                        opening.advanced_to(&position, self.clock.uptime),
+                        cut.retention_cuts,
+                    );
+                }
                 self.charge_stream(position.stream);
             }
             positions.push(position);

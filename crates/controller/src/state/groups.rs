@@ -61,6 +61,8 @@ pub(super) struct Group {
     is_administrators: bool,
     /// `None` if its first member did not say.
     origin: Option<GroupOrigin>,
+    /// The stream that holds its keyed state.
+    pub changelog: Option<StreamId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -94,6 +96,10 @@ impl Member {
 }
 
 impl Group {
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
     fn take_back(&mut self, name: &MemberName, ranges: &[KeyRange]) {
         let member = self.members.get_mut(name).expect("an admitted record names a member");
         self.held_ranges -= member.held.len();
@@ -139,6 +145,10 @@ impl Groups {
 
     pub fn stream_of(&self, group: &GroupName) -> Option<StreamId> {
         self.groups.get(group).map(|group| group.stream)
+    }
+
+    pub fn changelog_of(&self, member: &Membership) -> Result<Option<StreamId>> {
+        self.member(member).map(|_| self.groups[&member.group].changelog)
     }
 
     pub fn owner(&self, group: &GroupName) -> Option<&Owner> {
@@ -332,6 +342,7 @@ impl State {
             version: member.version,
             position: self.streams.position(group.stream, spots),
             wanted: member.wanted(),
+            has_state: group.changelog.is_some(),
         })
     }
 
@@ -357,6 +368,7 @@ impl State {
                 lag_bytes: unread.bytes_after(&position, &length),
                 position,
                 members: group.members.iter().map(describe_member).collect(),
+                changelog: group.changelog.and_then(|id| Some(self.streams.get(id).ok()?.name.clone())),
             }
         };
         self.groups.groups.iter().filter(|(name, _)| is_wanted(name)).map(describe).collect()
@@ -381,6 +393,7 @@ impl State {
                 bill,
                 is_administrators,
                 origin,
+                changelog: None,
             }
         });
         if group.bill.owner.is_none() {
@@ -446,6 +459,7 @@ impl State {
 
     pub(super) fn delete_group(&mut self, name: &GroupName) {
         self.remove_members(name, AbortReason::StreamDeleted);
+        self.delete_changelog(name);
         self.accounts.clear(&mut self.groups.group_mut(name).bill);
         self.groups.groups.remove(name);
     }

@@ -35,7 +35,7 @@ impl State {
         self.streams
             .get(stream)
             .ok()
-            .filter(|it| !it.is_open && it.base_of.is_none())
+            .filter(|it| !it.is_open && it.base_of.is_none() && it.name.as_changelog().is_none())
             .map(|_| Record::OpenStream(stream))
     }
 

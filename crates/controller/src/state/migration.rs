@@ -2,11 +2,16 @@
 
 use std::sync::LazyLock;
 
+use anabranch_model::KeyRange;
 use anabranch_schema::{Changes, Migration, fields};
 
 use super::{Record, State};
 
 pub const RELEASED_VERSION: u8 = 11;
+
+/// What a constant is derived from.
+#[derive(serde::Deserialize)]
+struct NoFields {}
 
 pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     Changes::since(include_str!("../../../../formats/released/controller-log-11.schema"))
@@ -24,6 +29,8 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Streams", "deleting_bases")
         .added("Placement", "begun")
         .added("Group", "origin")
+        .added("Group", "changelog")
+        .derived("Record::Cut", "keys", |_: NoFields| KeyRange::ALL)
         .added("JoinGroup", "origin")
         .build()
 });

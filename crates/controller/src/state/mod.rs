@@ -6,6 +6,7 @@
 mod accounts;
 mod advances;
 mod begun;
+mod changelogs;
 mod clock;
 mod commit;
 mod compaction;
@@ -88,6 +89,7 @@ pub enum Record {
         streams: Vec<StreamId>,
         retention_cuts: usize,
         owner: Owner,
+        keys: KeyRange,
     },
     Retain(StreamId),
 
@@ -129,6 +131,7 @@ pub enum Record {
     /// Makes this the stream's first epoch. All before it has been truncated.
     Forget(StreamId, Epoch),
     Compaction(StreamId, compaction::CompactionStep),
+    CreateChangelog(GroupName, Box<CreateStream>, Vec<Site>, Owner),
 }
 
 /// What a record did that someone may be waiting for.
@@ -197,7 +200,9 @@ impl State {
                 self.plan_scale(stream, request_id, &successors)
             }
             Record::Scale(stream) => self.scale(stream),
-            Record::Cut { streams, retention_cuts, owner } => self.begin_cut(&streams, retention_cuts, owner),
+            Record::Cut { streams, retention_cuts, owner, keys } => {
+                self.begin_cut(&streams, keys, retention_cuts, owner)
+            }
             Record::Compaction(stream, step) => self.step_compaction(stream, step),
             Record::Retain(stream) => self.retain(stream),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
@@ -223,6 +228,9 @@ impl State {
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
             Record::DeleteGroup(group) => self.delete_group(&group),
+            Record::CreateChangelog(group, plan, sites, owner) => {
+                self.create_changelog(&group, *plan, &sites, owner)
+            }
 
             Record::FreeClient { client, deletes_groups } => {
                 for &container in self.placement.seats.keys() {

@@ -238,7 +238,9 @@ impl Streams {
 
     pub fn admit_delete(&self, id: StreamId) -> Result<Option<Record>> {
         match self.get(id) {
-            Ok(_) => Ok(Some(Record::DeleteStream(id))),
+            Ok(stream) => {
+                stream.name.require_not_changelog("delete").map(|()| Some(Record::DeleteStream(id)))
+            }
             Err(_) if (1..=self.last_stream.0).contains(&id.0) => Ok(None),
             Err(error) => Err(error),
         }

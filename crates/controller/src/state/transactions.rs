@@ -55,7 +55,7 @@ pub struct Transaction {
     closed: bool,
     /// One for each participant.
     attempts: Vec<Attempt>,
-    members: Vec<Membership>,
+    pub(super) members: Vec<Membership>,
     pub receipts: BTreeMap<Participant, Receipt>,
     /// The shadows and places in the receipts.
     pub(super) pieces: usize,

@@ -51,7 +51,16 @@ impl State {
                     _ => Ok((DETOURS, keys)),
                 }
             }
-            _ => self.segment(append.segment).map(|segment| (segment.stream, segment.range)),
+            _ => {
+                let &SegmentState { stream, range, .. } = self.segment(append.segment)?;
+                // A changelog is never opened, so a writer would wait for ever.
+                if matches!(append.source, Source::Writer(_)) && self.is_closed(stream) {
+                    self.stream_names
+                        .get(&stream)
+                        .map_or(Ok(()), |name| name.require_not_changelog("write to"))?;
+                }
+                Ok((stream, range))
+            }
         }
     }
 

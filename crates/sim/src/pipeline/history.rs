@@ -13,6 +13,8 @@ use anabranch_model::{
 use anabranch_world::World;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::stateful::StateUse;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventId(pub(super) usize);
 
@@ -126,6 +128,7 @@ pub(super) struct Notes {
     pub readings: Vec<Reading>,
     pub cuts: Vec<TakenCut>,
     pub counted: Vec<Counted>,
+    pub state_uses: BTreeMap<EventId, StateUse>,
     moments: u64,
 }
 

@@ -33,7 +33,7 @@ async fn run(world: World) {
         world.set_tls(Credential::node());
     }
     let redelivery = Redelivery::install(&world);
-    let trial = Trial::start(&world, true, &mut rng).await;
+    let trial = Trial::start(&world, Some(super::Extra::Administrators), &mut rng).await;
     let (cluster, administration) = (&trial.deployment.cluster, &trial.play.administration);
     let registry = Registry::new(&world.env(), cluster.registry.sound_path());
     let inspect =

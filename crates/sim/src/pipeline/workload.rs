@@ -18,6 +18,13 @@ pub const DOOMED: &str = "scratch";
 /// Only administrators use it: they set its size, and their groups read it.
 pub const MANAGED: &str = "jobs";
 
+/// What a scenario adds to the plain pipeline.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extra {
+    Administrators,
+    State,
+}
+
 #[derive(Clone, Debug)]
 pub struct Workload {
     pub clients: usize,
@@ -35,6 +42,7 @@ pub struct Workload {
     /// Decides which kinds of actor this run leaves out, since each can hide another's bugs.
     pub cast: u64,
     pub has_administrators: bool,
+    pub has_state: bool,
     /// Otherwise the stages' outputs stay closed until a writer comes hard on the heels of a commit.
     pub has_terminals_everywhere: bool,
 }
@@ -49,8 +57,10 @@ pub struct Stage {
 }
 
 impl Workload {
-    pub fn draw(shape: &Shape, has_administrators: bool, rng: &mut Rng) -> Self {
-        let stages = rng.pick(&[0, 1, 1, 2, 3]);
+    pub fn draw(shape: &Shape, extra: Option<Extra>, rng: &mut Rng) -> Self {
+        let (has_administrators, has_state) =
+            (extra == Some(Extra::Administrators), extra == Some(Extra::State));
+        let stages = rng.pick(&[0, 1, 1, 2, 3]).max(usize::from(has_state));
         let stage = |at: usize| Stage {
             source: CHAIN[at],
             sink: CHAIN[at + 1],
@@ -73,6 +83,7 @@ impl Workload {
             mishap_odds: rng.pick(&[3, 10, 1000]),
             cast: rng.u64(..) | rng.u64(..),
             has_administrators,
+            has_state,
             has_terminals_everywhere: rng.bool(),
         }
     }

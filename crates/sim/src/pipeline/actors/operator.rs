@@ -1,6 +1,6 @@
 //! Scales streams by hand, and creates and deletes one while others use it.
 
-use anabranch_client::ScalePlan;
+use anabranch_client::{ScalePlan, Stream};
 use anabranch_model::{Error, KeyRange, Result, StreamMap};
 
 use super::super::workload::DOOMED;
@@ -9,7 +9,10 @@ use crate::Chance;
 
 impl Actor {
     pub(super) async fn scale(&mut self) -> Result<()> {
-        let stream = self.open_any().await?;
+        let stream = match self.draw_changelog().await? {
+            Some(changelog) => changelog,
+            None => self.open_any().await?,
+        };
         let mut map = stream.map().await?;
         for _ in 0..self.rng.pick(&[1, 1, 3]) {
             let plan = self.draw_plan(&map);
@@ -26,6 +29,16 @@ impl Actor {
             }
         }
         Ok(())
+    }
+
+    async fn draw_changelog(&mut self) -> Result<Option<Stream>> {
+        if !self.play.workload.has_state || self.rng.bool() {
+            return Ok(None);
+        }
+        let names =
+            Vec::from_iter(self.client.groups().await?.into_iter().filter_map(|group| group.changelog));
+        let Some(name) = self.rng.choice(names) else { return Ok(None) };
+        self.client.stream(name.as_str()).await.map(Some)
     }
 
     fn draw_plan(&mut self, map: &StreamMap) -> ScalePlan {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Batch, Client, Step, Stream, Transaction, Worker, WorkerOptions};
-use anabranch_model::{Error, Result, StreamId, TxnId};
+use anabranch_client::{Batch, Client, State, Step, Stream, Transaction, Worker, WorkerOptions};
+use anabranch_model::{Error, Result, StreamId, Timestamp, TxnId};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::control::TxnStatus;
 
-use super::super::history::{Author, Draft};
+use super::super::history::{Author, Draft, EventId};
+use super::super::stateful::{Balance, StateUse};
 use super::super::tuning::millis;
 use super::super::workload::Stage;
 use super::Actor;
@@ -24,6 +25,7 @@ impl Actor {
 
     async fn work(&mut self, stage: Stage) -> Result<()> {
         let (source, sink) = (self.open(stage.source).await?, self.open(stage.sink).await?);
+        let has_state = self.play.workload.has_state;
         let options = WorkerOptions {
             name: (!self.rng.one_in(4)).then(|| self.name.clone()),
             commit_every: stage.commit_every,
@@ -31,13 +33,17 @@ impl Actor {
             transaction_timeout: stage.commit_every + millis(&mut self.rng, &[2000, 6000]),
             member_timeout: millis(&mut self.rng, &[1500, 4000]),
             idle_commit_every: Duration::from_secs(2),
+            // The least spills every key to disk.
+            state_memory_bytes: if has_state { self.rng.pick(&[0, 4 << 10, 1 << 20, 1 << 20]) } else { 0 },
             ..WorkerOptions::default()
         };
         let mut worker = source.worker(stage.sink, options.clone()).await?;
         let mut author = self.play.history.new_author();
         loop {
-            if let Step::Events(events) = worker.step().await? {
+            let Some(step) = self.maybe_cancel(worker.step()).await else { continue };
+            if let Step::Events(events) = step? {
                 self.process(&mut worker, source.id(), &events, &sink, author).await?;
+                self.process_timers(&mut worker, &events, &sink, author).await?;
                 continue;
             }
             author = self.play.history.new_author();
@@ -50,6 +56,12 @@ impl Actor {
                 flush @ (0 | 1) => {
                     if flush == 1 {
                         worker.flush().await?;
+                    }
+                    if has_state && self.rng.bool() {
+                        // The abort then races with a commit whose outcome the worker has not heard.
+                        let wait = self.rng.span(Duration::from_millis(30));
+                        self.env.timeout(wait, self.try_to_commit_work(&mut worker)).await;
+                        worker.transaction().inspect(|held| self.play.history.ask_to_commit(held.id()));
                     }
                     self.abort_work(&mut worker).await?;
                 }
@@ -84,8 +96,52 @@ impl Actor {
             if let Some(transaction) = worker.transaction() {
                 history.enlist(id, transaction.id(), Some(input));
             }
+            if self.play.workload.has_state {
+                let used = self.update_state(worker.state(), event.key(), input)?;
+                history.notes().state_uses.insert(id, used);
+            }
         }
         Ok(())
+    }
+
+    fn update_state(&mut self, mut state: State, key: &[u8], input: EventId) -> Result<StateUse> {
+        let found = Balance::decode(state.get(key)?);
+        match found.after(input).encode() {
+            Some(value) => state.put(key, value)?,
+            None => state.delete(key)?,
+        }
+        // Its low bits name the input, so that no two are equal.
+        let soon = self.play.history.world().env().wall_clock() + self.rng.span(Duration::from_secs(3));
+        let set_timer = self.rng.one_in(3).then_some(Timestamp(soon.0 >> 18 << 18 | input.0 as u64));
+        set_timer.map_or(Ok(()), |time| state.set_timer(key, time))?;
+        Ok(StateUse::Event { found, set_timer })
+    }
+
+    async fn process_timers(
+        &mut self,
+        worker: &mut Worker,
+        batch: &Batch,
+        sink: &Stream,
+        author: Author,
+    ) -> Result<()> {
+        let history = self.play.history.clone();
+        for timer in batch.timers() {
+            self.env.count("timer_fired");
+            let key = u32::from_le_bytes(timer.key[..].try_into().expect("a key has 4 bytes"));
+            let Draft { id, payload, .. } = history.draft_hidden(author, sink, key, 0);
+            worker.write(sink, &timer.key, payload).await?;
+            worker.transaction().inspect(|transaction| history.enlist(id, transaction.id(), None));
+            history.notes().state_uses.insert(id, StateUse::Timer { key, time: timer.time });
+        }
+        Ok(())
+    }
+
+    /// A stateful worker's steps release keys, settle commits and restore, and must bear being cancelled in any of those.
+    async fn maybe_cancel<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
+        match self.play.workload.has_state && self.rng.one_in(4) {
+            true => self.env.timeout(self.rng.span(Duration::from_millis(30)), step).await,
+            false => Some(step.await),
+        }
     }
 
     async fn commit_work(&mut self, worker: &mut Worker) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    Checksum, Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName,
+    Checksum, Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamMap, StreamName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,20 @@ pub struct Share {
     pub position: Position,
     /// Keys that another member is waiting for. It should commit what it has read of them, then release them.
     pub wanted: Vec<KeyRange>,
+    /// Whether the group has a changelog. If not, none of these keys has any state to restore.
+    pub has_state: bool,
+}
+
+/// Finds the stream that holds the state of the member's group, and creates it if need be.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenChangelog {
+    pub member: Membership,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangelogMap {
+    pub name: StreamName,
+    pub map: StreamMap,
 }
 
 /// Gives up keys, at their committed position. Ignored unless `version` is the share's latest.
@@ -86,6 +100,8 @@ pub struct GroupDescription {
     /// An estimate of what lies past the committed position.
     pub lag_bytes: u64,
     pub members: Vec<MemberDescription>,
+    /// The stream that holds its keyed state, if it has ever had any.
+    pub changelog: Option<StreamName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +113,7 @@ pub struct MemberDescription {
     pub waiting: bool,
 }
 
-/// Refused while the group has members.
+/// Deletes its state too. Refused while the group has members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteGroup {
     pub request_id: RequestId,

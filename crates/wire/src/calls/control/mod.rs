@@ -65,6 +65,7 @@ crate::service! {
         43: LeaveGroup -> (),
         44: ListGroups -> Vec<GroupDescription>,
         45: DeleteGroup -> (),
+        46: OpenChangelog -> ChangelogMap,
 
         60: GetStatus -> Status,
         61: ChangeNode -> Pending,

@@ -147,4 +147,6 @@ pub struct GetHead {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeCut {
     pub streams: Vec<StreamId>,
+    /// Only the segments that have some of these keys are measured, and only they are in the answer.
+    pub keys: KeyRange,
 }

@@ -1,0 +1,104 @@
+//! Reading a group's changelog, in which each key's last event is its committed state.
+//!
+//! A commit is answered before it is merged, so the changelog's visible end may lack state that goes with a committed
+//! position. A cut queues behind the merges of every commit that was decided before it. So every read here takes a cut
+//! first, and is of use only once it has come to that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{KeyRange, Result, Timestamp};
+use anabranch_platform::Task;
+use anabranch_wire::calls::control::{ChangelogMap, Membership, OpenChangelog};
+use tokio::sync::{OnceCell, mpsc};
+
+use super::entry::Entry;
+use crate::transport::{Hosts, Wait};
+use crate::writer::Buffer;
+use crate::{ReadOptions, Reader, StoredEvent, Stream};
+
+/// What a group has committed for one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyState {
+    /// `None` if the key has only timers.
+    pub value: Option<Vec<u8>>,
+    pub expires_at: Option<Timestamp>,
+    /// Those that have yet to fire, in order.
+    pub timers: Vec<Timestamp>,
+}
+
+#[derive(Clone)]
+pub struct Changelog {
+    pub hosts: Arc<Hosts>,
+    member: Membership,
+    stream: Arc<OnceCell<Stream>>,
+}
+
+impl Changelog {
+    pub fn new(hosts: &Arc<Hosts>, member: &Membership) -> Self {
+        Self { hosts: hosts.clone(), member: member.clone(), stream: Arc::default() }
+    }
+
+    /// Has it created, if the group has none.
+    pub async fn open(&self) -> Result<&Stream> {
+        let open = async || {
+            let (hosts, request) = (&self.hosts, OpenChangelog { member: self.member.clone() });
+            let ChangelogMap { name, map } =
+                hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await?;
+            Ok(Stream::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map))
+        };
+        self.stream.get_or_try_init(open).await
+    }
+}
+
+/// A read of some keys' state. It goes on in the background, so that a tick does not make it start again.
+pub struct Restore {
+    pub keys: KeyRange,
+    batches: mpsc::Receiver<Result<Option<Vec<StoredEvent>>>>,
+    _task: Task,
+}
+
+impl Restore {
+    /// The member must hold the keys, and have no undecided transaction that changes them. Then no commit after the cut does.
+    pub fn begin(changelog: &Changelog, keys: KeyRange) -> Self {
+        let ((sender, batches), env) = (mpsc::channel(1), &changelog.hosts.env);
+        let changelog = changelog.clone();
+        let run = async move {
+            let send_all = async {
+                let mut reader =
+                    read(changelog.open().await?, keys, changelog.hosts.settings.write_deadline).await?;
+                while let Some(batch) = reader.next_batch().await? {
+                    _ = sender.send(Ok(Some(batch))).await;
+                }
+                Ok(None)
+            };
+            let end = send_all.await;
+            _ = sender.send(end).await;
+        };
+        Self { keys, batches, _task: env.spawn(run) }
+    }
+
+    /// `None` at the cut. Safe to cancel.
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<StoredEvent>>> {
+        self.batches.recv().await.expect("a restore is dropped after its end or its error")
+    }
+}
+
+pub async fn look_up(changelog: &Stream, key: &[u8]) -> Result<Option<KeyState>> {
+    let Some(last) = changelog.latest(key).await? else { return Ok(None) };
+    let entry = Entry::decode(last.payload())?.at(changelog.hosts().env.wall_clock());
+    let is_empty = entry == Entry::default();
+    let Entry { value, expires_at, timers } = entry;
+    Ok((!is_empty).then(|| KeyState { value: value.map(Vec::from), expires_at, timers }))
+}
+
+async fn read(changelog: &Stream, keys: KeyRange, deadline: Option<Duration>) -> Result<Reader> {
+    let until = Some(changelog.tail_of(keys, deadline).await?);
+    let head = changelog.head_within(deadline).await?;
+    Ok(Reader::new(
+        changelog,
+        head,
+        ReadOptions { until, until_or_later: true, keys, ..ReadOptions::default() },
+        None,
+    ))
+}

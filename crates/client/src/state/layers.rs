@@ -1,0 +1,195 @@
+//! A worker's copy of its keys' state: what is committed, and over that each transaction's changes. It makes no calls.
+//!
+//! The cache takes only what is known to be committed. The changes of a transaction stay in an overlay, which reads see
+//! first, until its outcome is known. So a rollback only drops an overlay.
+
+use std::collections::VecDeque;
+use std::ops::{Bound, Range};
+use std::path::PathBuf;
+
+use anabranch_model::{Timestamp, TxnId};
+
+use super::entry::{Encoded, Entry};
+use super::spill_file::DiskResult;
+use super::spill_map::{Memtable, SortKey, SpillMap};
+use crate::tuning::STATE_MEMORY_PARTS;
+
+pub struct Layers {
+    pub(super) cache: SpillMap,
+    /// Overlays that have been written to their transactions, oldest first.
+    sealed: VecDeque<Sealed>,
+    /// The overlay that takes changes. An empty value in an overlay is a deletion.
+    open: Memtable,
+    overlay_bytes: usize,
+    /// Has each key under the time when its entry, as reads see it, is next due. Other times may be left over.
+    schedule: SpillMap,
+    /// Nothing in the schedule is before this. `None` if it is empty.
+    schedule_floor: Option<SortKey>,
+}
+
+struct Sealed {
+    txn: TxnId,
+    is_committed: bool,
+    changes: Memtable,
+}
+
+impl Layers {
+    pub fn new(folder: PathBuf, memory_bytes: usize) -> Self {
+        let part_bytes = memory_bytes / STATE_MEMORY_PARTS;
+        Self {
+            cache: SpillMap::new(folder.clone(), memory_bytes - 3 * part_bytes),
+            sealed: VecDeque::new(),
+            open: Memtable::default(),
+            overlay_bytes: part_bytes,
+            schedule: SpillMap::new(folder, part_bytes),
+            schedule_floor: None,
+        }
+    }
+
+    pub fn get(&self, key: &SortKey) -> DiskResult<Encoded> {
+        match self.overlays().find_map(|overlay| overlay.entries().get(key)) {
+            Some(value) => Ok(Encoded::from_slice(value)),
+            None => self.cache.get(key),
+        }
+    }
+
+    /// It may give a key that has nothing.
+    pub fn first_key(&self, from: Bound<&SortKey>) -> DiskResult<Option<SortKey>> {
+        Ok(self
+            .overlays()
+            .filter_map(|overlay| overlay.first_key(from))
+            .chain(self.cache.first_key(from)?)
+            .min())
+    }
+
+    /// The key's entry, or none if it cannot have a timer or an expiry. That spares most stages a read for each change.
+    pub fn get_if_scheduled(&self, key: &SortKey) -> DiskResult<Encoded> {
+        if self.schedule_floor.is_some() { self.get(key) } else { Ok(Encoded::new()) }
+    }
+
+    pub fn change(&mut self, key: SortKey, old: &Encoded, new: Encoded) -> DiskResult<()> {
+        self.reschedule(&key, old, &new)?;
+        self.open.insert(key, new);
+        Ok(())
+    }
+
+    /// For a key that is in no overlay.
+    pub fn restore(&mut self, key: SortKey, new: Encoded) -> DiskResult<()> {
+        self.reschedule(&key, &self.get_if_scheduled(&key)?, &new)?;
+        self.cache.set(key, new)
+    }
+
+    /// For keys that are in no overlay, unless it is committed.
+    pub fn remove_range(&mut self, hashes: Range<u64>) -> DiskResult<()> {
+        self.fold_committed()?;
+        self.cache.remove_range(hashes)
+    }
+
+    pub fn changes(&self) -> impl ExactSizeIterator<Item = (&SortKey, &Encoded)> {
+        self.open.entries().iter()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.open.bytes() > self.overlay_bytes
+    }
+
+    /// Says that `txn` has all the [changes](Self::changes).
+    pub fn seal(&mut self, txn: TxnId) {
+        self.sealed.push_back(Sealed { txn, is_committed: false, changes: std::mem::take(&mut self.open) });
+    }
+
+    /// The latest transaction that has changes, and whose outcome has not been told.
+    pub fn undecided(&self) -> Option<TxnId> {
+        self.sealed.iter().rfind(|it| !it.is_committed).map(|it| it.txn)
+    }
+
+    pub fn on_commit(&mut self, txn: TxnId) {
+        self.sealed.iter_mut().filter(|it| it.txn == txn).for_each(|it| it.is_committed = true);
+    }
+
+    pub fn on_abort(&mut self, txn: TxnId) -> DiskResult<()> {
+        while let Some(index) = self.sealed.iter().rposition(|it| it.txn == txn) {
+            let aborted = self.sealed.remove(index).expect("it has just been found");
+            self.undo(aborted.changes)?;
+        }
+        Ok(())
+    }
+
+    pub fn drop_changes(&mut self) -> DiskResult<()> {
+        let changes = std::mem::take(&mut self.open);
+        self.undo(changes)
+    }
+
+    /// This may write to disk, so it is kept apart from the commit, whose latency it would add to.
+    pub fn fold_committed(&mut self) -> DiskResult<()> {
+        while self.sealed.front().is_some_and(|it| it.is_committed) {
+            let committed = self.sealed.pop_front().expect("it has just been seen").changes;
+            committed.into_entries().into_iter().try_for_each(|(key, value)| self.cache.set(key, value))?;
+        }
+        Ok(())
+    }
+
+    /// Forgets every key, but not which transactions are undecided.
+    pub fn clear(&mut self) {
+        self.cache.clear();
+        self.schedule.clear();
+        (self.open, self.schedule_floor) = (Memtable::default(), None);
+        self.sealed.iter_mut().for_each(|it| it.changes = Memtable::default());
+    }
+
+    /// No entry is due before this.
+    pub fn next_due(&self) -> Option<Timestamp> {
+        self.schedule_floor.as_ref().map(|floor| Timestamp(floor.number))
+    }
+
+    /// Looks at the first item of the schedule. If that is a key which `is_held` and is due, it gives the key and its
+    /// entry, which the caller must change so that it no longer is. Otherwise it moves [`Self::next_due`] on.
+    pub fn poll_schedule(
+        &mut self,
+        now: Timestamp,
+        is_held: impl Fn(u64) -> bool,
+    ) -> DiskResult<Option<(SortKey, Encoded)>> {
+        let Some(item) = self.schedule_floor.clone().filter(|it| it.number <= now.0) else { return Ok(None) };
+        if !self.schedule.get(&item)?.is_empty() {
+            let key = SortKey::hashed(&item.bytes);
+            let entry = self.get(&key)?;
+            if is_held(key.number) && due(&entry) == Some(Timestamp(item.number)) {
+                return Ok(Some((key, entry)));
+            }
+            self.schedule.set(item.clone(), Encoded::new())?;
+        }
+        self.schedule_floor = self.schedule.first_key(Bound::Excluded(&item))?;
+        Ok(None)
+    }
+
+    /// Newest first.
+    fn overlays(&self) -> impl Iterator<Item = &Memtable> {
+        [&self.open].into_iter().chain(self.sealed.iter().rev().map(|it| &it.changes))
+    }
+
+    /// For an overlay that has just been removed. A timer that it fired is due again.
+    fn undo(&mut self, removed: Memtable) -> DiskResult<()> {
+        removed.entries().iter().try_for_each(|(key, undone)| self.reschedule(key, undone, &self.get(key)?))
+    }
+
+    fn reschedule(&mut self, key: &SortKey, old: &Encoded, new: &Encoded) -> DiskResult<()> {
+        let item = |entry| due(entry).map(|at| SortKey::new(at.0, &key.bytes));
+        let (old, new) = (item(old), item(new));
+        if old == new {
+            return Ok(());
+        }
+        old.map_or(Ok(()), |old| self.schedule.set(old, Encoded::new()))?;
+        let Some(new) = new else { return Ok(()) };
+        self.schedule_floor = self.schedule_floor.take().into_iter().chain([new.clone()]).min();
+        self.schedule.set(new, Encoded::from_slice(&[1]))
+    }
+}
+
+/// Decodes what the layers hold.
+pub fn decoded(encoded: &[u8]) -> Entry<'_> {
+    Entry::decode(encoded).expect("entries are checked on their way in")
+}
+
+fn due(encoded: &Encoded) -> Option<Timestamp> {
+    decoded(encoded).due()
+}

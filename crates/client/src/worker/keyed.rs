@@ -1,0 +1,85 @@
+//! A stage's view of its keyed state.
+//!
+//! A change here is output, as a write is. So it follows the same rules: it belongs to the worker's open work, and one
+//! that fails makes that work incomplete.
+
+use std::time::Duration;
+
+use anabranch_model::{Error, Result, Timestamp};
+
+use super::Worker;
+use crate::state::StateStore;
+
+/// The state of the keys that a worker holds. Changes commit with the worker's output and position, roll back with
+/// them, and follow their keys to other workers. No call here waits for the cluster.
+///
+/// Use the key of the event or timer in hand. Any other is refused unless this worker happens to hold it. If a change
+/// fails, all input since the last commit comes again, as it does when [`Worker::write`] fails.
+pub struct State<'a>(pub(super) &'a mut Worker);
+
+impl<'a> State<'a> {
+    pub fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
+        self.0.state.get(key.as_ref())
+    }
+
+    /// Sets a value that stays until it is replaced or deleted.
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
+        self.change(|state| state.set(key.as_ref(), Some(value.as_ref()), None))
+    }
+
+    /// Sets a value that is deleted `ttl` after [`State::now`], unless it has been replaced by then.
+    pub fn put_with_ttl(
+        &mut self,
+        key: impl AsRef<[u8]>,
+        value: impl AsRef<[u8]>,
+        ttl: Duration,
+    ) -> Result<()> {
+        self.change(|state| state.set(key.as_ref(), Some(value.as_ref()), Some(state.now() + ttl)))
+    }
+
+    /// Deletes the key's value. Its timers stay.
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) -> Result<()> {
+        self.change(|state| state.set(key.as_ref(), None, None))
+    }
+
+    /// Has the key's holder get a [`Timer`](crate::Timer) in [`Batch::timers`](crate::Batch::timers), exactly once, when
+    /// its clock has come to `time`. Setting the same time again changes nothing.
+    pub fn set_timer(&mut self, key: impl AsRef<[u8]>, time: Timestamp) -> Result<()> {
+        self.change(|state| state.set_timer(key.as_ref(), time, true))
+    }
+
+    /// It is too late for a timer that is in the present batch.
+    pub fn cancel_timer(&mut self, key: impl AsRef<[u8]>, time: Timestamp) -> Result<()> {
+        self.change(|state| state.set_timer(key.as_ref(), time, false))
+    }
+
+    /// The worker's clock when it gave out the present batch. No value expires during a batch.
+    pub fn now(&self) -> Timestamp {
+        self.0.state.now()
+    }
+
+    /// Every key that the worker holds and that has a value, with that value, in the order of the keys' hashes.
+    pub fn scan(mut self) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + 'a {
+        let mut after = Some(None::<Vec<u8>>);
+        std::iter::from_fn(move || {
+            let next = self.next_after(after.take()?.as_deref()).transpose()?;
+            after = next.as_ref().ok().map(|(key, _)| Some(key.clone()));
+            Some(next)
+        })
+    }
+
+    /// One step of [`State::scan`], for a stage that writes or changes state as it goes. `None` asks for the first.
+    pub fn next_after(&mut self, key: Option<&[u8]>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
+        self.0.state.next_after(key)
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut StateStore) -> Result<()>) -> Result<()> {
+        let worker = &mut *self.0;
+        let changed = match worker.transaction().filter(|transaction| transaction.has_receipt()) {
+            Some(transaction) => Err(Error::Closed(transaction.id())),
+            None => worker.require_batch_unfinished().and_then(|()| change(&mut worker.state)),
+        };
+        worker.work().is_incomplete |= changed.is_err();
+        changed
+    }
+}
