@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use anabranch_platform::MAIN_THREAD;
 use tokio::runtime::Builder;
 
 const NAP: Duration = Duration::from_micros(500);
@@ -22,14 +23,13 @@ pub fn when_busy(runtime: &mut Builder) {
         if ended.saturating_duration_since(began) < NAP / 2 {
             std::thread::sleep(NAP.saturating_sub(ended.elapsed()));
         }
-        LAST_WAIT.set((Instant::now(), ended));
+        let now = Instant::now();
+        LAST_WAIT.set((now, ended));
+        MAIN_THREAD.on_wait(now);
     });
     runtime.on_thread_unpark(|| {
-        let (began, ended) = (LAST_WAIT.get().0, Instant::now());
-        LAST_WAIT.set((began, ended));
-        // After a shorter wait, what it finds may have come while it worked.
-        if ended.saturating_duration_since(began) >= NAP / 2 {
-            anabranch_platform::note_waking(ended);
-        }
+        let now = Instant::now();
+        LAST_WAIT.set((LAST_WAIT.get().0, now));
+        MAIN_THREAD.on_wake(now);
     });
 }

@@ -43,9 +43,10 @@ pub struct NodeArgs {
     #[arg(long)]
     insecure: bool,
 
-    /// How many threads serve requests. One costs the least CPU for each event
-    #[arg(long, default_value = "1")]
-    threads: NonZeroUsize,
+    /// The most threads that serve requests. By default a host has one for each core, up to 8 and to one for every
+    /// 250MB of --memory, and uses more than two only while it needs them. Other roles have one
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
 }
 
 impl NodeArgs {
@@ -56,16 +57,25 @@ impl NodeArgs {
         self.run_paced(nap::when_busy, role)
     }
 
+    /// For a role that has [urgent](Env::urgent) tasks. By default it gets a thread for each core, up to `most_threads`.
+    pub fn run_on_cores<T>(
+        &self,
+        most_threads: NonZeroUsize,
+        role: impl AsyncFnOnce(Env) -> Result<T>,
+    ) -> Result<()> {
+        let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let mut runtime = Builder::new_current_thread();
+        nap::when_busy(&mut runtime);
+        self.run_on(runtime, self.threads.unwrap_or(cores.min(most_threads)), role)
+    }
+
     /// For a role with few and large requests, which a nap would only wake once more.
     pub fn run_without_naps<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
         self.run_paced(|_| {}, role)
     }
 
     fn run_paced<T>(&self, pace: fn(&mut Builder), role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
-        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
-        let runtime = match self.threads.get() {
+        let runtime = match self.threads.map_or(1, NonZeroUsize::get) {
             1 => {
                 let mut runtime = Builder::new_current_thread();
                 pace(&mut runtime);
@@ -77,7 +87,19 @@ impl NodeArgs {
                 runtime
             }
         };
-        run_until_stopped(runtime, async |env| role(env.with_tls(self.certs.clone())).await)
+        self.run_on(runtime, NonZeroUsize::MIN, role)
+    }
+
+    fn run_on<T>(
+        &self,
+        runtime: Builder,
+        threads: NonZeroUsize,
+        role: impl AsyncFnOnce(Env) -> Result<T>,
+    ) -> Result<()> {
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        run_until_stopped(runtime, threads, async |env| role(env.with_tls(self.certs.clone())).await)
     }
 
     pub fn certs(&self) -> Option<&NodeCerts> {
@@ -145,16 +167,17 @@ impl NodeArgs {
     }
 }
 
-/// Runs `work` until it ends, or until Ctrl-C or SIGTERM.
+/// Runs `work` until it ends, or until Ctrl-C or SIGTERM. [`Env::real_with_threads`] explains `threads`.
 pub(crate) fn run_until_stopped<T>(
     mut runtime: Builder,
+    threads: NonZeroUsize,
     work: impl AsyncFnOnce(Env) -> Result<T>,
 ) -> Result<()> {
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (env, express) = Env::real_with_express();
+        let (env, express) = Env::real_with_threads(threads)?;
         tokio::select! {
             biased;
             ended = work(env.clone()) => ended.map(drop),

@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_platform::{Env, Lull};
+use anabranch_platform::{Env, Lull, Task};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::beat::Beat;
 use crate::flush_timer::FlushTimer;
-use crate::tuning::{BUSY_APPENDS, BUSY_FOR, SHORTEST_BEAT, SOCKET_LEADS_PER_BEAT};
+use crate::tuning::{BUSY_APPENDS, BUSY_FOR, READING_WAITS_PER_BEAT, SHORTEST_BEAT, SOCKET_LEADS_PER_BEAT};
 
 pub(crate) struct ReceiveBatcher {
     pub lull: Arc<Lull>,
@@ -18,12 +18,21 @@ pub(crate) struct ReceiveBatcher {
     env: Env,
     busy_until: Mutex<Instant>,
     got_busy: Notify,
+    /// Ends once the main thread has been to the connections that the last look woke.
+    reading: Mutex<Option<Task>>,
 }
 
 impl ReceiveBatcher {
     pub fn new(env: &Env, period: Duration) -> Self {
         let (beat, busy_until) = (Arc::new(Beat::new(env, period)), env.now().into());
-        Self { lull: Arc::default(), beat, env: env.clone(), busy_until, got_busy: Notify::new() }
+        Self {
+            lull: Arc::default(),
+            beat,
+            env: env.clone(),
+            busy_until,
+            got_busy: Notify::new(),
+            reading: Mutex::default(),
+        }
     }
 
     pub fn note_write(&self, appends: usize) {
@@ -35,8 +44,20 @@ impl ReceiveBatcher {
 
     /// Lets in all that has been waiting, to go with a write. That may be one between two beats.
     pub async fn let_in(&self) {
-        self.lull.look();
+        self.look();
         tokio::task::yield_now().await;
+        let reading = self.reading.lock().take();
+        if let Some(reading) = reading {
+            self.env
+                .timeout(self.beat.longest() / self.beat.divisor() / READING_WAITS_PER_BEAT, reading)
+                .await;
+        }
+    }
+
+    fn look(&self) {
+        if self.lull.look() {
+            *self.reading.lock() = Some(self.env.spawn(tokio::task::yield_now()));
+        }
     }
 
     pub async fn keep_time(&self) -> Infallible {
@@ -47,7 +68,7 @@ impl ReceiveBatcher {
             self.lull.begin();
             while self.env.now() < *self.busy_until.lock() {
                 if beat.take(&self.env) {
-                    self.lull.look();
+                    self.look();
                 }
                 self.env.sleep_exactly_until(beat.next().expect("it has been taken")).await;
             }

@@ -58,6 +58,8 @@ pub const BUSY_APPENDS: usize = 8;
 pub const BUSY_FOR: Duration = Duration::from_millis(500);
 /// Sockets are looked at this share of a beat early, so that no container writes first.
 pub const SOCKET_LEADS_PER_BEAT: u32 = 32;
+/// A write waits this share of a beat for the main thread to read writers' connections, whose appends would miss it otherwise.
+pub const READING_WAITS_PER_BEAT: u32 = 8;
 /// A relayed call leaves this share of a beat before the owner will write, which is enough to cross a data centre.
 pub const RELAY_LEADS_PER_BEAT: u32 = 4;
 /// Beyond this a relay's lane takes only appends that are within their share, so that a stuck stream leaves little at its owner.

@@ -86,8 +86,9 @@ impl LogClient {
         registration: OwnRegistration,
     ) -> Self {
         assert!([3, 5].contains(&settings.copies), "a ledger has 3 or 5 copies");
+        let urgent = env.urgent();
         let peer_settings = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
-        let peers = || Arc::new(Peers::of_node(env, peer_settings, &registration));
+        let peers = |env| Arc::new(Peers::of_node(env, peer_settings, &registration));
         let (sender, roster) = watch::channel(Roster::default());
         let lacks_registry = Arc::<AtomicBool>::default();
         let follow = follow_roster(registry.clone(), sender, settings.rpc_timeout, lacks_registry.clone());
@@ -111,7 +112,7 @@ impl LogClient {
         ));
         let witnesses = Witnesses::default();
         registry.keep_incarnations_known();
-        let (bulk, prompt) = (peers(), peers());
+        let (bulk, prompt) = (peers(env), peers(&urgent));
         Self {
             env: env.clone(),
             registry: registry.clone(),

@@ -23,7 +23,7 @@ pub(crate) fn start(log: &Arc<Shared>, ledger: &Ledger) -> Vec<Task> {
         first: ledger.first,
         member: member.clone(),
     };
-    ledger.members.iter().map(|member| log.client.env.spawn(feed(member).run())).collect()
+    ledger.members.iter().map(|member| log.client.env.urgent().spawn(feed(member).run())).collect()
 }
 
 struct Replicator {

@@ -43,6 +43,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     fn random(&self) -> u64;
     fn secret(&self) -> u64;
     fn count(&self, event: &'static str);
@@ -61,6 +64,7 @@ pub struct Env {
     metrics: Arc<Metrics>,
     tls_layer: Option<Arc<dyn TlsLayer>>,
     pub(crate) handshakes: Arc<Handshakes>,
+    is_urgent: bool,
 }
 
 impl Env {
@@ -70,6 +74,7 @@ impl Env {
             metrics: Arc::default(),
             tls_layer: None,
             handshakes: Arc::default(),
+            is_urgent: false,
         }
     }
 
@@ -80,6 +85,12 @@ impl Env {
             || self.clone(),
             |tls_layer| Self { tls_layer: Some(Arc::new(tls_layer)), ..self.clone() },
         )
+    }
+
+    /// The same machine, whose tasks run on a thread that does no bulk work, if the process has one. They must be short.
+    #[must_use]
+    pub fn urgent(&self) -> Self {
+        Self { is_urgent: true, ..self.clone() }
     }
 
     pub fn is_secure(&self) -> bool {
@@ -96,12 +107,14 @@ impl Env {
         self.platform.wall_clock()
     }
 
-    /// What the calling thread has used. Work takes none in the simulator.
+    /// What the calling thread has used, or the whole process if that has an [urgent](Self::urgent) thread.
+    /// Work takes none in the simulator.
     pub fn cpu_time(&self) -> Duration {
         self.platform.cpu_time()
     }
 
-    /// How long ago the calling thread was last idle, or zero if its runtime does not [say](crate::note_waking).
+    /// The longest that the main or the urgent thread has now gone without rest. It is zero unless the runtime
+    /// [says](crate::MAIN_THREAD).
     pub fn awake_for(&self) -> Duration {
         self.platform.awake_for()
     }
@@ -140,7 +153,11 @@ impl Env {
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (task, run) = Task::wrap(work);
-        self.platform.spawn(run);
+        if self.is_urgent {
+            self.platform.spawn_urgent(run)
+        } else {
+            self.platform.spawn(run)
+        }
         task
     }
 

@@ -68,16 +68,17 @@ impl Lull {
         self.0.lock().is_on = true;
     }
 
-    /// Lets those sockets be read that have something now.
-    pub fn look(&self) {
+    /// Lets those sockets be read that have something now. Gives whether any of the operating system's has.
+    pub fn look(&self) -> bool {
         let State { epoll, sleepers, looked, .. } = &mut *self.0.lock();
         looked.notify_waiters();
-        let Some(epoll) = epoll else { return };
+        let Some(epoll) = epoll else { return false };
         let mut events = Vec::with_capacity(sleepers.len().max(1));
         match epoll::wait(epoll, spare_capacity(&mut events), Some(&Timespec::default())) {
             Ok(_) => events.iter().for_each(|event| sleepers[event.data.u64() as usize].wake()),
             Err(error) => tracing::debug!(%error, "cannot look at the sockets this time"),
         }
+        !events.is_empty()
     }
 
     /// Has every socket read as usual again.

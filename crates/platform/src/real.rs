@@ -3,6 +3,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anabranch_model::{Address, Timestamp};
@@ -11,12 +13,16 @@ use futures::channel::mpsc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use rustix::time::ClockId;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
+use crate::helper_threads::HelperThreads;
 use crate::real_datagrams::RealDatagramSocket;
+use crate::urgent_thread::UrgentThread;
+use crate::wakefulness::{MAIN_THREAD, URGENT_THREAD};
 use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted};
 
 /// Room for every terminal of a failed host to arrive at once.
@@ -34,28 +40,48 @@ impl Env {
     /// Also gives what runs the tasks of [`Env::spawn_ahead`]. Await that in the runtime's `block_on`, whose future
     /// gets a turn after every few dozen tasks, however many are waiting. If it is dropped, they wait like the rest.
     pub fn real_with_express() -> (Self, impl Future<Output = ()>) {
+        Self::real_with_threads(NonZeroUsize::MIN).expect("no thread is started")
+    }
+
+    /// The same, for a runtime of one thread. The second of `threads` runs the tasks of [`Env::urgent`], and any others
+    /// help the first while it is busy.
+    pub fn real_with_threads(threads: NonZeroUsize) -> io::Result<(Self, impl Future<Output = ()>)> {
         let mut seed = [0; 8];
         getrandom::fill(&mut seed).expect("the operating system gives random bytes");
         let rng = Mutex::new(fastrand::Rng::with_seed(u64::from_le_bytes(seed)));
         let (express, tasks) = mpsc::unbounded();
         let env = Self::new(Real {
             runtime: Handle::current(),
+            urgent: (threads.get() > 1).then(UrgentThread::start).transpose()?,
+            helpers: (threads.get() > 2).then(|| HelperThreads::new(threads.get() - 2)),
             express,
             rng,
             alarms: Alarms::default(),
             began: Instant::now(),
         });
-        (env, tasks.for_each_concurrent(None, |task| task))
+        Ok((env, tasks.for_each_concurrent(None, |task| task)))
     }
 }
 
 struct Real {
     runtime: Handle,
+    urgent: Option<UrgentThread>,
+    helpers: Option<Arc<HelperThreads>>,
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
     alarms: Alarms,
     /// Each process has a grid of its own, so that a cluster's periodic messages do not all come at once.
     began: Instant,
+}
+
+impl Real {
+    /// Those that wake the calling thread without another's help.
+    fn timers(&self) -> (&Handle, &Alarms) {
+        match &self.urgent {
+            Some(urgent) if urgent.is_current() => (&urgent.runtime, &urgent.alarms),
+            _ => (&self.runtime, &self.alarms),
+        }
+    }
 }
 
 #[async_trait]
@@ -69,11 +95,13 @@ impl Platform for Real {
     }
 
     fn cpu_time(&self) -> Duration {
-        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+        let clock = if self.urgent.is_some() { ClockId::ProcessCPUTime } else { ClockId::ThreadCPUTime };
+        rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
     }
 
     fn awake_for(&self) -> Duration {
-        crate::wakefulness::woke().map_or(Duration::ZERO, |woke| woke.elapsed())
+        let now = self.now();
+        MAIN_THREAD.awake_for(now).max(URGENT_THREAD.awake_for(now))
     }
 
     fn descriptor_limit(&self) -> Option<u64> {
@@ -81,7 +109,7 @@ impl Platform for Real {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        let _entered = self.runtime.enter();
+        let _entered = self.timers().0.enter();
         tokio::time::sleep_until(deadline.into()).boxed()
     }
 
@@ -91,7 +119,7 @@ impl Platform for Real {
 
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         // A process that is out of file descriptors must still keep time.
-        let exactly = self.alarms.clone().sleep_until(deadline);
+        let exactly = self.timers().1.clone().sleep_until(deadline);
         Box::pin(async move {
             if exactly.await.is_err() {
                 tokio::time::sleep_until(deadline.into()).await;
@@ -100,7 +128,17 @@ impl Platform for Real {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(task);
+        match &self.helpers {
+            Some(helpers) => self.runtime.spawn(helpers.help_with(task)),
+            None => self.runtime.spawn(task),
+        };
+    }
+
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        match &self.urgent {
+            Some(urgent) => drop(urgent.runtime.spawn(task)),
+            None => self.spawn(task),
+        }
     }
 
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
@@ -189,7 +227,6 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     use super::*;

@@ -1,17 +1,59 @@
-//! Since when the calling thread has had work, as its runtime's hooks tell.
+//! Since when a runtime's thread has had work, as its hooks tell. See [`Env::awake_for`](crate::Env::awake_for).
 
-use std::cell::Cell;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-thread_local! {
-    static WOKE: Cell<Option<Instant>> = const { Cell::new(None) };
+use parking_lot::Mutex;
+
+/// After a shorter wait, what a thread finds may have come while it worked.
+const SHORTEST_REST: Duration = Duration::from_micros(250);
+
+pub static MAIN_THREAD: Wakefulness = Wakefulness::new();
+pub(crate) static URGENT_THREAD: Wakefulness = Wakefulness::new();
+
+pub struct Wakefulness(Mutex<State>);
+
+struct State {
+    woke: Option<Instant>,
+    waiting_since: Option<Instant>,
 }
 
-/// For a runtime's hook: the thread has been idle until `now`. See [`Env::awake_for`](crate::Env::awake_for).
-pub fn note_waking(now: Instant) {
-    WOKE.set(Some(now));
+impl Wakefulness {
+    const fn new() -> Self {
+        Self(Mutex::new(State { woke: None, waiting_since: None }))
+    }
+
+    pub fn on_wait(&self, now: Instant) {
+        self.0.lock().waiting_since = Some(now);
+    }
+
+    pub fn on_wake(&self, now: Instant) {
+        let mut state = self.0.lock();
+        if state.waiting_since.take().is_some_and(|since| now >= since + SHORTEST_REST) {
+            state.woke = Some(now);
+        }
+    }
+
+    pub(crate) fn awake_for(&self, now: Instant) -> Duration {
+        let state = self.0.lock();
+        let is_resting = state.waiting_since.is_some_and(|since| now >= since + SHORTEST_REST);
+        state.woke.filter(|_| !is_resting).map_or(Duration::ZERO, |woke| now - woke)
+    }
 }
 
-pub(crate) fn woke() -> Option<Instant> {
-    WOKE.get()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_thread_is_awake_from_its_last_rest_until_its_next() {
+        let (thread, start) = (Wakefulness::new(), Instant::now());
+        let at = |us| start + Duration::from_micros(us);
+        for (waits, wakes) in [(0, 1000), (5000, 5100)] {
+            thread.on_wait(at(waits));
+            thread.on_wake(at(wakes));
+        }
+        thread.on_wait(at(9000));
+        assert_eq!([9100, 9300].map(|us| thread.awake_for(at(us)).as_micros()), [8100, 0]);
+    }
 }

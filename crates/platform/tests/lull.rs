@@ -38,7 +38,7 @@ async fn keep_looking<T>(env: &Env, lull: &Lull, work: impl Future<Output = T>) 
     loop {
         match env.timeout(Duration::from_millis(1), &mut work).await {
             Some(output) => return output,
-            None => lull.look(),
+            None => _ = lull.look(),
         }
     }
 }

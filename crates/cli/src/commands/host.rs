@@ -1,5 +1,6 @@
 //! `anabranch host`.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anabranch_http::{api, monitor};
@@ -14,6 +15,10 @@ use crate::{allocator, units};
 const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
 const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
+/// The allocator keeps free memory for each thread, so a small host has few by default.
+const MEMORY_BYTES_PER_THREAD: u64 = 250_000_000;
+/// One thread schedules the others' work, and cannot keep more of them busy.
+const MOST_THREADS: u64 = 8;
 
 #[derive(Args)]
 pub struct Settings {
@@ -25,7 +30,7 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
 
-    /// How many containers to have. With more --threads as well, they use more cores
+    /// How many containers to have. If the host fails, each can go to a different one
     #[arg(long, default_value = "1", value_parser = value_parser!(u32).range(1..=64))]
     containers: u32,
 
@@ -74,7 +79,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     if memory_bytes < AMPLE_MEMORY_BYTES {
         allocator::spare_memory();
     }
-    settings.node.run(async |env| {
+    let most_threads = (memory_bytes / MEMORY_BYTES_PER_THREAD).min(MOST_THREADS) as usize;
+    settings.node.run_on_cores(NonZeroUsize::new(most_threads).unwrap_or(NonZeroUsize::MIN), async |env| {
         #[cfg(target_os = "linux")]
         if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
             use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};

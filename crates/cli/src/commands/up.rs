@@ -85,7 +85,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         stdout().write_all(settings.greeting(&hosts, &urls, &registry, &exports).as_bytes()).ok();
         std::future::pending::<Result<Infallible>>().await
     };
-    run_until_stopped(Builder::new_current_thread(), async |env| {
+    run_until_stopped(Builder::new_current_thread(), std::num::NonZeroUsize::MIN, async |env| {
         tokio::select! {
             biased;
             failed = keep_running(&env, &mut cluster) => failed,

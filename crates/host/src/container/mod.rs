@@ -226,11 +226,11 @@ impl Container {
                 self.env.spawn(page_sorts::sort_pages(this())),
             ]
         });
-        let Err(stopped) = self.drive().await;
+        let Err(stopped) = self.env.urgent().spawn(this().drive()).await;
         stopped
     }
 
-    async fn drive(&self) -> Result<Infallible, Stopped> {
+    async fn drive(self: Arc<Self>) -> Result<Infallible, Stopped> {
         let mut progress = self.progress.clone();
         loop {
             let now = progress.borrow_and_update().clone();
