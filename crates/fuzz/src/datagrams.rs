@@ -133,6 +133,15 @@ impl Sender {
         while let Some((bytes, _)) = self.udp.take(&mut room) {
             let id = match Datagram::decode(&room[..bytes]) {
                 Ok((Datagram::Answer(answer), [])) => last.insert(answer).id,
+                Ok((Datagram::Answers(answers), [])) => {
+                    let mut cause = |id: DatagramId| {
+                        let size = self.answerable.get_mut(&id.0).and_then(Vec::pop);
+                        size.unwrap_or_else(|| panic!("nothing called for an answer about {id:?}"))
+                    };
+                    let sent_bytes: usize = answers.iter().map(|answer| cause(answer.id)).sum();
+                    assert!(bytes <= sent_bytes * MOST_AMPLIFICATION, "{bytes} bytes answered {sent_bytes}");
+                    continue;
+                }
                 Ok((Datagram::Held(id) | Datagram::NotHeld(id), [])) => id,
                 other => panic!("a host sent {other:?}"),
             };

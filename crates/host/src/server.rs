@@ -146,6 +146,7 @@ pub async fn run(
     let server = Access::guard(server, access);
     let _timekeeper = env.urgent().spawn(async move { rounds.keep_time().await });
     let _postman = env.urgent().spawn(host.clone().serve_datagrams());
+    let _answers = env.urgent().spawn(host.clone().answer_datagrams());
     let _beacons = host.send_beacons();
     let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
     let is_current = || async {

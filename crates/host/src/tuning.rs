@@ -27,8 +27,10 @@ pub const LEAST_DIVIDED_BYTES: u64 = 64 << 10;
 pub const LEAST_BULK_BYTES_PER_S: f64 = 200e6;
 /// But no turn holds up writers for more than a few milliseconds.
 pub const LONGEST_TURN_BYTES: u64 = 4 << 20;
-/// A flood of datagrams must not keep the thread. This is more than a busy host gets between two writes to its log.
-pub const DATAGRAMS_PER_TURN: usize = 1024;
+/// A flood of datagrams must not keep the thread. This is about a thousand, which is more than a busy host gets in a beat.
+pub const DATAGRAM_BATCHES_PER_TURN: usize = 32;
+/// So many answers to one client share a datagram. They take under half of one, and are lost together.
+pub const ANSWERS_PER_DATAGRAM: usize = 12;
 /// A segment or a shadow of any size may have few events in the keys that are wanted, so the search for them is bounded.
 pub const READS_PER_REPLY: usize = 32;
 /// So many of one client's readers may wait for a turn. They fill the longest turn, so none is cut short for want of them.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -11,6 +12,11 @@ use futures::stream::BoxStream;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Damper;
+
+/// With more, the call to the operating system would be no smaller a part of their cost.
+pub(crate) const DATAGRAMS_PER_BATCH: usize = 32;
+/// A datagram that is taken in a batch is cut off here, which is beyond what an Ethernet frame holds.
+pub(crate) const DATAGRAM_ROOM_BYTES: usize = 1536;
 
 pub struct Socket {
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
@@ -53,6 +59,18 @@ pub trait DatagramSocket: Send + Sync {
     /// Gives the length and sender of a datagram that has arrived. What does not fit in `room` is cut off.
     fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)>;
 
+    /// As [`Self::send`], in few calls to the operating system.
+    fn send_batch(&self, batch: &OutgoingDatagrams) {
+        batch.iter().for_each(|(to, datagram)| self.send(to, datagram));
+    }
+
+    /// Hands over some of the datagrams that have arrived, and gives whether there may be more. `each` must take none itself.
+    fn take_batch(&self, each: &mut dyn FnMut(&mut [u8], SocketAddr)) -> bool {
+        let mut room = [0; DATAGRAM_ROOM_BYTES];
+        (0..DATAGRAMS_PER_BATCH)
+            .all(|_| self.take(&mut room).map(|(bytes, from)| each(&mut room[..bytes], from)).is_some())
+    }
+
     /// Ticks when it is worth taking datagrams again, until there are none. Without one, an arrival wakes no one.
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>>;
 }
@@ -63,4 +81,31 @@ pub enum DatagramRole<'a> {
     Serving(&'a Address),
     /// On any port from which this, and others like it, can be reached.
     Calling(SocketAddr),
+}
+
+/// Datagrams that will be sent together.
+#[derive(Default)]
+pub struct OutgoingDatagrams {
+    bytes: Vec<u8>,
+    places: Vec<(SocketAddr, Range<usize>)>,
+}
+
+impl OutgoingDatagrams {
+    pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.places.push((to, self.bytes.len()..self.bytes.len() + datagram.len()));
+        self.bytes.extend_from_slice(datagram);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.places.len() >= DATAGRAMS_PER_BATCH
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.places.clear();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.places.iter().map(|(to, place)| (*to, &self.bytes[place.clone()]))
+    }
 }

@@ -15,7 +15,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::{DatagramRole, DatagramSocket};
+use crate::{DatagramRole, DatagramSocket, OutgoingDatagrams, datagram_batches};
 
 /// A few thousand datagrams, as the kernel counts them.
 const SERVER_BUFFER_BYTES: usize = 8 << 20;
@@ -23,7 +23,7 @@ const MOST_SOCKETS: usize = 16;
 
 pub(crate) struct RealDatagramSocket {
     sockets: Vec<Arc<UdpSocket>>,
-    /// The socket that last had something, and is tried first.
+    /// The socket that is tried first.
     turn: AtomicUsize,
 }
 
@@ -75,6 +75,17 @@ impl DatagramSocket for RealDatagramSocket {
         Some(datagram)
     }
 
+    fn send_batch(&self, batch: &OutgoingDatagrams) {
+        datagram_batches::send(&self.sockets[0], batch);
+    }
+
+    fn take_batch(&self, each: &mut dyn FnMut(&mut [u8], SocketAddr)) -> bool {
+        let (first, count) = (self.turn.load(Relaxed), self.sockets.len());
+        let unfinished =
+            (first..count).chain(0..first).find(|turn| datagram_batches::take(&self.sockets[*turn], each));
+        unfinished.inspect(|turn| self.turn.store((turn + 1) % count, Relaxed)).is_some()
+    }
+
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
         // SAFETY: a socket keeps the same descriptor open for as long as it lives.
         #[expect(unsafe_code, reason = "the runtime must be promised that a descriptor stays open")]
@@ -100,6 +111,28 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_batch_arrives_whole_but_for_a_datagram_that_the_kernel_refuses() {
+        let open = || {
+            let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30).unwrap();
+            (sockets[0].local_addr().unwrap(), RealDatagramSocket::on(sockets).unwrap())
+        };
+        let ([(from, sender), (to, receiver)], mut batch) = ([open(), open()], OutgoingDatagrams::default());
+        let sent = Vec::from_iter((0..70).map(|number| (vec![number; number.into()], from)));
+        for (datagram, _) in &sent {
+            batch.push(to, datagram);
+            batch.push((Ipv4Addr::LOCALHOST, 0).into(), datagram);
+        }
+        sender.send_batch(&batch);
+        let (mut arrivals, mut heard) = (receiver.arrivals().unwrap(), Vec::new());
+        while heard.len() < sent.len() {
+            arrivals.next().await;
+            while receiver.take_batch(&mut |datagram, from| heard.push((datagram.to_vec(), from))) {}
+        }
+        heard.sort();
+        assert_eq!(heard, sent);
+    }
 
     #[tokio::test]
     async fn a_port_that_needs_many_sockets_hears_every_caller_and_answers_it() {

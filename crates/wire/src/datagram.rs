@@ -66,6 +66,8 @@ pub enum Datagram {
         known_routes: u64,
         wait_ms: u16,
     },
+    /// To several writes of one sender. For its size and its encryption, it counts as the answer to them all, and to the last.
+    Answers(Vec<Answer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,16 +123,22 @@ impl Datagram {
     /// `None` if it is too large.
     pub fn encode(&self, events: &[Bytes]) -> Option<Vec<u8>> {
         let mut bytes = Vec::with_capacity(MAX_DATAGRAM_BYTES);
+        self.encode_into(events, &mut bytes).map(|()| bytes)
+    }
+
+    /// The same, in place of what `bytes` holds.
+    pub fn encode_into(&self, events: &[Bytes], bytes: &mut Vec<u8>) -> Option<()> {
+        bytes.clear();
         bytes.extend([0; CHECKSUM_BYTES]);
         bytes.push(PROTOCOL.version);
-        codec::encode_into(self, &mut bytes);
+        codec::encode_into(self, bytes);
         if bytes.len() + events.iter().map(Bytes::len).sum::<usize>() > MAX_DATAGRAM_BYTES {
             return None;
         }
         events.iter().for_each(|event| bytes.extend_from_slice(event));
         let (checksum, rest) = bytes.split_at_mut(CHECKSUM_BYTES);
         checksum.copy_from_slice(&Checksum::of(rest).0.to_le_bytes());
-        Some(bytes)
+        Some(())
     }
 
     /// Gives it with its events.

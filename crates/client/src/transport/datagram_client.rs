@@ -183,28 +183,29 @@ impl DatagramClient {
 
 async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, awaited: Awaited) {
     let Ok(mut arrivals) = udp.arrivals() else { return };
+    let hand_out = |answer: Answer| {
+        let mut waiters = awaited.lock();
+        waiters.on_heard(answer.id);
+        let waiter = waiters.by_id.remove(&answer.id);
+        drop(waiters);
+        waiter.map(|waiter| waiter.answer.send(answer));
+    };
+    let mut take = |packet: &mut [u8], _| match encryption.decrypt(packet).map(Datagram::decode) {
+        Some(Ok((Datagram::Answer(answer), _))) => hand_out(answer),
+        Some(Ok((Datagram::Answers(answers), _))) => answers.into_iter().for_each(hand_out),
+        Some(Ok((Datagram::Held(id), _))) => {
+            awaited.lock().on_heard(id).into_iter().for_each(|it| it.is_held = true)
+        }
+        Some(Ok((Datagram::NotHeld(id), _))) => {
+            let watcher = awaited.lock().on_heard(id).and_then(|it| it.not_held.take());
+            watcher.map(|watcher| watcher.send(()));
+        }
+        _ => {}
+    };
     while arrivals.next().await.is_some() {
-        let mut room = [0; MAX_DATAGRAM_BYTES];
-        while let Some((bytes, _)) = udp.take(&mut room) {
-            match encryption.decrypt(&mut room[..bytes]).map(Datagram::decode) {
-                Some(Ok((Datagram::Answer(answer), _))) => {
-                    let mut waiters = awaited.lock();
-                    waiters.on_heard(answer.id);
-                    let waiter = waiters.by_id.remove(&answer.id);
-                    drop(waiters);
-                    waiter.map(|waiter| waiter.answer.send(answer));
-                }
-                Some(Ok((Datagram::Held(id), _))) => {
-                    awaited.lock().on_heard(id).into_iter().for_each(|it| it.is_held = true)
-                }
-                Some(Ok((Datagram::NotHeld(id), _))) => {
-                    let watcher = awaited.lock().on_heard(id).and_then(|it| it.not_held.take());
-                    watcher.map(|watcher| watcher.send(()));
-                }
-                _ => {}
-            }
-            // Anyone can send to this port, and must not be able to keep the application's thread here.
-            tokio::task::coop::consume_budget().await;
+        // Anyone can send to this port, and must not be able to keep the application's thread here.
+        while udp.take_batch(&mut take) {
+            tokio::task::yield_now().await;
         }
     }
 }

@@ -4,28 +4,28 @@
 //! Anything doubtful is dropped without a word, since its sender will try a connection. In a secure cluster each packet
 //! first passes through [`super::tickets`], and each answer passes through it last.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ClientId, ClusterId, ContainerId, Error, OwnerEpoch, Result};
+use anabranch_model::{Address, ClientId, ClusterId, Error, OwnerEpoch, Result};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
-    Answer, Datagram, DatagramId, MAX_AMPLIFICATION, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named,
-    is_rejection, suits,
+    Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named, is_rejection, suits,
 };
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 
-use super::refusals::Refusals;
+use super::datagram_answers::{AnswerQueue, AnswerSender, Reply, Request, Sender};
 use super::tickets::Bearer;
 use super::write::{Relaying, record_latency, require_whole, with_their_events};
 use crate::server::Host;
 use crate::state::Holdings;
-use crate::tuning::{DATAGRAMS_PER_TURN, PENDING_OVERHEAD_BYTES};
+use crate::tuning::{DATAGRAM_BATCHES_PER_TURN, PENDING_OVERHEAD_BYTES};
+
+/// Without security a client chooses these ids, so the hash has a random key. Nothing depends on their order.
+type Ids = ahash::AHashSet<DatagramId>;
 
 pub(crate) struct Datagrams {
     udp: Box<dyn DatagramSocket>,
@@ -33,41 +33,14 @@ pub(crate) struct Datagrams {
     seen: Mutex<Seen>,
     unanswered: Mutex<Unanswered>,
     watches: Mutex<Unanswered>,
-    refusals: Mutex<Refusals>,
+    taking: Mutex<()>,
+    answers: AnswerQueue,
 }
 
 #[derive(Default)]
 struct Unanswered {
-    ids: BTreeSet<DatagramId>,
+    ids: Ids,
     by_client: Holdings,
-}
-
-struct Sender {
-    address: SocketAddr,
-    /// `None` without security.
-    bearer: Option<Bearer>,
-    request_bytes: usize,
-}
-
-/// What is needed to answer a write, a probe or a watch.
-struct Request {
-    from: Sender,
-    id: DatagramId,
-    arrived: Instant,
-    known_routes: u64,
-    /// `None` unless it is a write.
-    container: Option<ContainerId>,
-}
-
-impl Sender {
-    fn client(&self) -> ClientId {
-        self.bearer.as_ref().map(Bearer::client).unwrap_or_default()
-    }
-
-    /// What this host calls one of the sender's datagrams.
-    fn own_id(&self, id: DatagramId) -> DatagramId {
-        self.bearer.as_ref().map_or(id, |bearer| bearer.own_id(id))
-    }
 }
 
 impl Datagrams {
@@ -82,32 +55,13 @@ impl Datagrams {
             seen,
             unanswered: Mutex::default(),
             watches: Mutex::default(),
-            refusals: Mutex::default(),
+            taking: Mutex::default(),
+            answers: AnswerQueue::default(),
         }))
     }
 
     fn holds(&self, id: DatagramId) -> bool {
         self.unanswered.lock().ids.contains(&id) || self.watches.lock().ids.contains(&id)
-    }
-
-    /// Notes a write's outcome, and gives for how long its container has been refusing all.
-    fn time_refusal(&self, container: ContainerId, written: &Written, now: Instant) -> Duration {
-        let is_put_off = |it: &Outcome| matches!(it, Outcome::Failed(error) if !error.is_refusal());
-        if written.outcomes.iter().all(is_put_off) {
-            return self.refusals.lock().on_refused(container, now);
-        }
-        self.refusals.lock().on_served(container);
-        Duration::ZERO
-    }
-
-    /// `None` if it is too large an answer for its request.
-    fn send(&self, to: &Sender, datagram: &Datagram) -> Option<()> {
-        let bytes = datagram.encode(&[])?;
-        match &to.bearer {
-            Some(bearer) => bearer.encrypt(&bytes, |packet| self.udp.send(to.address, packet)),
-            None => (bytes.len() <= to.request_bytes * MAX_AMPLIFICATION)
-                .then(|| self.udp.send(to.address, &bytes)),
-        }
     }
 }
 
@@ -136,20 +90,31 @@ impl Host {
     /// Gives whether there may be more.
     pub fn take_datagrams(self: &Arc<Self>) -> bool {
         let Some(datagrams) = &self.datagrams else { return false };
-        let mut room = [0; MAX_DATAGRAM_BYTES];
-        for _ in 0..DATAGRAMS_PER_TURN {
-            let Some((bytes, address)) = datagrams.udp.take(&mut room) else { return false };
-            let packet = &mut room[..bytes];
+        // A call that follows a datagram must find it submitted, even if another thread has just taken it from the socket.
+        let _taking = datagrams.taking.lock();
+        let mut take = |packet: &mut [u8], address| {
+            if packet.len() > MAX_DATAGRAM_BYTES {
+                return;
+            }
             let (bearer, bytes) = match &self.tickets {
                 Some(tickets) => match tickets.decrypt(packet) {
                     Some((bearer, bytes)) => (Some(bearer), bytes),
-                    None => continue,
+                    None => return,
                 },
                 None => (None, &*packet),
             };
             self.take_datagram(datagrams, Sender { address, bearer, request_bytes: bytes.len() }, bytes);
+        };
+        (0..DATAGRAM_BATCHES_PER_TURN).all(|_| datagrams.udp.take_batch(&mut take))
+    }
+
+    /// Sends all the answers that are ready together, so a container does not wait for that while it holds its lock.
+    pub async fn answer_datagrams(self: Arc<Self>) {
+        let Some(datagrams) = &self.datagrams else { return };
+        let mut sender = AnswerSender::new(&self.env, &*datagrams.udp, datagrams.cluster, &self.routes);
+        loop {
+            sender.send_next(&datagrams.answers).await;
         }
-        true
     }
 
     fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: Sender, bytes: &[u8]) {
@@ -177,9 +142,11 @@ impl Host {
             }
             Ok((Datagram::Enquiry(id), _)) if datagrams.holds(from.own_id(id)) => {
                 self.env.count("datagram_held");
-                datagrams.send(&from, &Datagram::Held(id));
+                datagrams.answers.push(request(from, id, u64::MAX), Reply::Held);
             }
-            Ok((Datagram::Enquiry(id), _)) => _ = datagrams.send(&from, &Datagram::NotHeld(id)),
+            Ok((Datagram::Enquiry(id), _)) => {
+                datagrams.answers.push(request(from, id, u64::MAX), Reply::NotHeld)
+            }
             Ok((Datagram::WatchRoutes { id, cluster, known_routes, wait_ms }, _))
                 if datagrams.cluster == cluster =>
             {
@@ -205,36 +172,11 @@ impl Host {
             if host.routes.watch(&host.env, request.known_routes, wait_ms).await {
                 let stamp = host.env.wall_clock();
                 let nothing = Written { outcomes: Vec::new(), stamp, later_stamps: Vec::new() };
-                host.answer_datagram(&datagrams, &request, nothing);
+                datagrams.answers.push(request, Reply::Written(nothing));
             }
             datagrams.watches.lock().remove(own_id, client);
         };
         self.env.spawn(watch).detach();
-    }
-
-    /// The hosts that have changed are left out if they do not fit. The digest then tells the client whether to ask.
-    fn answer_datagram(&self, datagrams: &Datagrams, request: &Request, written: Written) {
-        let Request { ref from, id, arrived, known_routes, container } = *request;
-        let now = self.env.now();
-        let held_ms = (now - arrived).as_millis() as u32;
-        let (routes_version, route_changes) = self.routes.changes_since(known_routes);
-        let refusing_for = container.map(|container| datagrams.time_refusal(container, &written, now));
-        // A client with later routes may know that the container has just been given to this host.
-        let refusing_for_ms =
-            refusing_for.filter(|_| known_routes <= routes_version).map_or(0, |it| it.as_millis() as u32);
-        let answer = Datagram::Answer(Answer {
-            id,
-            cluster: datagrams.cluster,
-            held_ms,
-            refusing_for_ms,
-            routes_version,
-            route_changes,
-            written,
-        });
-        if let (None, Datagram::Answer(mut answer)) = (datagrams.send(from, &answer), answer) {
-            answer.route_changes.iter_mut().for_each(|changes| changes.hosts.clear());
-            datagrams.send(from, &Datagram::Answer(answer));
-        }
     }
 
     /// A rejection is sent only for a datagram of which no earlier copy can have been stored.
@@ -251,11 +193,9 @@ impl Host {
             self.env.count("datagram_turned_away");
             let (outcomes, stamp) =
                 (vec![Outcome::Failed(Error::Throttled); appends.len()], self.env.wall_clock());
-            return self.answer_datagram(
-                datagrams,
-                &request,
-                Written { outcomes, stamp, later_stamps: Vec::new() },
-            );
+            return datagrams
+                .answers
+                .push(request, Reply::Written(Written { outcomes, stamp, later_stamps: Vec::new() }));
         }
         let novelty = datagrams.seen.lock().note(own_id, arrived);
         let may_reject = match novelty {
@@ -271,11 +211,11 @@ impl Host {
         let (host, datagrams) = (self.clone(), datagrams.clone());
         let (count, is_named) = (appends.len(), are_named(&appends));
         let deliver = move |written: Written| {
-            datagrams.unanswered.lock().remove(own_id, client);
             record_latency(&host.env, &written, arrived);
             if may_reject || !written.outcomes.iter().any(|outcome| is_rejection(outcome, is_named)) {
-                host.answer_datagram(&datagrams, &request, written);
+                datagrams.answers.push(request, Reply::Written(written));
             }
+            datagrams.unanswered.lock().remove(own_id, client);
         };
         let write = move |host: &Arc<Self>, screened: Result<Vec<Append>>| match screened
             .and_then(|appends| with_their_events(appends, events))
@@ -327,23 +267,23 @@ enum Novelty {
     Unknown,
 }
 
-/// The datagrams of the last [`REPEATS_IGNORED_FOR`], and some earlier ones. Without security a client chooses these
-/// ids, and could make them collide in a hash table.
+/// The datagrams of the last [`REPEATS_IGNORED_FOR`], and some earlier ones.
 struct Seen {
-    newer: BTreeSet<DatagramId>,
+    newer: Ids,
     newer_since: Instant,
     /// `None` until this process has run for that long.
-    older: Option<BTreeSet<DatagramId>>,
+    older: Option<Ids>,
 }
 
 impl Seen {
     fn new(now: Instant) -> Self {
-        Self { newer: BTreeSet::new(), newer_since: now, older: None }
+        Self { newer: Ids::default(), newer_since: now, older: None }
     }
 
     fn note(&mut self, id: DatagramId, now: Instant) -> Novelty {
         if now >= self.newer_since + REPEATS_IGNORED_FOR {
-            (self.older, self.newer_since) = (Some(std::mem::take(&mut self.newer)), now);
+            let next = Ids::with_capacity(self.newer.len());
+            (self.older, self.newer_since) = (Some(std::mem::replace(&mut self.newer, next)), now);
         }
         match (self.newer.insert(id), &self.older) {
             (true, None) => Novelty::Unknown,

@@ -1,6 +1,7 @@
 //! What clients talk to: it checks their rights, and takes each request to its container, on this host or another.
 
 pub mod access;
+mod datagram_answers;
 pub mod datagrams;
 pub mod delivery;
 pub mod delivery_pacer;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anabranch_model::{CallerId, ClientId, Error, Principal, Result, TokenId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::Append;
-use anabranch_wire::datagram::{DatagramId, MAX_DATAGRAM_BYTES};
+use anabranch_wire::datagram::DatagramId;
 use anabranch_wire::encryption::{
     AnswerNonces, IssuedTicket, KeyDeriver, KeyNumber, MasterKeys, Recipient, ReplayWindow, RequestHeader,
     Ticket, TicketKey, TicketSerial,
@@ -57,7 +57,7 @@ pub(crate) struct Bearer {
     rights: Rights,
     key: TicketKey,
     number: u64,
-    request_bytes: usize,
+    ticket: Ticket,
     answering: Arc<Secrets>,
 }
 
@@ -161,7 +161,7 @@ impl Tickets {
 
     fn validate<'a>(&self, packet: &'a mut [u8]) -> Result<(Bearer, &'a [u8]), Rejection> {
         let header = RequestHeader::peek(packet).ok_or(Rejection::Forged)?;
-        let (RequestHeader { ticket, recipient, number }, request_bytes) = (header, packet.len());
+        let RequestHeader { ticket, recipient, number } = header;
         let Keys { in_use, oldest, .. } = &mut *self.current_keys();
         if in_use.is_empty() && ticket.master_key >= *oldest {
             return Err(Rejection::TooEarly);
@@ -191,7 +191,7 @@ impl Tickets {
             self.env.count("datagram_for_earlier_boot");
         }
         let (rights, answering) = (Rights { caller, principal, is_for_earlier_boot }, self.answering.clone());
-        Ok((Bearer { rights, key, number, request_bytes, answering }, datagram))
+        Ok((Bearer { rights, key, number, ticket, answering }, datagram))
     }
 
     async fn screen(&self, rights: &Rights, mut appends: Vec<Append>) -> Result<Vec<Append>> {
@@ -234,10 +234,13 @@ impl Bearer {
         self.rights.caller.client
     }
 
-    /// An answer that would be larger than its request is lost, since the request's source address may be false.
-    pub fn encrypt(&self, datagram: &[u8], send: impl FnOnce(&[u8])) -> Option<()> {
-        let buffer = &mut [0; MAX_DATAGRAM_BYTES][..self.request_bytes];
-        self.key.cipher().encrypt_answer(self.number, &self.answering.nonces, datagram, buffer).map(send)
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    /// `None` if the packet does not fit in `buffer`.
+    pub fn encrypt<'a>(&self, answer: &[u8], buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.key.cipher().encrypt_answer(self.number, &self.answering.nonces, answer, buffer)
     }
 }
 
