@@ -27,8 +27,10 @@ pub const LEAST_DIVIDED_BYTES: u64 = 64 << 10;
 pub const LEAST_BULK_BYTES_PER_S: f64 = 200e6;
 /// But no turn holds up writers for more than a few milliseconds.
 pub const LONGEST_TURN_BYTES: u64 = 4 << 20;
-/// A flood of datagrams must not keep the thread. This is more than a busy host gets between two writes to its log.
-pub const DATAGRAMS_PER_TURN: usize = 1024;
+/// A flood of datagrams must not keep the thread. This is about a thousand, which is more than a busy host gets in a beat.
+pub const DATAGRAM_BATCHES_PER_TURN: usize = 32;
+/// So many answers to one client share a datagram. They take under half of one, and are lost together.
+pub const ANSWERS_PER_DATAGRAM: usize = 12;
 /// A segment or a shadow of any size may have few events in the keys that are wanted, so the search for them is bounded.
 pub const READS_PER_REPLY: usize = 32;
 /// So many of one client's readers may wait for a turn. They fill the longest turn, so none is cut short for want of them.
@@ -58,6 +60,8 @@ pub const BUSY_APPENDS: usize = 8;
 pub const BUSY_FOR: Duration = Duration::from_millis(500);
 /// Sockets are looked at this share of a beat early, so that no container writes first.
 pub const SOCKET_LEADS_PER_BEAT: u32 = 32;
+/// A write waits this share of a beat for the main thread to read writers' connections, whose appends would miss it otherwise.
+pub const READING_WAITS_PER_BEAT: u32 = 8;
 /// A relayed call leaves this share of a beat before the owner will write, which is enough to cross a data centre.
 pub const RELAY_LEADS_PER_BEAT: u32 = 4;
 /// Beyond this a relay's lane takes only appends that are within their share, so that a stuck stream leaves little at its owner.
