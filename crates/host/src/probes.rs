@@ -120,6 +120,7 @@ impl Probes {
                                     put_down_to_work(wait, now - then, used, reply.awake_for)
                                 });
                             sample.finish_less(excused);
+                            links.set_idle(&subject, reply.is_idle);
                             round_trip = round_trip.min(wait);
                             probe.lateness =
                                 wait.saturating_sub(excused).saturating_sub(USUAL_FACTOR * round_trip);
@@ -236,8 +237,12 @@ impl Host {
             }
             // Under pressure its links are overdue by its own fault, and further reports would only add to the traffic.
             let pause = (SAMPLE_INTERVAL / 2).max(pressure.map_or(Duration::ZERO, |_| request.interval));
-            env.sleep(pause).await;
-            env.timeout(request.interval.saturating_sub(pause), links.overdue()).await;
+            let earliest = env.now() + pause;
+            tokio::select! {
+                biased;
+                () = env.sleep_roughly(request.interval.max(pause)) => {}
+                () = links.overdue() => env.sleep_until(earliest).await,
+            }
         }
     }
 }
@@ -271,6 +276,7 @@ mod tests {
                         cpu_time,
                         awake_for,
                         proven: Default::default(),
+                        is_idle: false,
                         routes: None,
                     });
                 };

@@ -19,6 +19,8 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// Probes are this many times as frequent while a suspicion is being confirmed. Each still waits for the last one's
 /// answer, so a congested link gets few more.
 const FASTER_BY: u32 = 10;
+/// They are this many times rarer while all the nodes that an observer probes are idle.
+pub const IDLE_SLOWER_BY: u32 = 4;
 /// The runtime rounds each deadline up by as much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A link that has not been used for this long says nothing about the present.
@@ -48,6 +50,8 @@ struct Link {
     answered: Option<Instant>,
     next_sample: Instant,
     last_used: Instant,
+    /// What its subject last said of itself, if that is probed.
+    is_idle: Option<bool>,
 }
 
 impl Link {
@@ -100,6 +104,10 @@ impl Links {
         })
     }
 
+    pub fn set_idle(&self, subject: &Component, is_idle: bool) {
+        self.with_link(subject, |link, _| link.is_idle = Some(is_idle));
+    }
+
     pub fn probe_faster(&self, span: Duration) {
         *self.0.faster_until.lock() = self.0.env.now() + span.min(FORGET_AFTER);
     }
@@ -108,7 +116,9 @@ impl Links {
     pub async fn pause(&self) {
         let (now, mut due) = (self.0.env.now(), *self.0.next_probe.lock());
         if due <= now {
-            due = now + SAMPLE_INTERVAL.mul_f64(1.0 + self.0.env.random_fraction() / 2.0);
+            let are_all_idle = self.0.links.lock().values().filter_map(|it| it.is_idle).min() == Some(true);
+            let interval = SAMPLE_INTERVAL * if are_all_idle { IDLE_SLOWER_BY } else { 1 };
+            due = now + interval.mul_f64(1.0 + self.0.env.random_fraction() / 2.0);
             *self.0.next_probe.lock() = due;
         }
         self.sleep_until(due, true).await
@@ -174,6 +184,7 @@ impl Links {
             answered: None,
             next_sample: now,
             last_used: now,
+            is_idle: None,
         });
         link.last_used = now;
         change(link, now)

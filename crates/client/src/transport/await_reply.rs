@@ -45,11 +45,13 @@ impl Hosts {
         };
         match &result {
             Ok(_) => {
-                let now = self.env.now();
-                self.state.lock().health.record_reply(now - sent, now);
+                let (mut state, now) = (self.state.lock(), self.env.now());
+                state.health.record_reply(now - sent, now);
                 if wait == Wait::Suspicious {
-                    self.state.lock().health.record_wait(now - sent);
+                    state.health.record_wait(now - sent);
                 }
+                self.on_answer_from(&mut state, route.peer.address(), sent);
+                drop(state);
                 // A long timeout may no longer be needed.
                 if timeout_factor > 1 && !route.direct {
                     self.ping_if_due(&route.peer);

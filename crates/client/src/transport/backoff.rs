@@ -7,8 +7,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Error};
+use anabranch_model::{Address, ContainerId, Error};
 use anabranch_platform::Env;
+use anabranch_wire::rpc::Peer;
 
 use super::budget::{Priority, Purpose, jittered};
 use super::retry::RetryPolicy;
@@ -16,7 +17,7 @@ use super::watches::{Connect, Interest};
 use super::{Hosts, State};
 use crate::tuning::{
     FRESH_TROUBLE, LEADERLESS_RETRY_PAUSE, PROBE_INTERVAL, RETURN_SPREAD_DIVISOR, SETTLED_RETRY_PAUSE,
-    SHORTEST_RETRY_PAUSE,
+    SHORTEST_RETRY_PAUSE, SLOW_PING,
 };
 
 /// When a try was sent, and by which routes.
@@ -124,7 +125,10 @@ impl Hosts {
         let due = last.at + jittered(pause_at(age).min(longest_pause).min(longest), &self.env);
         let due = bypass_at.map_or(due, |at| at.min(due));
         let paid = async {
-            self.env.sleep_until(due.max(now.max(offline_until) + SHORTEST_RETRY_PAUSE)).await;
+            let due = due.max(now.max(offline_until) + SHORTEST_RETRY_PAUSE);
+            self.env
+                .timeout(due.saturating_duration_since(self.env.now()), self.reconnected.notified())
+                .await;
             // A try that a gateway has held for the whole pause is a long poll, and renewing that is an expected wait.
             if now - last.at < longest {
                 let priority = if age < FRESH_TROUBLE { Priority::Fresh } else { Priority::Normal };
@@ -142,6 +146,18 @@ impl Hosts {
             self.env.sleep((gathered_for / RETURN_SPREAD_DIVISOR).mul_f64(self.env.random_fraction())).await;
         }
         Resume::Moved
+    }
+
+    /// Notes that `host` has answered something that was `sent` then. If that ends a time of being cut off from all hosts,
+    /// every pause ends, and so does every dial that began meanwhile. The budget still paces the tries.
+    pub(super) fn on_answer_from(&self, state: &mut State, host: &Address, sent: Instant) {
+        let now = self.env.now();
+        if now < sent + SLOW_PING && state.health.on_prompt_answer(now) {
+            self.env.count("client_reconnected");
+            let is_stuck = |address: &Address, peer: &mut Peer| address != host && !peer.has_connected();
+            state.peers.extract_if(is_stuck).for_each(|(_, peer)| peer.disconnect());
+            self.reconnected.notify_waiters();
+        }
     }
 
     /// Returns once what was sent to a container by the routes of `version` has another way to go.

@@ -187,7 +187,11 @@ impl Budget {
             }
         };
         let jitter = 1.0 + self.env.random_fraction() / 4.0;
-        self.env.timeout(FLOOR_INTERVAL.mul_f64(debt * jitter), repaid).await;
+        let wait = FLOOR_INTERVAL.mul_f64(debt * jitter);
+        if self.env.timeout(wait, repaid).await.is_none() {
+            // A client that waits for the floor is not idle, and saves nothing meanwhile.
+            self.account.lock().savings.take(wait.div_duration_f64(IDLE_SAVING_INTERVAL), self.env.now());
+        }
         reservation.1 = 0.0;
     }
 

@@ -74,10 +74,14 @@ impl Hosts {
         self.env.count("datagram_probe");
         self.post.look_up_again(host);
         let probe = Datagram::Probe(expected.datagram.id).encode(&[]).expect("a probe is small");
-        let timeout = self.state.lock().health.timeout(self.env.now());
+        let sent = self.env.now();
+        let timeout = self.state.lock().health.timeout(sent);
         let answer = self.env.timeout(timeout, self.post.exchange(&self.env, &probe, &mut expected)).await;
-        let answer = answer.flatten().filter(|answer| answer.cluster == self.cluster());
-        answer.map(|answer| self.state.lock().health.on_probe_answered(host, answer.cluster)).is_some()
+        let Some(answer) = answer.flatten().filter(|it| it.cluster == self.cluster()) else { return false };
+        let state = &mut *self.state.lock();
+        state.health.on_probe_answered(host, answer.cluster);
+        self.on_answer_from(state, host, sent);
+        true
     }
 
     async fn exchange(
@@ -191,6 +195,7 @@ impl Hosts {
         }
         state.health.record_round_trip(round_trip, now);
         state.health.record_wait(now - sent);
+        self.on_answer_from(&mut state, owner, sent);
         if has_failed {
             state.clock = StoreClock::new(written.stamp, sent);
             state.refusing_for.insert(container, Duration::from_millis(refusing_for_ms.into()));

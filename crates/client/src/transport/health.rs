@@ -14,9 +14,9 @@ use anabranch_model::{Address, ClusterId};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{
-    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LATE_FACTOR, LONGEST_DATAGRAM_PROBE_PAUSE,
-    LONGEST_PAUSE, LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL, SLOW_PING, TROUBLE_MEMORY,
-    WAITS_AVERAGED,
+    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, HOSTS_CONSULTED, LATE_AFTER, LATE_FACTOR,
+    LONGEST_DATAGRAM_PROBE_PAUSE, LONGEST_PAUSE, LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
+    SLOW_PING, TROUBLE_MEMORY, WAITS_AVERAGED,
 };
 
 pub struct Health {
@@ -26,6 +26,8 @@ pub struct Health {
     round_trip_expires: Option<Instant>,
     /// The host whose silence last made the round trip seem longer.
     last_timed_out: Option<Address>,
+    /// Since the last prompt answer from any host.
+    timeouts_in_a_row: usize,
     longest_pause: Duration,
     /// A moving mean of how long requests take, at all hosts.
     usual_wait: Duration,
@@ -90,6 +92,7 @@ impl Health {
             round_trip: Duration::ZERO,
             round_trip_expires: None,
             last_timed_out: None,
+            timeouts_in_a_row: 0,
             longest_pause: LONGEST_PAUSE.0,
             usual_wait: Duration::ZERO,
             hosts: FxHashMap::default(),
@@ -143,7 +146,22 @@ impl Health {
     /// A timeout counts as a round trip of that length, so each one in a row doubles the next.
     pub fn on_timeout(&mut self, host: &Address, timeout: Duration, now: Instant) {
         self.last_timed_out = Some(host.clone());
+        self.timeouts_in_a_row += 1;
         self.record_round_trip(timeout, now);
+    }
+
+    /// Notes that a host has answered promptly, and returns whether the client had been cut off until then. What it has
+    /// learnt meanwhile was of its own link, so that is forgotten. Datagrams may still be blocked, and are only probed.
+    pub fn on_prompt_answer(&mut self, now: Instant) -> bool {
+        let was_cut_off = std::mem::take(&mut self.timeouts_in_a_row) > HOSTS_CONSULTED;
+        if was_cut_off {
+            self.set_round_trip(Duration::ZERO, now);
+            for host in self.hosts.values_mut() {
+                host.connection = Breaker::default();
+                host.datagrams.next_probe = host.datagrams.next_probe.map(|_| now);
+            }
+        }
+        was_cut_off
     }
 
     /// If the last timeout was this host's, it was due to a real failure, and not to congestion.

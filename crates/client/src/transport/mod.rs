@@ -78,6 +78,8 @@ pub struct Hosts {
     routes_version: AtomicU64,
     /// Unlike a `watch` channel, it wakes those that wait in a fixed order, so a simulation repeats exactly.
     routes_changed: Notify,
+    /// Told when the client has been cut off from all hosts, and no longer is.
+    reconnected: Notify,
     /// Ends the tasks in the background when the client is told to stay off the network.
     disconnected: watch::Sender<()>,
 }
@@ -226,6 +228,7 @@ impl Hosts {
             post: DatagramClient::new(env),
             routes_version: AtomicU64::new(0),
             routes_changed: Notify::new(),
+            reconnected: Notify::new(),
             disconnected: watch::Sender::new(()),
         });
         hosts.fetch_routes().await?;

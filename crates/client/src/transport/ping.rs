@@ -4,7 +4,8 @@
 //! for a minute, while a new one to the same host would be fast. A ping waits behind all that is queued, so it shows
 //! that. It is also how a client without datagrams tells a frozen gateway from a slow store.
 //!
-//! A connection is pinged only for a reason: a reply is overdue, or has arrived only in part. An idle wait causes none.
+//! A connection is pinged only for a reason: a reply or a heartbeat is overdue, or a reply has arrived only in part.
+//! An idle wait causes none.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -44,7 +45,9 @@ impl Hosts {
                 self.ping_once(route, wanted_at).await;
                 let pause = jittered(((now - sent) / 2).min(longest_pause), &self.env).max(PROBE_INTERVAL);
                 due = (wait == Wait::Suspicious).then(|| self.env.now() + pause);
-            } else if peer.is_mid_frame() {
+            } else if peer.is_mid_frame()
+                || (matches!(wait, Wait::Expected(_)) && peer.has_missed_heartbeat())
+            {
                 self.ping_once(route, now).await;
             }
             let check_at = self.env.now() + CRAWL_CHECK_INTERVAL;

@@ -27,6 +27,7 @@ impl Hosts {
         match reply {
             Ok((RouteRefresh { routes, stamp }, _)) => {
                 state.health.on_connection_answered(peer.address());
+                self.on_answer_from(&mut state, peer.address(), sent);
                 state.clock = StoreClock::new(stamp, sent);
                 if routes.is_some() {
                     state.watches.informant = Some(peer.address().clone());

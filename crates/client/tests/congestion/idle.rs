@@ -2,7 +2,7 @@
 
 use anabranch_client::{ReadOptions, WorkerOptions};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, run_with};
 use crate::events::write;
 use crate::{SECOND, at_10_and_80_hosts, traffic_of};
 
@@ -44,4 +44,23 @@ async fn an_idle_reader_of_every_host_asks_less_than_once_in_two_seconds(cluster
     println!("in 20 s it sent {} messages, and was sent {}", sent.messages(), received.messages());
     // Each host sends a heartbeat every two seconds.
     assert!(sent.messages() < 10 && received.messages() < 11 * hosts + 10, "{sent:?}, {received:?}");
+}
+
+#[test]
+fn a_quiet_reader_notices_within_five_seconds_that_its_own_link_to_the_owner_is_lost() {
+    run_with(true, 3, 3, async |cluster| {
+        let (source, world) = (cluster.stream("quiet", 1).await, &cluster.world);
+        let client = cluster.client("reader").await;
+        let stream = client.stream("quiet").await.unwrap();
+        let mut reader = stream.reader(ReadOptions::default()).await.unwrap();
+        world.sleep(20 * SECOND).await;
+        let (container, routes) =
+            (stream.map().await.unwrap().segments[0].container, client.routes().await.unwrap());
+        let (owner, _) = routes.hosts.iter().find(|(_, owned)| owned.contains(&container)).unwrap();
+        world.cut(&world.node("reader"), &world.node(owner.host()));
+        let cut_at = world.elapsed();
+        write(&source, 0..1).await;
+        reader.next_event().await.unwrap().unwrap();
+        assert!(world.elapsed() - cut_at < 5 * SECOND, "{:?}", world.elapsed() - cut_at);
+    });
 }

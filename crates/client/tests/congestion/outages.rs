@@ -156,7 +156,10 @@ async fn calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_t
     };
     let (sent, elected_at) = futures::join!(outage, calls).0;
     let (each_per_s, took) = (sent.messages() as f64 / (10 * CALLERS) as f64, world.elapsed() - elected_at);
-    println!("{each_per_s:.2} messages a second from each caller, and all were answered within {took:?}");
+    println!(
+        "{each_per_s:.2} messages a second from each caller, and all were answered within {took:?}; {sent:?} {:?}",
+        world.counts()
+    );
     assert!(each_per_s < 4.0 && took < 200 * MILLISECOND, "{each_per_s}, {took:?}");
     each_per_s
 }

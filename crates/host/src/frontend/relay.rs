@@ -242,7 +242,9 @@ impl Host {
                 self.env.spawn(check).detach();
             }
             let pause = self.settings.rpc_timeout / hosts.len().max(1) as u32;
-            self.env.sleep_roughly(pause.max(LEAST_LINK_CHECK_PAUSE)).await;
+            let least =
+                if self.probes.gauge.is_idle() { self.settings.rpc_timeout } else { LEAST_LINK_CHECK_PAUSE };
+            self.env.sleep_roughly(pause.max(least)).await;
         }
     }
 

@@ -73,6 +73,8 @@ pub struct ProbeReply {
     pub awake_for: Duration,
     /// The most that it has lately carried promptly.
     pub proven: Load,
+    /// No client has lately used it, so none would be kept waiting if it were probed less often.
+    pub is_idle: bool,
     /// By this a host that has lost the leader finds that its own routes are old. A controller has none.
     pub routes: Option<RoutesSummary>,
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::tuning::*;
 use crate::calls::health::{Load, Pressure, TOLERATED_DELAY, TimedProbe};
+use crate::links::IDLE_SLOWER_BY;
 
 /// A node's totals since it started.
 #[derive(Clone, Copy, Default)]
@@ -31,11 +32,14 @@ pub(super) struct LoadMeter {
     /// A delay up to this is put down to an overload of the whole cluster.
     pub common_delay: Duration,
     pressure: Option<Pressure>,
+    idle_ticks: u32,
 }
 
 struct Observer {
     probed: Instant,
     mean_lateness: Duration,
+    /// It depends on whether the observer was told that this node is idle.
+    longest_gap: Duration,
 }
 
 struct Tick {
@@ -51,7 +55,7 @@ struct Tick {
 impl Observer {
     /// An observer sends its next probe only when it has the last one's answer, so a gap is a delay too.
     fn gap(&self, now: Instant) -> Option<Duration> {
-        Some(now - self.probed).filter(|gap| *gap > LONGEST_PROBE_GAP)
+        Some(now - self.probed).filter(|gap| *gap > self.longest_gap)
     }
 
     fn delay(&self, now: Instant) -> Duration {
@@ -98,7 +102,8 @@ impl LoadMeter {
         let before = self.observers.get(&observer).map_or(Duration::ZERO, |it| it.mean_lateness);
         let mean_lateness = (before * (PROBES_AVERAGED - 1) + lateness.min(PROOF_SPAN)) / PROBES_AVERAGED;
         if self.observers.len() < MOST_OBSERVERS || self.observers.contains_key(&observer) {
-            self.observers.insert(observer, Observer { probed: now, mean_lateness });
+            let longest_gap = LONGEST_PROBE_GAP * if self.is_idle() { IDLE_SLOWER_BY } else { 1 };
+            self.observers.insert(observer, Observer { probed: now, mean_lateness, longest_gap });
         }
     }
 
@@ -112,7 +117,10 @@ impl LoadMeter {
         delays.sort_unstable();
         let [least_delay, delay] =
             [0, delays.len().saturating_sub(1) / 2].map(|at| delays.get(at).copied().unwrap_or_default());
-        self.ticks.push_back(Tick { at: now, work, load: self.load(work, now), delay, least_delay });
+        let load = self.load(work, now);
+        self.idle_ticks =
+            if load.requests_per_s > IDLE_REQUESTS_PER_S { 0 } else { self.idle_ticks.saturating_add(1) };
+        self.ticks.push_back(Tick { at: now, work, load, delay, least_delay });
         while self.ticks.get(1).is_some_and(|it| it.at + PROOF_SPAN <= now) {
             self.ticks.pop_front();
         }
@@ -168,6 +176,10 @@ impl LoadMeter {
             requests_per_s: median(|it| it.requests_per_s),
             cpu_percent: median(|it| it.cpu_percent),
         }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.idle_ticks * TICK >= IDLE_AFTER
     }
 
     pub fn pressure(&self) -> Option<Pressure> {

@@ -60,20 +60,24 @@ impl PressureGauge {
         self.0.meter.lock().record_peer(proven);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.0.meter.lock().is_idle()
+    }
+
     pub fn pressure(&self) -> Option<Pressure> {
         self.0.meter.lock().pressure()
     }
 
     /// A node that is replaced for being busy only makes the others busier, so the reply goes ahead of its backlog.
     pub fn answer_probe(&self, env: &Env, routes: Option<RoutesSummary>, probe: Inbound<TimedProbe>) {
-        let proven = {
+        let (proven, is_idle) = {
             let mut meter = self.0.meter.lock();
             meter.record_probe(&probe.request, env.now());
-            meter.proven()
+            (meter.proven(), meter.is_idle())
         };
         probe.responder.hasten();
         probe.responder.reply_with(
-            &ProbeReply { cpu_time: env.cpu_time(), awake_for: env.awake_for(), proven, routes },
+            &ProbeReply { cpu_time: env.cpu_time(), awake_for: env.awake_for(), proven, is_idle, routes },
             &[Bytes::from_static(&PROBE_PADDING)],
         );
     }
@@ -88,7 +92,7 @@ impl PressureGauge {
         let (Shared { requests, containers, beacons, meter }, mut sockets) = (&*self.0, BTreeMap::new());
         *meter.lock() = LoadMeter::default();
         loop {
-            env.sleep(TICK).await;
+            env.sleep_roughly(TICK).await;
             let (pressure, is_missed) = {
                 let (requests, containers) = (requests.load(Relaxed), containers.load(Relaxed));
                 let mut meter = meter.lock();

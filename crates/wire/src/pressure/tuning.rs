@@ -28,3 +28,6 @@ pub const CPU_FACTOR: f64 = 2.0;
 /// An idle host handles about this many messages a second from other nodes. A smaller load explains no trouble.
 pub const LEAST_REQUESTS_PER_S: u32 = 300;
 pub const LEAST_CPU_PERCENT: u32 = 10;
+/// A node is idle once it has had no more requests than the cluster's own chores make, for longer than a stage's pause.
+pub const IDLE_REQUESTS_PER_S: u32 = 1;
+pub const IDLE_AFTER: Duration = Duration::from_secs(15);

@@ -53,6 +53,7 @@ pub(super) struct Connection {
     called: Notify,
     heard: AtomicBool,
     pub is_mid_frame: AtomicBool,
+    pub has_missed_heartbeat: AtomicBool,
     connected: AtomicBool,
     pin: Option<ClusterPin>,
     is_cluster_checked: AtomicBool,
@@ -94,6 +95,7 @@ impl Connection {
             called: Notify::new(),
             heard: AtomicBool::new(false),
             is_mid_frame: AtomicBool::new(false),
+            has_missed_heartbeat: AtomicBool::new(false),
             connected: AtomicBool::new(false),
             pin,
             is_cluster_checked: AtomicBool::new(settings.cluster.is_some()),
@@ -249,6 +251,7 @@ impl Connection {
             let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
             let tick = if waiting.values().all(|call| call.is_deferrable) { 1 } else { DEFERRAL_SLOWS_BY };
             silence = if excused { 0 } else { silence + tick };
+            self.has_missed_heartbeat.store(silence > DEFERRAL_SLOWS_BY + 1, Relaxed);
         }
         rpc_timeout / TICKS_PER_TIMEOUT * (silence / DEFERRAL_SLOWS_BY)
     }

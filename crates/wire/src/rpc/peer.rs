@@ -123,6 +123,11 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_mid_frame.load(Relaxed))
     }
 
+    /// Whether the connection has been silent for longer than even a deferrable call's heartbeats are apart.
+    pub fn has_missed_heartbeat(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(it, _)| it.has_missed_heartbeat.load(Relaxed))
+    }
+
     /// Numbers the connection that the next call would take. It rises whenever one ends.
     pub fn connection_number(&self) -> u64 {
         let slot = self.0.connection.lock();
