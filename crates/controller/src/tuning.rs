@@ -84,3 +84,18 @@ pub const CHANGELOG_EVENTS_PER_S: f64 = 50_000.0;
 pub const CHANGELOG_REACT_S: u32 = 90;
 /// Only a restore that is under way needs a changelog's tombstones, and it starts again if one goes too soon.
 pub const CHANGELOG_TOMBSTONE_TIME: Duration = Duration::from_secs(600);
+
+// Commits.
+
+/// A transaction's merges may wait for one part in this many of its age. With commits every 10 s, a host is then called
+/// five times a second, however many workers there are.
+pub const MERGE_LINGER_DIVISOR: u32 = 50;
+/// The same for its decision's write to the log. A worker waits for that, so it is far less.
+pub const DECISION_LINGER_DIVISOR: u32 = 1000;
+/// Longer lingers than those of this age would save next to nothing more.
+pub const LONGEST_COUNTED_AGE: Duration = Duration::from_secs(10);
+/// A timer is no finer than this.
+pub const SHORTEST_LINGER: Duration = Duration::from_millis(1);
+/// For a younger transaction, a host's write to its log is a large part of the time from input to output. So its merges
+/// do not wait for the answer to an earlier call.
+pub const SHORT_TRANSACTION: Duration = Duration::from_millis(100);

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anabranch_model::{Error, GroupName, Resource, Result, StreamId, TxnId};
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
@@ -14,7 +15,7 @@ use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 use super::access::caller_of;
 use super::log_space::{self, SpaceWaiters};
 use super::replicated_state::log_is_full;
-use super::{Leader, TURN_SIZE};
+use super::{Leader, TURN_SIZE, linger};
 use crate::policy::FairQueue;
 use crate::state::Owner;
 
@@ -133,6 +134,9 @@ impl Leader {
                 continue;
             }
             let began = self.context.env.now();
+            if let Work::Call(call, _) = &work {
+                self.journal.linger = linger::log_linger(call, self.state());
+            }
             match work {
                 Work::Call(call, caller) => match self
                     .require_not_revoked(&caller)
@@ -152,6 +156,7 @@ impl Leader {
                 Work::Job(job) => self.do_job(job),
             }
             self.follow_changes();
+            self.journal.linger = Duration::ZERO;
             let ended = self.context.env.now();
             self.backlog.queue.charge(client, ended - began);
             if ended >= self.slice_ends {

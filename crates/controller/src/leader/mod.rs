@@ -16,6 +16,7 @@ mod delays;
 mod groups;
 mod hosts;
 mod in_flight_calls;
+mod linger;
 mod log_space;
 mod monitor;
 mod nodes;

@@ -22,6 +22,7 @@ use anabranch_wire::calls::orders::{ApplyOrders, Assign, LeaderId, Order, Orders
 use tokio::sync::watch;
 
 use super::in_flight_calls::{InFlightCall, InFlightCalls};
+use super::linger::Departure;
 use super::replicated_state::ReplicatedState;
 use super::route::{Route, insist};
 use super::{ControllerContext, Event, Events};
@@ -46,6 +47,8 @@ pub struct OrderDispatcher {
     salvage_delivers: Option<bool>,
     /// The placement's version when orders were last withheld. Only a new placement brings new containers.
     withheld_at: Option<u64>,
+    /// When lingering orders last left. They leave for all containers together, since a burst of packets costs less.
+    last_round: Instant,
 }
 
 /// What may be sent once every entry before `lsn` is durable.
@@ -80,6 +83,8 @@ struct OrderSender {
     /// The last answer brought no progress, so the next call should not follow at once.
     was_in_vain: bool,
     called: Option<Instant>,
+    /// Of the orders that have become durable since the last call.
+    departure: Option<Departure>,
 }
 
 impl OrderDispatcher {
@@ -98,6 +103,7 @@ impl OrderDispatcher {
             assign: watch::Sender::default(),
             salvage_delivers: None,
             withheld_at: None,
+            last_round: context.env.now(),
         }
     }
 
@@ -142,9 +148,12 @@ impl OrderDispatcher {
             });
         }
         let durable = self.horizons.partition_point(|horizon| horizon.lsn <= journal.durable());
-        for Horizon { queues, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
-            for (container, last, logged) in queues {
+        for Horizon { queues: ends, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
+            for (container, last, logged) in ends {
                 let order_sender = self.order_senders.entry(container).or_default();
+                let before = order_sender.durable;
+                let orders = queues.get(container).into_iter().flat_map(|it| it.between(before, last));
+                order_sender.note_durable(orders, journal.state());
                 (order_sender.durable, order_sender.logged) = (last, logged);
             }
             assign.into_iter().for_each(|assign| self.reroute(assign));
@@ -238,13 +247,30 @@ impl OrderDispatcher {
         let progress = state.queues.admit_progress(container, answer, order_sender.durable, &state.streams);
         order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
         order_sender.was_in_vain = progress.is_none() && state.queues.accepted(container) < order_sender.sent;
+        order_sender.was_in_vain &= !order_sender.obeying.is_pipelined(call_in_flight);
         (progress, order_sender.obeying.end(call_in_flight))
+    }
+
+    pub fn end_lingering(&mut self, now: Instant) {
+        self.last_round = now;
+        for departure in self.order_senders.values_mut().flat_map(|it| &mut it.departure) {
+            *departure = Departure::Prompt.min(*departure);
+        }
+    }
+
+    /// Ends the lingering if that is due, and otherwise says when it will be.
+    fn next_round(&mut self, now: Instant) -> Option<Instant> {
+        let due = self.last_round + self.order_senders.values().filter_map(OrderSender::linger).min()?;
+        if due <= now {
+            self.end_lingering(now);
+        }
+        Some(due).filter(|&due| due > now)
     }
 
     /// Sends all that is ready, and says when more will be.
     pub fn dispatch(&mut self, state: &State, now: Instant) -> Option<Instant> {
         let (wait, weight) = (self.pace.wait_until(now), self.context.settings.limits.batch_weight);
-        let mut later = None;
+        let mut later = self.next_round(now);
         for (container, queue) in state.queues.iter() {
             let Some(order_sender) = self.order_senders.get_mut(&container) else { continue };
             if self
@@ -262,7 +288,13 @@ impl OrderDispatcher {
                         Some(false) => queue.accepted(),
                         None => order_sender.durable.min(order_sender.ever_sent),
                     };
-                    let (first, orders) = (queue.accepted().next(), queue.batch(through, weight));
+                    let (first, orders) = match order_sender.pipelines(queue, now) {
+                        true => {
+                            let after = order_sender.sent.max(queue.accepted());
+                            (after.next(), queue.batch_after(after, through, weight))
+                        }
+                        false => (queue.accepted().next(), queue.batch(through, weight)),
+                    };
                     let epoch = state.placement.seats[&container].epoch;
                     let (logged, is_urgent) =
                         (order_sender.logged.clone(), order_sender.must_ask_urgently(queue));
@@ -278,7 +310,7 @@ impl OrderDispatcher {
                         logged,
                         is_urgent,
                     };
-                    order_sender.obey(&self.context, &self.events, request, now);
+                    order_sender.obey(&self.context, &self.events, request, queue.accepted(), now);
                     self.pace.spend(1, now);
                 }
                 None => {}
@@ -289,6 +321,28 @@ impl OrderDispatcher {
 }
 
 impl OrderSender {
+    fn note_durable<'a>(&mut self, orders: impl Iterator<Item = &'a Order>, state: &State) {
+        for order in orders {
+            if self.departure == Some(Departure::Pipelined) {
+                return;
+            }
+            self.departure = self.departure.into_iter().chain([Departure::of(order, state)]).min();
+        }
+    }
+
+    fn linger(&self) -> Option<Duration> {
+        if let Some(Departure::Lingering(linger)) = self.departure { Some(linger) } else { None }
+    }
+
+    /// Whether a call with only the new orders should follow those that are out. If it overtakes them it is ignored.
+    fn pipelines(&self, queue: &Queue, now: Instant) -> bool {
+        self.departure == Some(Departure::Pipelined)
+            && self.is_in_step == Some(true)
+            && !self.was_full
+            && !self.must_ask_urgently(queue)
+            && self.obeying.may_pipeline(now)
+    }
+
     /// Once is enough until an answer brings news, since a call is repeated until it is answered.
     fn must_ask_urgently(&self, queue: &Queue) -> bool {
         let is_withheld = self.is_in_step.is_none() && queue.withholds_reclaim();
@@ -301,31 +355,38 @@ impl OrderSender {
         (self.is_in_step, queue.accepted())
     }
 
-    /// Each call repeats the orders that are not known to be accepted, so calls may arrive in any order.
+    /// Any call but a pipelined one repeats the orders that are not known to be accepted, so calls may arrive in any order.
     fn orders_due(&self, queue: &Queue, now: Instant) -> Option<Instant> {
+        let ready = if self.linger().is_some() && !self.was_full { self.sent } else { self.durable };
         match self.obeying.is_empty() {
-            true if queue.accepted() < self.durable || self.is_unasked || self.is_in_step == Some(false) => {
+            true if queue.accepted() < ready || self.is_unasked || self.is_in_step == Some(false) => {
                 Some(now)
             }
             true if queue.obeyed() < queue.accepted() => {
                 Some(self.called.map_or(now, |at| at + POLL_INTERVAL))
             }
             false if self.must_ask_urgently(queue) => Some(self.obeying.urgent_at(now)),
-            false if self.sent.max(queue.accepted()) < self.durable && !self.was_full => {
-                self.obeying.next_at(now)
-            }
+            false if self.pipelines(queue, now) => Some(now),
+            false if self.sent.max(queue.accepted()) < ready && !self.was_full => self.obeying.next_at(now),
             _ => None,
         }
     }
 
-    fn obey(&mut self, context: &ControllerContext, events: &Events, request: ApplyOrders, now: Instant) {
+    fn obey(
+        &mut self,
+        context: &ControllerContext,
+        events: &Events,
+        request: ApplyOrders,
+        accepted: OrderNumber,
+        now: Instant,
+    ) {
         let (env, events, route) = (context.env.clone(), events.clone(), self.route.subscribe());
         let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(context.settings.tick);
         self.sent = OrderNumber(request.first.0 + request.orders.len() as u64 - 1);
         (self.ever_sent, self.is_unasked) = (self.ever_sent.max(self.sent), false);
-        let accepted = OrderNumber(request.first.0 - 1);
+        self.departure = None;
         (self.was_full, self.called) = (self.sent < self.durable, Some(now));
-        self.obeying.begin(&context.env, now, |call_in_flight| async move {
+        self.obeying.begin(&context.env, now, request.first > accepted.next(), |call_in_flight| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;

@@ -46,6 +46,11 @@ pub struct ReplicatedState {
     vital: Lsn,
     /// Something waits for the open batch.
     urgent: bool,
+    /// How long after the last flush the records and answers of the call in hand may wait.
+    pub linger: Duration,
+    /// When the open batch becomes urgent, if only such calls wait for it.
+    lingers_until: Option<Instant>,
+    flushed_at: Instant,
     /// A placement has yet to be let into the reserve. Hosts hear of it once all up to that flush is durable.
     placed: bool,
     /// The same for a release of orders, since those may be what makes room.
@@ -69,6 +74,9 @@ impl ReplicatedState {
             proposed: durable,
             vital: durable,
             urgent: false,
+            linger: Duration::ZERO,
+            lingers_until: None,
+            flushed_at: now,
             placed: false,
             released: false,
             reserved: durable,
@@ -107,12 +115,23 @@ impl ReplicatedState {
                 | Record::WithholdOrders(_)
                 | Record::ReleaseOrders(_)
         );
-        self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
+        self.urge_if(!is_note && !matches!(record, Record::HandIn(..) | Record::Close(_)));
         self.placed |= matches!(record, Record::Placement(_));
         let is_vital = !is_note && !is_observation(&record);
         self.proposed = self.replicated.propose(record, SpaceClass::Control).next();
         if is_vital || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
+        }
+    }
+
+    fn urge_if(&mut self, is_awaited: bool) {
+        match is_awaited {
+            true if self.linger.is_zero() => self.urgent = true,
+            true => {
+                let until = self.flushed_at + self.linger;
+                self.lingers_until = Some(self.lingers_until.map_or(until, |earlier| earlier.min(until)));
+            }
+            false => {}
         }
     }
 
@@ -142,7 +161,7 @@ impl ReplicatedState {
         if self.vital <= self.durable() {
             return answer();
         }
-        self.urgent |= self.vital > self.replicated.log().next();
+        self.urge_if(self.vital > self.replicated.log().next());
         self.held.push_back((self.vital, Box::new(answer)));
     }
 
@@ -193,10 +212,10 @@ impl ReplicatedState {
         if !may_use_reserve && (is_full || !self.is_ready()) {
             return None;
         }
-        self.urgent |= places;
+        self.urgent |= places | self.lingers_until.take_if(|until| *until <= now).is_some();
         let wait = self.pace.wait_until(now).filter(|_| self.urgent);
         if self.urgent && wait.is_none() {
-            self.urgent = false;
+            (self.urgent, self.lingers_until, self.flushed_at) = (false, None, now);
             self.pace.spend(1, now);
             if places {
                 (self.placed, self.released) = (false, false);
@@ -205,7 +224,7 @@ impl ReplicatedState {
             }
             self.replicated.flush();
         }
-        wait
+        wait.or(self.lingers_until)
     }
 
     pub fn compact(&mut self) {

@@ -107,7 +107,10 @@ impl Leader {
         let (txn, transactions) = (request.txn, &self.state().transactions);
         match transactions.outcome(txn).filter(|_| !transactions.is_merging(txn)) {
             Some(outcome) => self.journal.answer(responder, outcome),
-            None => self.commits.awaiting_merges.entry(txn).or_default().push(responder),
+            None => {
+                self.commits.awaiting_merges.entry(txn).or_default().push(responder);
+                self.order_senders.end_lingering(self.now);
+            }
         }
     }
 

@@ -105,6 +105,12 @@ impl State {
         }
     }
 
+    /// How long ago a transaction with a queued merge began, and whether its answer is waiting for any merge.
+    pub fn age_of_merging(&self, txn: TxnId) -> (Duration, bool) {
+        let Merging { began, awaited, .. } = self.transactions.merging[&txn];
+        (self.clock.wall.since(began), awaited > 0)
+    }
+
     /// For each container that has anything to merge, how long ago the oldest of that was decided.
     pub fn merge_delays(&self, now: Uptime) -> impl Iterator<Item = (ContainerId, Duration)> {
         self.queues.iter().filter_map(move |(container, queue)| {

@@ -96,15 +96,24 @@ impl Queue {
 
     /// The next orders to send, none later than `through`.
     pub fn batch(&self, through: OrderNumber, max_weight: usize) -> Vec<Order> {
+        self.batch_after(self.accepted, through, max_weight)
+    }
+
+    /// As [`Queue::batch`], for a call that follows one with the orders up to `after`.
+    pub fn batch_after(&self, after: OrderNumber, through: OrderNumber, max_weight: usize) -> Vec<Order> {
         let mut total = 0;
         let fits = |order: &&Order| {
             let first = total == 0;
             total += weight(order);
             first || total <= max_weight
         };
-        let unaccepted =
-            self.orders.range(self.accepted.next()..).take_while(|(number, _)| **number <= through);
-        unaccepted.map(|(_, (order, _))| order).take_while(fits).cloned().collect()
+        self.between(after, through).take_while(fits).cloned().collect()
+    }
+
+    /// Those that are not complete.
+    pub fn between(&self, after: OrderNumber, through: OrderNumber) -> impl Iterator<Item = &Order> {
+        let orders = self.orders.range(after.next()..).take_while(move |(number, _)| **number <= through);
+        orders.map(|(_, (order, _))| order)
     }
 
     fn push(&mut self, order: Order, bytes: u64) -> OrderNumber {

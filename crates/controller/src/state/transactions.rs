@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::Resource::{OpenTransactions as Undecided, TransactionBytes, TransactionSeconds};
 use anabranch_model::{
@@ -206,6 +207,12 @@ impl Transactions {
 }
 
 impl State {
+    /// How long ago an undecided transaction began, as of the last record, if a group's member is in it.
+    pub fn age_of_workers(&self, txn: TxnId) -> Option<Duration> {
+        let transaction = self.transactions.open.get(&txn).filter(|it| !it.members.is_empty())?;
+        Some(self.clock.uptime.since(transaction.opened))
+    }
+
     /// Gives no record for a repeat.
     pub fn admit_begin(&self, request: &Begin, bounds: &Bounds) -> Result<Option<Record>> {
         let Begin { attempt, member, .. } = request.clone();
