@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod commit;
+pub mod early_reads;
 pub mod group;
 pub mod ledger;
 pub mod overlap;

@@ -39,7 +39,7 @@ use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, Or
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, Semaphore, SetOnce, watch};
+use tokio::sync::{Notify, Semaphore, SetOnce, oneshot, watch};
 
 pub(crate) use self::append::pending::{Answer, Pending, Slot};
 pub(crate) use self::bulk_scheduler::BulkScheduler;
@@ -304,6 +304,13 @@ impl Container {
         act: Act,
     ) -> impl Future<Output = Result<T>> + use<T, Act> {
         let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(space_class))));
+        self.after_barrier(begun)
+    }
+
+    fn after_barrier<T>(
+        &self,
+        begun: Result<(T, oneshot::Receiver<()>)>,
+    ) -> impl Future<Output = Result<T>> + use<T> {
         self.work.notify_one();
         async move {
             let (result, durable) = begun?;

@@ -27,41 +27,54 @@ impl Container {
             .right_future()
     }
 
-    /// An order may go through all that the container holds, and a host that is silent for a second is replaced. So
-    /// the call ends when its time is up, and its answer says how far it got.
     fn accept(&self, obey: ApplyOrders) -> impl Future<Output = Result<OrdersApplied>> + use<> {
-        let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
         let is_unnumbered = self.is_read_only && obey.first == ApplyOrders::UNNUMBERED;
         self.merges_accepted.notify_one();
         // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
         let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
         let is_urgent = obey.is_urgent || accepted.map(|(order, _)| order).any(Order::frees_room);
-        self.durably(if is_urgent { SpaceClass::Reclaim } else { SpaceClass::Control }, move |core| {
-            if let (true, [Order::GiveUp(pieces)]) = (is_unnumbered, &obey.orders[..]) {
-                core.propose(Record::GiveUp(pieces.clone()), SpaceClass::Control);
-                return Ok(core.state().results());
-            }
-            if core.state().keeps_results_of(&obey.logged) {
-                core.propose(Record::Logged(obey.logged), SpaceClass::Control);
-            }
-            let mut events = Vec::new();
-            for (order, number) in obey.orders.into_iter().zip(obey.first.0..) {
-                if OrderNumber(number) != core.state().obeyed().next() {
-                    env.count("order_passed_over");
-                    continue;
+        let space_class = if is_urgent { SpaceClass::Reclaim } else { SpaceClass::Control };
+        let begun = self.serving().map(|mut core| {
+            let is_shown = match (is_unnumbered, &obey.orders[..]) {
+                (true, [Order::GiveUp(pieces)]) => {
+                    core.propose(Record::GiveUp(pieces.clone()), SpaceClass::Control);
+                    false
                 }
-                events.extend(event_if_waiting(&order).map(|event| (OrderNumber(number), event)));
-                carry_out(core, order);
-                if env.now() >= slice_ends {
-                    env.count("orders_ran_out_of_time");
-                    break;
-                }
+                _ => self.carry_out_in_turn(&mut core, obey),
+            };
+            (core.state().results(), core.barrier_with(space_class, !is_shown))
+        });
+        self.after_barrier(begun)
+    }
+
+    /// An order may go through all that the container holds, and a host that is silent for a second is replaced. So
+    /// the call ends when its time is up, and its answer says how far it got.
+    ///
+    /// Tells whether it has only made merges that readers see already, so that nothing but the answer waits for the log.
+    fn carry_out_in_turn(&self, core: &mut Core, obey: ApplyOrders) -> bool {
+        let (env, slice_ends) = (&self.env, self.env.now() + self.settings.time_slice);
+        if core.state().keeps_results_of(&obey.logged) {
+            core.propose(Record::Logged(obey.logged), SpaceClass::Control);
+        }
+        let (mut events, mut is_shown) = (Vec::new(), None);
+        for (order, number) in obey.orders.into_iter().zip(obey.first.0..) {
+            if OrderNumber(number) != core.state().obeyed().next() {
+                env.count("order_passed_over");
+                continue;
             }
-            let results = core.state().results();
-            events.retain(|(number, _)| results.waiting.binary_search(number).is_ok());
+            events.extend(event_if_waiting(&order).map(|event| (OrderNumber(number), event)));
+            *is_shown.get_or_insert(true) &= carry_out(core, order);
+            if env.now() >= slice_ends {
+                env.count("orders_ran_out_of_time");
+                break;
+            }
+        }
+        if !events.is_empty() {
+            let waiting = core.state().results().waiting;
+            events.retain(|(number, _)| waiting.binary_search(number).is_ok());
             events.into_iter().for_each(|(_, event)| env.count(event));
-            Ok(results)
-        })
+        }
+        is_shown.filter(|&is_shown| is_shown).inspect(|_| env.count("merges_shown_early")).is_some()
     }
 }
 
@@ -74,7 +87,8 @@ fn event_if_waiting(order: &Order) -> Option<&'static str> {
     }
 }
 
-fn carry_out(core: &mut Core, order: Order) {
+/// Tells whether it was a merge that readers see at once.
+fn carry_out(core: &mut Core, order: Order) -> bool {
     let mut grown: Vec<SegmentId> = match &order {
         Order::Merge { pieces, .. } => pieces.iter().map(|piece| piece.segment).collect(),
         Order::Seal { segment, .. } => vec![*segment],
@@ -86,13 +100,16 @@ fn carry_out(core: &mut Core, order: Order) {
         _ => Vec::new(),
     };
     let (seals, scans) = (matches!(order, Order::Seal { .. }), matches!(order, Order::FreeClient(_)));
-    let frees_room = order.frees_room();
+    let (frees_room, merges) = (order.frees_room(), matches!(order, Order::Merge { .. }));
     let lsn = core
         .propose(Record::Order(order), if frees_room { SpaceClass::Reclaim } else { SpaceClass::Control });
     if scans {
         core.note_scan();
     }
     grown.dedup();
+    if merges {
+        return grown.into_iter().filter(|&segment| !core.reveal_merge(segment, lsn)).count() == 0;
+    }
     grown.into_iter().for_each(|segment| core.reveal(segment, lsn));
     if !deleted.is_empty() {
         core.forget_deleted_segments(&deleted);
@@ -100,4 +117,5 @@ fn carry_out(core: &mut Core, order: Order) {
     if seals {
         core.forget_sealed_segments();
     }
+    false
 }

@@ -51,6 +51,12 @@ impl State {
         self.closed.contains_key(&stream)
     }
 
+    /// Whether no writer has ever been able to append to it, and it is not sealed.
+    pub fn is_closed_to_writers(&self, id: SegmentId) -> bool {
+        let closed = self.segments.get(&id).and_then(|segment| self.closed.get(&segment.stream));
+        closed.is_some_and(|closed| closed.contains(&id))
+    }
+
     /// The containers that have anything to pull.
     pub fn holders(&self) -> Vec<ContainerId> {
         let first_from = |holder| Some(self.pulls.range(first_piece_of(holder)..).next()?.0.holder);

@@ -19,6 +19,7 @@ pub const UNCOMMON: &[&str] = &[
     "client_wrote_to_ended_transaction",
     "commit_answered_before_its_merges",
     "commit_overlapped",
+    "merges_shown_early",
     "orders_pipelined",
     "overlapped_commit_failed",
     "spare_transaction_unused",

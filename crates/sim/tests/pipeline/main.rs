@@ -6,6 +6,7 @@ mod collection;
 mod crash_points;
 mod crowded_container;
 mod distance;
+mod early_reads;
 mod encrypted_datagrams;
 mod fresh_health;
 mod frozen_owner;

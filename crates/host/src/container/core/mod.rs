@@ -222,6 +222,11 @@ impl Core {
         self.tails.expect(lsn, segment, self.machine.state());
     }
 
+    /// As [`Core::reveal`], for a merge. Tells whether readers see it at once.
+    pub fn reveal_merge(&mut self, segment: SegmentId, lsn: Lsn) -> bool {
+        self.tails.expect_merge(lsn, segment, self.machine.state())
+    }
+
     /// Drops what was kept beside the state for segments that have been sealed.
     pub fn forget_sealed_segments(&mut self) {
         let state = self.machine.state();
@@ -238,8 +243,13 @@ impl Core {
     }
 
     pub fn barrier(&mut self, space_class: SpaceClass) -> oneshot::Receiver<()> {
+        self.barrier_with(space_class, true)
+    }
+
+    /// One that is not pressing waits for the beat, as an append does.
+    pub fn barrier_with(&mut self, space_class: SpaceClass, is_pressing: bool) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.gathering.add(true);
+        self.gathering.add(is_pressing);
         // On a full log, callers give up and ask again for as long as that lasts.
         let is_given_up =
             |(_, waiter): &mut (Lsn, Waiter)| matches!(waiter, Waiter::Barrier(it) if it.is_closed());
@@ -363,6 +373,9 @@ impl Core {
     fn answer_at(&mut self, lsn: Lsn, append: &Append, slot: Slot, outcome: Outcome) {
         if append.shadow().is_none() {
             self.reveal(append.segment, lsn);
+        }
+        if matches!(append.source, Source::Pulled { .. }) {
+            self.tails.expect_pull(lsn);
         }
         if matches!(append.source, Source::Writer(_)) {
             self.evict_writers(append.caller.client);

@@ -1,4 +1,8 @@
-//! How much of each segment readers may see: what is durable, which is less than what the state has.
+//! How much of each segment readers may see: what every later owner will have too, which is less than what the state has.
+//!
+//! That is what is durable, and also any merge into a segment that is closed to writers. The order is durable in the
+//! controller's log and the shadows in this one, so a later owner makes the same merge at the same offset. A pull could
+//! end differently, so nothing is shown early while one is not durable. `specs/src/early_reads.rs` checks both rules.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +14,8 @@ use tokio::sync::Notify;
 use crate::state::{SegmentState, State};
 use crate::tuning::{OUT_OF_TURN_BYTES, SMALL_BYTES};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// A later one is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Tail {
     pub length: Offset,
     pub sealed: bool,
@@ -26,6 +31,8 @@ pub(crate) struct Tails {
     visible: FxHashMap<SegmentId, Watched>,
     /// Each with the entry that will make it so, in order.
     coming: VecDeque<(Lsn, SegmentId, Tail)>,
+    /// The entry with the latest part of a pulled piece, until that is durable.
+    undurable_pull: Option<Lsn>,
     /// What has been read out of turn since a tail last moved.
     out_of_turn_bytes: u64,
 }
@@ -46,7 +53,7 @@ impl Tails {
             .segments()
             .map(|(id, segment)| (id, Watched { tail: Tail::of(segment), ..Watched::default() }))
             .collect();
-        Self { visible, coming: VecDeque::new(), out_of_turn_bytes: 0 }
+        Self { visible, coming: VecDeque::new(), undurable_pull: None, out_of_turn_bytes: 0 }
     }
 
     /// Notes that a reader has come to `offset`. Gives the tail, and what is notified when it changes.
@@ -75,13 +82,32 @@ impl Tails {
         self.coming.extend(state.segment(id).map(|segment| (lsn, id, Tail::of(segment))));
     }
 
-    pub fn advance(&mut self, durable: Lsn) {
-        while let Some((_, segment, tail)) = self.coming.pop_front_if(|(lsn, ..)| *lsn < durable) {
-            let watched = self.visible.entry(segment).or_default();
-            watched.tail = tail;
-            watched.changed.notify_waiters();
-            self.out_of_turn_bytes = 0;
+    pub fn expect_pull(&mut self, lsn: Lsn) {
+        self.undurable_pull = Some(lsn);
+    }
+
+    /// As [`Tails::expect`], for a segment that a merge names. Tells whether the merge is shown at once.
+    pub fn expect_merge(&mut self, lsn: Lsn, id: SegmentId, state: &State) -> bool {
+        let is_certain = self.undurable_pull.is_none() && state.is_closed_to_writers(id);
+        match state.segment(id) {
+            Ok(segment) if is_certain => self.show(id, Tail::of(segment)),
+            _ => self.expect(lsn, id, state),
         }
+        is_certain
+    }
+
+    pub fn advance(&mut self, durable: Lsn) {
+        self.undurable_pull.take_if(|lsn| *lsn < durable);
+        while let Some((_, segment, tail)) = self.coming.pop_front_if(|(lsn, ..)| *lsn < durable) {
+            self.show(segment, tail);
+        }
+    }
+
+    fn show(&mut self, segment: SegmentId, tail: Tail) {
+        let watched = self.visible.entry(segment).or_default();
+        watched.tail = tail.max(watched.tail);
+        watched.changed.notify_waiters();
+        self.out_of_turn_bytes = 0;
     }
 
     pub fn wake_all(&self) {
