@@ -4,9 +4,10 @@
 //! host, and would wait there for two round trips. So a call that is slow to be answered is followed by another,
 //! which repeats its orders. Until one is slow, short transactions' merges are *pipelined* instead: such a call has only new orders.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use anabranch_model::OrderNumber;
 use anabranch_platform::{Env, Task};
 
 const FOLLOWED_AFTER: Duration = Duration::from_millis(25);
@@ -20,9 +21,14 @@ pub struct InFlightCall(u64);
 #[derive(Default)]
 pub struct InFlightCalls {
     latest: InFlightCall,
-    /// Each with the time at which it left.
-    out: BTreeMap<InFlightCall, (Instant, Task)>,
-    pipelined: BTreeSet<InFlightCall>,
+    out: BTreeMap<InFlightCall, (Sent, Task)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub at: Instant,
+    pub last_order: OrderNumber,
+    pub is_pipelined: bool,
 }
 
 impl InFlightCalls {
@@ -31,44 +37,34 @@ impl InFlightCalls {
     }
 
     pub fn may_pipeline(&self, now: Instant) -> bool {
-        let is_prompt = self.out.first_key_value().is_some_and(|(_, (left, _))| now < *left + FOLLOWED_AFTER);
-        is_prompt && self.pipelined.len() < MOST_PIPELINED
-    }
-
-    pub fn is_pipelined(&self, call_in_flight: InFlightCall) -> bool {
-        self.pipelined.contains(&call_in_flight)
+        let is_prompt =
+            self.out.first_key_value().is_some_and(|(_, (sent, _))| now < sent.at + FOLLOWED_AFTER);
+        is_prompt && self.out.len() <= MOST_PIPELINED
     }
 
     /// When another may leave, unless it must wait for an answer.
     pub fn next_at(&self, now: Instant) -> Option<Instant> {
-        (self.out.len() - self.pipelined.len() < MOST_AT_ONCE).then(|| self.urgent_at(now))
+        let whole = self.out.values().filter(|(sent, _)| !sent.is_pipelined);
+        (whole.count() < MOST_AT_ONCE).then(|| self.urgent_at(now))
     }
 
     /// When one may leave without which none of the others might ever be answered.
     pub fn urgent_at(&self, now: Instant) -> Instant {
-        self.out.last_key_value().map_or(now, |(_, (left, _))| *left + FOLLOWED_AFTER)
+        self.out.last_key_value().map_or(now, |(_, (sent, _))| sent.at + FOLLOWED_AFTER)
     }
 
-    pub fn begin<F>(
-        &mut self,
-        env: &Env,
-        now: Instant,
-        is_pipelined: bool,
-        call: impl FnOnce(InFlightCall) -> F,
-    ) where
+    pub fn begin<F>(&mut self, env: &Env, sent: Sent, call: impl FnOnce(InFlightCall) -> F)
+    where
         F: Future<Output = ()> + Send + 'static,
     {
         if !self.is_empty() {
-            env.count(if is_pipelined { "orders_pipelined" } else { "slow_call_followed" });
+            env.count(if sent.is_pipelined { "orders_pipelined" } else { "slow_call_followed" });
         }
         self.latest.0 += 1;
-        self.pipelined.extend(is_pipelined.then_some(self.latest));
-        self.out.insert(self.latest, (now, env.spawn(call(self.latest))));
+        self.out.insert(self.latest, (sent, env.spawn(call(self.latest))));
     }
 
-    /// Gives the time at which it left.
-    pub fn end(&mut self, call_in_flight: InFlightCall) -> Instant {
-        self.pipelined.remove(&call_in_flight);
+    pub fn end(&mut self, call_in_flight: InFlightCall) -> Sent {
         self.out.remove(&call_in_flight).expect("a call is answered once").0
     }
 }

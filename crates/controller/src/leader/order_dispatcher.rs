@@ -21,7 +21,7 @@ use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::orders::{ApplyOrders, Assign, LeaderId, Order, OrdersApplied};
 use tokio::sync::watch;
 
-use super::in_flight_calls::{InFlightCall, InFlightCalls};
+use super::in_flight_calls::{InFlightCall, InFlightCalls, Sent};
 use super::linger::Departure;
 use super::replicated_state::ReplicatedState;
 use super::route::{Route, insist};
@@ -80,6 +80,8 @@ struct OrderSender {
     /// The last order in the latest call, and whether that call was too full to take all that was durable.
     sent: OrderNumber,
     was_full: bool,
+    /// Some order that was sent has not been accepted, so no pipelined one would be.
+    has_gap: bool,
     /// The last answer brought no progress, so the next call should not follow at once.
     was_in_vain: bool,
     called: Option<Instant>,
@@ -247,8 +249,10 @@ impl OrderDispatcher {
         let progress = state.queues.admit_progress(container, answer, order_sender.durable, &state.streams);
         order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
         order_sender.was_in_vain = progress.is_none() && state.queues.accepted(container) < order_sender.sent;
-        order_sender.was_in_vain &= !order_sender.obeying.is_pipelined(call_in_flight);
-        (progress, order_sender.obeying.end(call_in_flight))
+        let sent = order_sender.obeying.end(call_in_flight);
+        order_sender.was_in_vain &= !sent.is_pipelined;
+        order_sender.has_gap |= answer.through < sent.last_order;
+        (progress, sent.at)
     }
 
     pub fn end_lingering(&mut self, now: Instant) {
@@ -339,6 +343,7 @@ impl OrderSender {
         self.departure == Some(Departure::Pipelined)
             && self.is_in_step == Some(true)
             && !self.was_full
+            && !self.has_gap
             && !self.must_ask_urgently(queue)
             && self.obeying.may_pipeline(now)
     }
@@ -384,9 +389,10 @@ impl OrderSender {
         let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(context.settings.tick);
         self.sent = OrderNumber(request.first.0 + request.orders.len() as u64 - 1);
         (self.ever_sent, self.is_unasked) = (self.ever_sent.max(self.sent), false);
-        self.departure = None;
+        (self.departure, self.has_gap) = (None, false);
         (self.was_full, self.called) = (self.sent < self.durable, Some(now));
-        self.obeying.begin(&context.env, now, request.first > accepted.next(), |call_in_flight| async move {
+        let sent = Sent { at: now, last_order: self.sent, is_pipelined: request.first > accepted.next() };
+        self.obeying.begin(&context.env, sent, |call_in_flight| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;

@@ -13,7 +13,8 @@ const KEYS: u32 = 20;
 const A_MOMENT: Duration = Duration::from_millis(100);
 
 async fn follow(rig: &Rig) -> Reader {
-    let reader = rig.stream.reader(ReadOptions { from: Start::Tail, ..ReadOptions::default() }).await.unwrap();
+    let reader =
+        rig.stream.reader(ReadOptions { from: Start::Tail, ..ReadOptions::default() }).await.unwrap();
     rig.world.sleep(SECOND).await;
     reader
 }

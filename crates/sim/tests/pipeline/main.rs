@@ -24,6 +24,7 @@ mod lull;
 mod moving_bytes;
 mod old_numbers;
 mod opening;
+mod order_batches;
 mod pulling;
 mod raw;
 mod refusals;
