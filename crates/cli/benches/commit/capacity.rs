@@ -30,6 +30,8 @@ pub struct Shape {
 }
 
 pub const NARROW: Shape = Shape { segments: 2, most_transactions: 64_000 };
+/// As a worker's transaction is at Fenwick's peak, with commits every 100 ms.
+pub const SHORT: Shape = Shape { segments: 30, most_transactions: 80_000 };
 pub const WIDE: Shape = Shape { segments: SEGMENTS, most_transactions: 8000 };
 
 /// Doubles the rate until it is missed, and then bisects. Gives the highest that was held, or 0.

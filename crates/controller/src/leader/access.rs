@@ -216,7 +216,9 @@ impl Rules<'_> {
 
     fn receipt(&self, receipt: &Receipt) -> Result<()> {
         let lives = receipt.origins().filter_map(|segment| self.state.streams.segment(segment));
-        lives.into_iter().try_for_each(|life| self.stream(Right::Write, life.stream))?;
+        let mut checked = None;
+        let mut streams = lives.map(|life| life.stream).filter(|&it| checked.replace(it) != Some(it));
+        streams.try_for_each(|stream| self.stream(Right::Write, stream))?;
         receipt.advances.iter().try_for_each(|advance| self.group(&advance.member.group))
     }
 }

@@ -59,7 +59,7 @@ impl Leader {
         }
         let status = self.state().transactions.status(txn);
         let begun = matches!(status, Ok(TxnStatus::Committing | TxnStatus::Committed(_)))
-            .then(|| self.enlist(self.state().admit_begin(&next, &self.bounds()), next.attempt).ok())
+            .then(|| self.enlist(self.state().admit_chained(&next, &self.bounds()), next.attempt).ok())
             .flatten();
         match earlier {
             Some(outcome) => self.journal.answer(responder, outcome.map(|commit| (commit, begun))),

@@ -28,6 +28,7 @@ pub(super) struct Merging {
     pub open_streams: BTreeSet<StreamId>,
     /// The steps in those streams, which the answer waits for.
     pub awaited: usize,
+    pub is_chained: bool,
 }
 
 impl State {

@@ -9,6 +9,7 @@ mod begun;
 mod changelogs;
 mod clock;
 mod commit;
+mod commit_block;
 mod compaction;
 mod cuts;
 mod forgetting;
@@ -132,6 +133,8 @@ pub enum Record {
     Forget(StreamId, Epoch),
     Compaction(StreamId, compaction::CompactionStep),
     CreateChangelog(GroupName, Box<CreateStream>, Vec<Site>, Owner),
+    /// As `Begin`, for a member's transaction that its last commit asked for. Less is remembered of it once it has ended.
+    BeginChained(Begin, Owner),
 }
 
 /// What a record did that someone may be waiting for.
@@ -207,7 +210,8 @@ impl State {
             Record::Retain(stream) => self.retain(stream),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
 
-            Record::Begin(request, owner) => self.begin(request, owner),
+            Record::Begin(request, owner) => self.begin(request, owner, false),
+            Record::BeginChained(request, owner) => self.begin(request, owner, true),
             Record::JoinTxn(JoinTxn { attempt, txn, member }) => self.enlist(txn, attempt, member),
             Record::Renew(request) => self.transactions.renew(request, self.clock.uptime),
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),

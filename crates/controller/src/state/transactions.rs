@@ -60,6 +60,8 @@ pub struct Transaction {
     pub receipts: BTreeMap<Participant, Receipt>,
     /// The shadows and places in the receipts.
     pub(super) pieces: usize,
+    /// See [`Record::BeginChained`].
+    is_chained: bool,
 }
 
 impl Transaction {
@@ -119,7 +121,9 @@ impl Transactions {
     }
 
     pub fn status(&self, txn: TxnId) -> Result<TxnStatus> {
-        Ok(match (self.open.get(&txn), self.outcomes.get(txn)) {
+        let (open, merging) = (self.open.get(&txn), self.merging.get(&txn));
+        let ended = if open.is_none() && merging.is_none() { self.outcomes.get(txn) } else { None };
+        Ok(match (open, ended) {
             (Some(Transaction { closed: false, .. }), _) => TxnStatus::Open,
             (Some(_), _) => TxnStatus::Preparing,
             (None, Some(Ok(commit))) => TxnStatus::Committed(commit),
@@ -236,6 +240,16 @@ impl State {
         Ok(Some(Record::Begin(request.clone(), owner)))
     }
 
+    /// As [`State::admit_begin`], for a request that came with a commit.
+    pub fn admit_chained(&self, request: &Begin, bounds: &Bounds) -> Result<Option<Record>> {
+        Ok(match self.admit_begin(request, bounds)? {
+            Some(Record::Begin(request @ Begin { member: Some(_), round: None, .. }, owner)) => {
+                Some(Record::BeginChained(request, owner))
+            }
+            other => other,
+        })
+    }
+
     /// Gives no record for a repeat.
     pub fn admit_join(&self, request: &JoinTxn, bounds: &Bounds) -> Result<Option<Record>> {
         if let Some(first) = self.transactions.enlisted(request.attempt) {
@@ -278,7 +292,7 @@ impl State {
         .then_some(Record::Sweep { forget_before })
     }
 
-    pub(super) fn begin(&mut self, request: Begin, owner: Owner) {
+    pub(super) fn begin(&mut self, request: Begin, owner: Owner, is_chained: bool) {
         let (txn, deadline) = (self.transactions.last.next(), self.clock.uptime + request.timeout);
         let transaction = Transaction {
             began: self.clock.wall,
@@ -291,6 +305,7 @@ impl State {
             members: Vec::new(),
             receipts: BTreeMap::new(),
             pieces: 0,
+            is_chained,
         };
         let (bytes, mut bill) = (transaction_bytes(&owner, &transaction.round), Bill::new(owner));
         self.accounts.set(&mut bill, Undecided, 1);
@@ -342,8 +357,8 @@ impl State {
     }
 
     pub(super) fn abort(&mut self, txn: TxnId, reason: AbortReason) {
-        let attempts = self.take_decided(txn).attempts;
-        self.end(txn, Err(reason), attempts);
+        let Transaction { attempts, is_chained, .. } = self.take_decided(txn);
+        self.end(txn, Err(reason), attempts, is_chained);
         self.changes.push(Change::Outcome(txn));
     }
 
@@ -357,18 +372,20 @@ impl State {
     /// From now on it is charged for the orders that are left, in place of its receipts. So a container that is behind
     /// holds only its own part of each transaction, and keeps none from beginning.
     pub(super) fn begin_merging(&mut self, txn: TxnId, commit: CommitNumber) {
-        let Transaction { began, attempts, .. } = self.take_decided(txn);
+        let Transaction { began, attempts, is_chained, .. } = self.take_decided(txn);
         let bill = self.transactions.bill_mut(txn);
         let bytes = UNFINISHED_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64;
         self.accounts.set(bill, TransactionBytes, bytes);
         let (decided, open_streams) = (self.clock.uptime, BTreeSet::new());
-        let merging = Merging { commit, began, attempts, decided, steps_left: 0, open_streams, awaited: 0 };
+        let merging =
+            Merging { commit, began, attempts, decided, steps_left: 0, open_streams, awaited: 0, is_chained };
         self.transactions.merging.insert(txn, merging);
     }
 
     pub(super) fn end_merging(&mut self, txn: TxnId) {
-        let Merging { commit, attempts, .. } = self.transactions.merging.remove(&txn).expect("it is merging");
-        self.end(txn, Ok(commit), attempts);
+        let Merging { commit, attempts, is_chained, .. } =
+            self.transactions.merging.remove(&txn).expect("it is merging");
+        self.end(txn, Ok(commit), attempts, is_chained);
     }
 
     /// A commit has not ended until its last merge anywhere, since that may still pull from any container.
@@ -395,14 +412,16 @@ impl State {
         transaction
     }
 
-    fn end(&mut self, txn: TxnId, outcome: Outcome, attempts: Vec<Attempt>) {
+    fn end(&mut self, txn: TxnId, outcome: Outcome, attempts: Vec<Attempt>, is_chained: bool) {
         let Self { transactions, accounts, clock, .. } = self;
         let mut bill = transactions.bills.remove(&txn).expect("a transaction ends once");
         accounts.clear(&mut bill);
         for attempt in &attempts {
             transactions.attempts.remove(attempt);
         }
-        transactions.outcomes.remember((txn, outcome), &attempts, bill.owner, clock.uptime, accounts);
+        // A member's own count of its attempts turns away a late copy, but not that of anyone who has joined.
+        let attempts = if is_chained && attempts.len() == 1 { &[] } else { &attempts[..] };
+        transactions.outcomes.remember((txn, outcome), attempts, bill.owner, clock.uptime, accounts);
     }
 }
 

@@ -48,6 +48,8 @@ pub(crate) use self::read::Origin;
 use self::read::cache::Cache;
 use self::read::fetch::Fetches;
 pub(crate) use self::read::select::Selection;
+#[cfg(test)]
+pub(crate) use self::read::tails::Tails;
 use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
 pub(crate) use self::tiering::manifest::{Finding, look_for_objects};

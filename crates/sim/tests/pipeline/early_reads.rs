@@ -5,6 +5,8 @@ use std::time::Duration;
 use anabranch_client::{ReadOptions, Reader, Start};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
+use futures::FutureExt;
+use futures::future::join;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -37,10 +39,9 @@ async fn lose_a_merge_with_its_owner(rig: &Rig) -> u32 {
     for server in rig.world.nodes().iter().filter(|node| node.name().starts_with("log")) {
         rig.world.cut(server, &owner.node);
     }
-    rig.commit(&mut transaction).await.unwrap();
-    let early = read_for_a_moment(rig, &mut reader).await;
+    let read = read_for_a_moment(rig, &mut reader).inspect(|_| owner.lose_power());
+    let (_, early) = join(rig.deployment.finish("a commit", rig.commit(&mut transaction)), read).await;
 
-    owner.lose_power();
     rig.deployment.finish("a write", rig.write(KEYS, 10)).await;
     for _ in early..2 * KEYS {
         let event = rig.deployment.finish("a read", reader.next_event()).await.unwrap();

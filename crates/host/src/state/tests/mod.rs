@@ -1,5 +1,6 @@
 //! A container's state, with a log and long-term storage that are only maps.
 
+mod early_reads;
 mod layout;
 mod log_pages;
 mod marks;
