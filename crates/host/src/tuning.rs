@@ -207,6 +207,8 @@ pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub const ROUNDS_PER_LISTING: u32 = 120;
 /// S3 lists so many at a time. A listing that takes more requests is made that much less often.
 pub const OBJECTS_PER_LIST_REQUEST: usize = 1000;
+/// S3 deletes so many at a time. The right to delete is checked again before each such batch.
+pub const OBJECTS_PER_DELETION: usize = 1000;
 /// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
 /// `node wait` waits as long for a check that the storage does not answer.
 pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
@@ -262,8 +264,8 @@ pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A probe asks so many places of the storage, and a listing of so many counts as one request. There may be as many places
 /// as hosts, so asking them all would cost the square of that.
 pub const PLACES_ASKED_FREELY: usize = 2;
-/// For each further place, a container makes its listings before puts so much less often.
-pub const LISTING_PAUSE_PER_PLACE: Duration = Duration::from_secs(2);
+/// For each further place, the badge is renewed so much less often. Renewals then cost a cluster eight requests a second at most.
+pub const RENEWAL_PAUSE_PER_PLACE: Duration = Duration::from_millis(250);
 /// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.
 pub const IDLE_STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.

@@ -2,6 +2,7 @@
 //!
 //! A [`Location`] names one of three kinds of [`LongTerm`]: a directory, S3, or the [`file_store`].
 
+mod check_budget;
 mod directory;
 pub mod file_store;
 mod location;
@@ -11,5 +12,6 @@ mod partial_files;
 mod s3;
 
 pub use anabranch_wire::calls::file_store::VolumeId;
+pub use check_budget::CheckBudget;
 pub use location::Location;
 pub use long_term::{Listing, LongTerm};

@@ -7,11 +7,14 @@ use std::ops::Range;
 use anabranch_model::{Checksum, Error, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 
 use crate::VolumeId;
 
 /// Leaves room within a file system's limit of 255.
 const MAX_NAME_BYTES: usize = 200;
+/// As many as a container may put at once, so that deleting keeps up with it.
+const DELETIONS_AT_ONCE: usize = 32;
 
 /// Objects' names, each with its size in bytes.
 pub type Listing = BTreeMap<String, u64>;
@@ -85,6 +88,11 @@ pub trait LongTerm: Send + Sync + 'static {
     /// Succeeds also if there is no such object, and then removes anything that was left half-written under the name.
     async fn delete(&self, name: &str) -> Result<()>;
 
+    /// As [`LongTerm::delete`] for each name, in as few round trips as the storage allows. Gives the outcomes in order.
+    async fn delete_all(&self, names: &[String]) -> Vec<Result<()>> {
+        delete_each(self, names).await
+    }
+
     /// Names that begin with `stem`, one for each of the places among which objects are divided. With other
     /// places, or the same in another order, some would be different or be looked for elsewhere.
     fn name_in_each_place(&self, stem: &str) -> Vec<String> {
@@ -95,6 +103,11 @@ pub trait LongTerm: Send + Sync + 'static {
     fn place_of(&self, _name: &str) -> usize {
         0
     }
+}
+
+pub(crate) async fn delete_each(storage: &(impl LongTerm + ?Sized), names: &[String]) -> Vec<Result<()>> {
+    let deletions = Vec::from_iter(names.iter().map(|name| storage.delete(name)));
+    futures::stream::iter(deletions).buffered(DELETIONS_AT_ONCE).collect().await
 }
 
 /// A name that passes cannot lead out of a folder.

@@ -33,7 +33,7 @@ use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
-use anabranch_storage::LongTerm;
+use anabranch_storage::{CheckBudget, LongTerm};
 use anabranch_wire::calls::events::Source;
 use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
@@ -130,6 +130,7 @@ pub(crate) struct Container {
     has_heard_others: SetOnce<()>,
     /// When a put next has to wait for a listing.
     next_listing: tokio::sync::Mutex<Instant>,
+    check_budget: Mutex<CheckBudget>,
     manifest_updates: tiering::manifest::Updates,
     floors: Mutex<tiering::gc::Floors>,
     sample: Mutex<tiering::spot_check::Sample>,
@@ -191,6 +192,7 @@ impl Container {
             verdict: watch::Sender::new(None),
             has_heard_others: SetOnce::new(),
             next_listing: env.now().into(),
+            check_budget: CheckBudget::new(env.now()).into(),
             manifest_updates: Default::default(),
             floors: Mutex::default(),
             sample: Mutex::default(),

@@ -21,7 +21,7 @@ mod renewal;
 mod retirement;
 mod volumes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ use anabranch_storage::{Listing, LongTerm, VolumeId};
 use anabranch_wire::calls::orders::CheckStorage;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
@@ -364,6 +364,7 @@ impl LongTerm for Badged {
         let outcome = self.failed_puts[place].observe(parts.iter().map(Bytes::len).sum(), put).await;
         let outcome = outcome.inspect_err(|_| self.probe_schedule.suspect(place));
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
+        self.probe_schedule.on_put(self.env.now());
         self.has_grown.notify_one();
         Ok(())
     }
@@ -390,13 +391,23 @@ impl LongTerm for Badged {
         Ok(objects.into_iter().flatten().filter_map(within).collect())
     }
 
-    /// Only garbage is deleted, so a deletion that reaches other storage does no harm. It must only not count as done.
     async fn delete(&self, name: &str) -> Result<()> {
+        self.delete_all(&[name.into()]).await.remove(0)
+    }
+
+    /// Only garbage is deleted, so a deletion that reaches other storage does no harm. It must only not count as done.
+    async fn delete_all(&self, names: &[String]) -> Vec<Result<()>> {
         self.probe_schedule.probe_soon();
-        let name = &self.full_name(name);
-        let place = self.storage.place_of(name);
-        self.is_found[place].wait().await;
-        try_join(self.require_badge_in(place), self.storage.delete(name)).await.map(drop)
+        let names = Vec::from_iter(names.iter().map(|name| self.full_name(name)));
+        let places = BTreeSet::from_iter(names.iter().map(|name| self.storage.place_of(name)));
+        for &place in &places {
+            self.is_found[place].wait().await;
+        }
+        let checks = join_all(places.iter().map(|&place| self.require_badge_in(place)));
+        let (checks, outcomes) = join(checks, self.storage.delete_all(&names)).await;
+        let checks = BTreeMap::from_iter(places.into_iter().zip(checks));
+        let outcomes = names.iter().zip(outcomes);
+        outcomes.map(|(name, outcome)| checks[&self.storage.place_of(name)].clone().and(outcome)).collect()
     }
 }
 

@@ -166,11 +166,6 @@ impl Claim {
         &self.storage
     }
 
-    /// A listing asks each of them.
-    pub fn storage_places(&self) -> usize {
-        self.storage.places().len()
-    }
-
     /// See [`Badged::require_puts`].
     pub async fn require_puts(&self, object: &str) -> Result<()> {
         self.require_home()?;

@@ -4,9 +4,12 @@
 //! storage replaced. The few hosts that it observes then probe too. So the controller learns whether the storage answers
 //! others, and trouble that all share is passed round the cluster from the first host that meets it.
 //!
+//! An object that has just been put shows more than a probe would, so without doubts it puts the next one off.
+//!
 //! Storage with many places is probed a few places at a time, in turn. A doubt names its place, which then comes first.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use anabranch_platform::Env;
 use parking_lot::Mutex;
@@ -30,6 +33,7 @@ struct Places {
     suspect: Option<usize>,
     last_suspect: usize,
     doubted: Option<usize>,
+    last_put: Option<Instant>,
 }
 
 impl ProbeSchedule {
@@ -67,6 +71,15 @@ impl ProbeSchedule {
         asked
     }
 
+    pub fn on_put(&self, now: Instant) {
+        self.places.lock().last_put = Some(now);
+    }
+
+    fn needless_until(&self) -> Option<Instant> {
+        let places = self.places.lock();
+        Some(places.last_put.filter(|_| places.suspect.is_none())? + STORAGE_PROBE_INTERVAL)
+    }
+
     /// A probe ends at its first failure.
     pub fn on_outcome(&self, place: usize, is_answered: bool) {
         self.places.lock().unanswered.retain(|it| if is_answered { *it != place } else { *it == place });
@@ -74,17 +87,21 @@ impl ProbeSchedule {
 
     /// Takes the outcome of a probe, and returns when the next is due.
     pub async fn await_next(&self, env: &Env, has_doubts: bool) {
-        {
+        let follows_doubts = {
             let mut places = self.places.lock();
             let doubted =
                 has_doubts.then(|| places.unanswered.first().copied().unwrap_or(places.last_suspect));
-            if std::mem::replace(&mut places.doubted, doubted).or(doubted).is_some() {
-                self.probe_soon();
-            }
+            std::mem::replace(&mut places.doubted, doubted).or(doubted).is_some()
+        };
+        if follows_doubts {
+            self.probe_soon();
         }
         let wanted = async {
             env.sleep(STORAGE_PROBE_INTERVAL).await;
             self.wanted.notified().await;
+            while let Some(until) = self.needless_until().filter(|it| !follows_doubts && *it > env.now()) {
+                env.timeout(until - env.now(), self.wanted.notified()).await;
+            }
         };
         tokio::select! {
             biased;

@@ -19,7 +19,7 @@ async fn idle_cluster(world: &World, file_stores: usize) -> Rig {
 }
 
 /// Restarts the file stores, and gives a way to ask how many requests they have had since.
-async fn count_requests(rig: &Rig) -> impl Fn() -> u64 {
+pub async fn count_requests(rig: &Rig) -> impl Fn() -> u64 {
     let mut servers = Vec::new();
     for number in 0..rig.deployment.tuning.file_stores {
         let store = rig.world.node(&format!("files-{number}"));
@@ -32,7 +32,7 @@ async fn count_requests(rig: &Rig) -> impl Fn() -> u64 {
     move || servers.iter().map(|(_, env)| env.metrics().examine().readings[0].value).sum()
 }
 
-/// A probe is two requests. Fifteen times a minute, the first host probes and the first three read the challenge.
+/// A probe is at most two requests. Fifteen times a minute, the first host probes and the first three read the challenge.
 #[test]
 fn an_idle_host_makes_two_requests_a_minute_and_the_cluster_seventy_five_more() {
     World::run(0, async |world| {

@@ -33,6 +33,7 @@ mod short_beat;
 mod slow_hosts;
 mod slow_registry;
 mod slow_storage;
+mod storage_requests;
 mod terminals_first;
 mod true_answers;
 mod unruly_participant;

@@ -1,6 +1,4 @@
 //! A bucket as long-term storage.
-//!
-//! S3 has no folders. A *marker* beside the witness, which is put once, tells the volume by when that was.
 
 use std::ops::Range;
 
@@ -8,22 +6,17 @@ use anabranch_model::{Checksum, Error, Result};
 use anabranch_platform::Env;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join;
 use object_store::PutPayload;
 use object_store::aws::AmazonS3Builder;
-use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::S3;
-use crate::long_term::{check_name, folder_of, missing, sizes};
+use super::volume::{Volume, volume_of};
+use crate::long_term::{check_name, delete_each, folder_of, sizes};
 use crate::{Listing, LongTerm, VolumeId};
-
-const UNMARKED: VolumeId = VolumeId(0);
 
 pub(crate) struct Bucket {
     s3: S3,
-    /// The only one on which a witness counts.
-    volume: Mutex<Option<VolumeId>>,
+    volume: Volume,
 }
 
 impl Bucket {
@@ -33,19 +26,7 @@ impl Bucket {
     }
 
     pub(super) fn new(s3: S3) -> Self {
-        Self { s3, volume: Mutex::default() }
-    }
-
-    async fn marked_volume(&self, witness: &str) -> Result<Option<VolumeId>> {
-        match self.s3.head(&marker_beside(witness)).await {
-            // A listing may give fractions of a second, and a header does not.
-            Ok(marker) => {
-                let put_at = marker.last_modified.format("%FT%T+00:00").to_string();
-                Ok(Some(VolumeId(xxh3_64(put_at.as_bytes()))))
-            }
-            Err(Error::NotFound(_)) => Ok(None),
-            Err(error) => Err(error),
-        }
+        Self { volume: Volume::new(s3.env.now()), s3 }
     }
 
     /// No request to S3 can depend on another object. So one that reached another bucket is only found out afterwards.
@@ -54,16 +35,10 @@ impl Bucket {
         witness: &str,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let kept = *self.volume.lock();
-        let require_kept = async || match kept {
-            Some(kept) if self.marked_volume(witness).await?.unwrap_or(UNMARKED) != kept => {
-                Err(missing(witness))
-            }
-            _ => Ok(()),
-        };
-        try_join(self.require(witness), require_kept()).await?;
+        check_name(witness)?;
+        self.volume.check_before(&self.s3, witness).await?;
         let answer = request.await?;
-        require_kept().await.map(|()| answer)
+        self.volume.check_after(&self.s3, witness).await.map(|()| answer)
     }
 }
 
@@ -98,25 +73,25 @@ impl LongTerm for Bucket {
         self.beside(witness, self.list(prefix)).await
     }
 
-    /// Storage that has no marker and takes no put must still be read.
     async fn volume_of(&self, name: &str) -> Result<Option<VolumeId>> {
-        if let ((), Some(volume)) = try_join(self.require(name), self.marked_volume(name)).await? {
-            return Ok(Some(volume));
-        }
-        self.put(&marker_beside(name), vec![Bytes::from_static(b"anabranch volume\n")]).await.ok();
-        Ok(Some(self.marked_volume(name).await?.unwrap_or(UNMARKED)))
+        check_name(name)?;
+        volume_of(&self.s3, name).await.map(Some)
     }
 
     fn keep_to(&self, _: usize, volume: VolumeId) {
-        *self.volume.lock() = Some(volume);
+        self.volume.keep_to(volume);
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
         check_name(name)?;
         self.s3.delete(name).await
     }
-}
 
-fn marker_beside(witness: &str) -> String {
-    folder_of(witness).map_or("volume".into(), |folder| format!("{folder}/volume"))
+    /// After a failure each is tried alone, to find which are left and why.
+    async fn delete_all(&self, names: &[String]) -> Vec<Result<()>> {
+        match names.iter().all(|name| check_name(name).is_ok()) && self.s3.delete_together(names).await {
+            true => vec![Ok(()); names.len()],
+            false => delete_each(self, names).await,
+        }
+    }
 }

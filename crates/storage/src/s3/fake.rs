@@ -129,7 +129,13 @@ impl State {
             }
             ("DELETE", _) => {
                 self.objects.remove(key);
-                document(200, format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>"))
+                let body = String::from_utf8_lossy(&request.body);
+                let keys = body.split("<Key>").skip(1).filter_map(|rest| rest.split('<').next());
+                let rows = String::from_iter(keys.map(|key| {
+                    self.objects.remove(key);
+                    format!("<Deleted><Key>{key}</Key></Deleted>")
+                }));
+                document(200, format!("<DeleteResult>{rows}</DeleteResult>"))
             }
             ("LIST", _) => {
                 let found = self.objects.iter().filter(|(name, _)| name.starts_with(key));

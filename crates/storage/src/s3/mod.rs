@@ -15,14 +15,16 @@ mod staging;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod volume;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::Env;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
@@ -44,6 +46,7 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct S3 {
+    env: Env,
     client: AmazonS3,
     /// For whole objects. It lacks the fixed limit that other requests have on their time.
     upload_client: AmazonS3,
@@ -75,6 +78,7 @@ impl S3 {
             for_uploads.clone().with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         let prefix = Path::from(prefix);
         Ok(Self {
+            env: env.clone(),
             client: settings.build()?,
             upload_client: for_uploads.build()?,
             put_timeouts: PutTimeouts::new(env),
@@ -162,6 +166,13 @@ impl S3 {
         };
         let staged = self.key(staging::FOLDER);
         Ok(objects.into_iter().filter(|it| !it.location.prefix_matches(&staged)).filter_map(named).collect())
+    }
+
+    /// One request takes a thousand names. Tells whether the store has confirmed every one.
+    pub async fn delete_together(&self, names: &[String]) -> bool {
+        let keys = BTreeSet::from_iter(names.iter().map(|name| self.key(name)));
+        let deleted = self.client.delete_stream(futures::stream::iter(keys.clone()).map(Ok).boxed());
+        deleted.try_collect::<BTreeSet<_>>().await.is_ok_and(|deleted| deleted == keys)
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {

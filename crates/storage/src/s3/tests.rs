@@ -220,3 +220,35 @@ async fn a_witness_in_a_copy_of_a_bucket_does_not_count_once_a_volume_is_kept_to
     };
     assert_eq!(bucket.beside(WITNESS, swapped_meanwhile).await, Err(missing(WITNESS)));
 }
+
+#[tokio::test]
+async fn many_requests_share_their_checks_and_none_that_reaches_a_copy_counts() {
+    let (fake, bucket) = start();
+    bucket.put(WITNESS, vec!["badge".into()]).await.unwrap();
+    bucket.keep_to(0, bucket.volume_of(WITNESS).await.unwrap().unwrap());
+    let requests =
+        |count| futures::future::join_all((0..count).map(|_| bucket.beside(WITNESS, async { Ok(()) })));
+    assert_eq!(requests(1).await, [Ok(())]);
+    fake.take_verbs();
+    assert_eq!(requests(100).await, vec![Ok(()); 100]);
+    let checks = fake.take_verbs().len();
+    assert!(checks < 30, "{checks} checks");
+
+    swap_for_a_copy(&bucket).await;
+    assert_eq!(requests(3).await, vec![Err(missing(WITNESS)); 3]);
+}
+
+#[tokio::test]
+async fn many_objects_are_deleted_in_one_request_and_one_that_is_refused_holds_back_no_other() {
+    let ((fake, bucket), names) = (start(), ["a", "b", "c", "d", "e"].map(String::from));
+    for name in &names {
+        bucket.put(name, vec!["events".into()]).await.unwrap();
+    }
+    fake.take_verbs();
+    assert_eq!(bucket.delete_all(&names[..3]).await, vec![Ok(()); 3]);
+    assert_eq!((fake.take_verbs(), fake.keys()), (vec!["DELETE".into()], vec!["p/d".into(), "p/e".into()]));
+
+    fake.hook(|it| (it.key == "p/d").then(|| error(403, "AccessDenied")));
+    assert!(matches!(bucket.delete_all(&names[3..]).await[..], [Err(_), Ok(())]));
+    assert_eq!(fake.keys(), ["p/d"]);
+}

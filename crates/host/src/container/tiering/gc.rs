@@ -23,7 +23,7 @@ use super::object_set::ObjectSet;
 use super::sizes::Listed;
 use crate::container::Container;
 use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
-use crate::tuning::{OBJECTS_PER_LIST_REQUEST, ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT};
+use crate::tuning::{OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT};
 
 pub(crate) async fn collect(container: Arc<Container>) {
     let mut collector = Collector {
@@ -92,7 +92,9 @@ impl Collector<'_> {
         let in_use = ObjectSet::from_iter(in_use);
         container.sample.lock().note_in_use(&in_use, &set_of(&unused));
         container.check_new_objects().await;
-        let lost_a_stream = self.unused.keys().any(|stream| !unused.contains_key(stream));
+        // A put may end after its stream's other objects have been deleted.
+        let lost_a_stream =
+            self.unused.keys().chain(container.inventory.lock().streams()).any(|it| !unused.contains_key(it));
         let (permission, since) = (container.require_own_storage(), container.makers.unbroken_since());
         let is_released = since.is_some() && std::mem::replace(&mut self.unbroken_since, since) > since;
         let may_catch_up = permission.is_ok() && since.is_some() && std::mem::take(&mut self.has_put_off);
@@ -179,21 +181,23 @@ impl Collector<'_> {
             container.manifest_updates.await_done(container.manifest_updates.ask()).await;
         }
         let mut outcome = Ok(());
-        for name in names {
+        for batch in names.chunks(OBJECTS_PER_DELETION) {
             container.require_own_storage()?;
             // The leader may have changed meanwhile.
-            if !container.inspect(|state| container.makers.is_since_break(state, name.maker)) {
-                self.has_put_off = true;
-                continue;
-            }
-            match container.storage.delete(&name.to_string()).await {
-                Ok(()) => {
-                    container.env.count("object_deleted");
-                    if !container.inventory.lock().note_deletion(name) {
-                        self.rounds_until_listing = 0;
+            let mut names = batch.to_vec();
+            container.inspect(|state| names.retain(|it| container.makers.is_since_break(state, it.maker)));
+            self.has_put_off |= names.len() < batch.len();
+            let paths = Vec::from_iter(names.iter().map(ToString::to_string));
+            for (name, deletion) in names.into_iter().zip(container.storage.delete_all(&paths).await) {
+                match deletion {
+                    Ok(()) => {
+                        container.env.count("object_deleted");
+                        if !container.inventory.lock().note_deletion(name) {
+                            self.rounds_until_listing = 0;
+                        }
                     }
+                    Err(error) => outcome = Err(error),
                 }
-                Err(error) => outcome = Err(error),
             }
         }
         outcome

@@ -43,6 +43,10 @@ impl Inventory {
         self.has_listed.then_some(totals)
     }
 
+    pub fn streams(&self) -> impl Iterator<Item = &StreamId> {
+        self.streams.keys()
+    }
+
     pub fn note_upload(&mut self, name: ObjectName, bytes: u64) {
         self.streams.entry(name.stream).or_default().set((name.number, name.maker), bytes);
     }

@@ -268,7 +268,8 @@ async fn upload(
     let name = ObjectName { container: container.id, stream, number, maker };
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
-    while container.inspect(|state| state.shelves().contains_key(&stream)) {
+    let is_wanted = || container.inspect(|state| state.shelves().contains_key(&stream));
+    while is_wanted() {
         let attempt = async {
             may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
             container.has_heard_others.wait().await;
@@ -289,6 +290,8 @@ async fn upload(
                 container.inventory.lock().note_upload(name, bytes);
                 break;
             }
+            // Only its stream's deletion lets the log be truncated past a plan that has not been recorded.
+            Err(_) if !is_wanted() => break,
             Err(error) => {
                 tracing::warn!(%name, %error, "cannot store an object yet");
                 *container.tiering_error.lock() = Some(error.to_string());
@@ -303,13 +306,18 @@ async fn upload(
 
 /// The log is truncated on the strength of this, so the object must have gone where the container's others are.
 async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<()> {
-    join(container.list_before_put(), container.look_before_put(name.stream)).await.1?;
+    let is_checked = container.check_budget.lock().allows_check(container.env.now());
+    if is_checked {
+        join(container.list_before_put(), container.look_before_put(name.stream)).await.1?;
+    }
     container.require_no_objection()?;
     let checked = container.env.now();
     container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;
     // A put that took long may have waited while the storage was replaced.
     if container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow() {
-        container.look_before_put(name.stream).await?;
+        if is_checked {
+            container.look_before_put(name.stream).await?;
+        }
         container.require_no_objection()?;
     }
     container.manifest_updates.unlisted_puts.lock().insert(name, checked);

@@ -1,9 +1,10 @@
 //! Notices that a running host's storage has the badge and lacks objects, though it is on the volume where it was. That may be a
 //! snapshot, or a bucket, which has no volumes.
 //!
-//! An owner lists all its objects before a put. That takes longer the more there are, so a long listing gets only a share of the time.
-//! It always looks for the few objects that a copy is likeliest to lack: an old copy lacks the latest, and an unfinished
-//! one the last by name. It does so before each put and in rounds of collection, ever more seldom while it is idle. Reads and the collector may miss others.
+//! Before a put, an owner looks for the few objects that a copy is likeliest to lack: an old copy lacks the latest, and an unfinished
+//! one the last by name. It also lists all its objects, unless the storage has many places. A long listing gets only a share of the time.
+//! Of many puts, only a few are checked ([`anabranch_storage::CheckBudget`]). Once the puts have stopped, the owner looks in rounds of
+//! collection, ever more seldom. Reads and the collector may miss other objects.
 //! Whichever finds one missing stops the puts, and has everything checked as after a takeover (`object_check`).
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,8 +17,8 @@ use super::object_set::{ObjectId, ObjectSet};
 use crate::container::Container;
 use crate::state::ObjectNumber;
 use crate::tuning::{
-    BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_PAUSE_PER_PLACE, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK,
-    OBJECTS_LISTED_FREELY, PLACES_ASKED_FREELY,
+    BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK, OBJECTS_LISTED_FREELY,
+    PLACES_ASKED_FREELY,
 };
 
 #[derive(Default)]
@@ -26,8 +27,6 @@ pub(crate) struct Sample {
     last_by_name: Option<ObjectId>,
     /// A listing of all the objects costs no more than a look for these.
     is_few: bool,
-    /// Recorded since the last round. Each is looked for once, since it may have been put just before the copy came.
-    unconfirmed: Vec<ObjectId>,
     /// Of collection, since an object was last recorded.
     idle_rounds: u64,
     /// What has been found missing, for the full check to begin with.
@@ -36,20 +35,19 @@ pub(crate) struct Sample {
 
 impl Sample {
     pub fn note_recorded(&mut self, object: ObjectId) {
-        self.unconfirmed.push(object);
+        self.idle_rounds = 0;
         self.latest.push_front(object);
         self.latest.truncate(LATEST_OBJECTS_CHECKED);
     }
 
-    /// Gives the unconfirmed objects, unless this round is to look for nothing.
-    fn begin_round(&mut self) -> Option<Vec<ObjectId>> {
-        self.idle_rounds = if self.unconfirmed.is_empty() { self.idle_rounds + 1 } else { 0 };
-        (self.idle_rounds == 0 || self.idle_rounds.is_power_of_two()).then(|| self.unconfirmed.clone())
+    /// Tells whether this round is to look. The first after an object is not an idle one.
+    fn begin_round(&mut self) -> bool {
+        self.idle_rounds += 1;
+        (self.idle_rounds - 1).is_power_of_two()
     }
 
     pub fn note_in_use(&mut self, in_use: &ObjectSet, unused: &ObjectSet) {
         self.latest.retain(|it| !unused.contains(it));
-        self.unconfirmed.retain(|it| !unused.contains(it));
         self.is_few = in_use.objects().nth(OBJECTS_LISTED_FREELY).is_none();
         let newest = in_use.newest_of_each_stream().into_iter();
         self.last_by_name = newest.max_by_key(|(stream, _)| stream.to_string());
@@ -65,8 +63,10 @@ impl Container {
                 self.note_missing(unlisted(self, &in_use, &listed));
             }
         };
-        let further_places = self.claim.storage_places().saturating_sub(PLACES_ASKED_FREELY) as u32;
-        if further_places == 0 && self.sample.lock().is_few {
+        if self.claim.storage().places().len() > PLACES_ASKED_FREELY {
+            return;
+        }
+        if self.sample.lock().is_few {
             return list().await;
         }
         // Other puts wait here for the outcome.
@@ -74,8 +74,7 @@ impl Container {
         let began = self.env.now();
         if began >= *due {
             list().await;
-            *due =
-                began + (self.env.now() - began) * LISTING_SHARE + LISTING_PAUSE_PER_PLACE * further_places;
+            *due = began + (self.env.now() - began) * LISTING_SHARE;
         }
     }
 
@@ -100,13 +99,12 @@ impl Container {
     }
 
     pub(crate) async fn check_new_objects(&self) {
-        let Some(unconfirmed) = self.sample.lock().begin_round() else { return };
-        if *self.may_put.borrow() && self.spot_check(unconfirmed.iter().copied()).await.is_ok() {
-            self.sample.lock().unconfirmed.drain(..unconfirmed.len());
+        if self.sample.lock().begin_round() && *self.may_put.borrow() {
+            self.spot_check(None).await.ok();
         }
     }
 
-    async fn spot_check(&self, more: impl IntoIterator<Item = ObjectId>) -> Result<()> {
+    async fn spot_check(&self, more: Option<ObjectId>) -> Result<()> {
         let mut objects = BTreeSet::from_iter(more);
         {
             let sample = self.sample.lock();

@@ -17,9 +17,11 @@ use futures::future::{join3, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 
 use super::{Badged, CONTENTS};
+use crate::tuning::{PLACES_ASKED_FREELY, RENEWAL_PAUSE_PER_PLACE};
 
 impl Badged {
     /// Among them, the hosts that put objects renew the badge about once in each `interval`, however many they are.
+    /// With many places they do so less often.
     ///
     /// They do so only if `is_current` finds the registry so, or the right one would then be behind the storage (`ahead`).
     /// It must also find the storage checked, or an unfinished copy would make the whole one an old one.
@@ -30,6 +32,8 @@ impl Badged {
         hosts: impl Fn() -> usize,
         is_current: impl Fn() -> F,
     ) -> Infallible {
+        let further_places = self.places().len().saturating_sub(PLACES_ASKED_FREELY);
+        let interval = interval + RENEWAL_PAUSE_PER_PLACE * further_places as u32;
         let pause = || interval.mul_f64((1.0 + self.env.random_fraction() * hosts() as f64) / 2.0);
         let renew = self.renew_after_puts(registry, pause, is_current);
         join3(self.follow(registry), renew, self.retire_own_badges()).await.0
