@@ -1,6 +1,6 @@
 # Bug 113: without the registry, appends stop when the index is full, though the log has room
 
-**Fixed, but for streams with very many busy segments in one container, and for very many small commits.** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
+**Fixed, at [the second attempt](#the-second-fix).** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Appends stopped in the 1,687th of 2,500 rounds. With the registry, all were save
 A container's index has an extent for each append that is only in the log, and has room for one for each 512 bytes of the host's memory, up to two million. The throttle stops writers when that is full.
 Tiering used to empty it without the registry. Now an object counts only once the manifest in the registry lists it.
 
-## Fix
+## The first fix
 
 The manifests stay, since the case of bug 11 that they close is worse: it divides the only copy of events between two places.
 
@@ -21,7 +21,7 @@ One extent takes the place of 4 to 512, which an entry's body lists, and pages c
 
 A stream's backlog is joined into items of an object's size, and no page goes beyond one item. So the log is never truncated past anything that a page names, and a new owner makes objects of about the usual size.
 
-## What remains
+## What it left
 
 The index keeps at least one extent for each segment or shadow, and each object's worth of its stream. By arithmetic, with 1 GB of `--memory` or more and a budget of 16 GB, it can still fill first if one stream has
 over about 500 busy segments and shadows in one container. With 256 MB that is about 40. A budget that is ten times smaller allows ten times as many.
@@ -65,3 +65,22 @@ stops at the 248th of 600, and is expected to fail. With the registry it passes.
 ## On real processes
 
 The audit's `scenarios small-appends --security off --seed 44112` stalled after 496,000 appends without the fix, and passed with it. It does not reach what is left.
+
+## The second fix
+
+Other hosts must be able to learn of every object that counts. The first fix took that to need the registry. But they can read the container's log too.
+
+- An object is listed by a record in its container's log, and counts once that is durable (`tiering/listings.rs`).
+- The manifest follows up to 10 s later, or at once if a quarter of the log's room is used. It names the position that it covers, and the log is not truncated past a listing that it lacks. Deletions still wait for it.
+- A host that checks another container reads the manifest, and then the heads of the log from that position (`tiering/outside_check.rs`).
+
+Tiering therefore empties the index without the registry, and nothing writes pages to the log any more. Both tests that were expected to fail pass unchanged. [Three others changed](../changed-tests/listings.md).
+
+| option | outcome |
+| --- | --- |
+| Let the record that makes an object count be its listing | It saves a round trip to the log. But a listing that becomes durable late must be followed by a look for the object, and by then it would count. Log servers also learn that an entry is acknowledged only from the next one, so a reader could miss a dead owner's last record. |
+| Replay the whole log, as a successor does, and keep no manifest | A host that starts checks every container. It would decode 80 snapshots on its serving thread. |
+| Read the later heads of every log when a host starts | By count that is 40,000 heads for each restart among 80 busy hosts. A log that is growing has a running owner, so it is skipped. |
+
+**What it costs.** If a container's log has no quorum and its owner is gone, other hosts go by its manifest alone, unless they have noticed a swap of the storage. A copy that lacks only that container's unpublished objects is then taken. Objects could so be divided between two copies, which an operator can merge.
+A copy that lacks what was put during an outage of the registry used to be good enough, since those objects did not count. Now it must be finished like any other.

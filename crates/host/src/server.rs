@@ -161,7 +161,7 @@ pub async fn run(
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
-        never = host.context.verdicts.run(env, &storage) => Ok(never),
+        never = host.context.verdicts.run(env, &storage, &host.logs) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }

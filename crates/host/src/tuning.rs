@@ -224,8 +224,10 @@ pub const CONTAINERS_CHECKED_AT_ONCE: usize = 4;
 pub const MOST_MANIFEST_RANGES: usize = 10_000;
 /// The objects that are put meanwhile share the next write of the manifest.
 pub const LEAST_MANIFEST_PAUSE: Duration = Duration::from_millis(100);
-/// Once an object has waited this long for the manifest, a crowded index is paged out to the log, and then at most this often.
-pub const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
+/// New objects share a write of the manifest this long after the first. A host that checks them reads that much of the log.
+pub const MANIFEST_DELAY: Duration = Duration::from_secs(10);
+/// They do not wait once less than this share of the log's room is free, so that the delay never has writers throttled.
+pub const MANIFEST_HURRIED_BELOW: f64 = 0.75;
 /// A longer manifest is written less often, so no container writes over about 20 KB a second to the registry.
 pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_micros(500);
 /// All containers together write no more to the registry for their manifests, each an equal share. An etcd that is compacted
@@ -239,7 +241,7 @@ pub const MANIFEST_BURST: Duration = Duration::from_secs(30);
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.
 pub const SPOT_CHECK_LASTS: Duration = Duration::from_secs(1);
-/// Nearly every object is in the manifest this long after its put began. Any other costs one more read.
+/// Nearly every object has been listed this long after its put began. Any other costs one more read.
 pub const SWAP_GRACE: Duration = Duration::from_secs(4);
 /// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
 /// it leaves only the sum, so that memory does not grow with a stream's history.

@@ -55,6 +55,10 @@ pub(crate) fn begins_snapshot(head: &[u8]) -> bool {
     matches!(label_of(head), Some(Label { contents: Contents::Snapshot, is_first: true, .. }))
 }
 
+pub(crate) fn begins_batch(head: &[u8]) -> bool {
+    label_of(head).is_some_and(|label| label.is_first)
+}
+
 pub(crate) fn ends_snapshot(head: &[u8]) -> bool {
     matches!(label_of(head), Some(Label { contents: Contents::Snapshot, is_last: true, .. }))
 }

@@ -3,16 +3,11 @@
 //! It applies only entries that are known to have been acknowledged, because a takeover may end the ledger before any
 //! other. It writes nothing, so the owner is not disturbed.
 
-use std::ops::Range;
-
 use anabranch_model::{LogId, Lsn, OwnerEpoch};
 use anabranch_registry::records::LogRecord;
-use anabranch_wire::calls::log_server::Parts;
 
-use crate::reach::find_acknowledged;
-use crate::read::LedgerRead;
 use crate::replay::Replay;
-use crate::{LogClient, StateMachine, Stopped, heads};
+use crate::{LogClient, LogTail, StateMachine, Stopped, heads};
 
 /// Give it to [`crate::Replicated::recover_from`]. An empty one saves nothing, and does no harm.
 pub struct Preload<M> {
@@ -29,14 +24,10 @@ impl<M> Default for Preload<M> {
 impl<M: StateMachine> Preload<M> {
     /// Replays what has been acknowledged by now. It may be dropped at any point, and called again.
     pub async fn catch_up(&mut self, client: &LogClient, log: LogId) -> Result<(), Stopped> {
-        let Some((record, end, prompt)) = &find_acknowledged(client, log).await? else { return Ok(()) };
-        let read = |unread: Range<Lsn>| {
-            let (ledger, entries) = record.first_ledger_of(unread);
-            let mut servers = Vec::from_iter(ledger.servers().cloned());
-            servers.sort_by_key(|server| (!prompt.contains(server), client.is_avoided(server)));
-            let source = LedgerRead { client, log, ledger: ledger.number, servers };
-            async move { Ok(source.read(entries, Parts::Heads, u64::MAX).await?) }
+        let Some(tail @ LogTail { record, end, .. }) = &LogTail::find(client, log).await? else {
+            return Ok(());
         };
+        let read = |unread| tail.read_heads(unread);
         let resumed = self.take_if_part_of(record);
         let progress = &mut self.progress;
         let (replay, _) =

@@ -28,6 +28,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("StorageVerdict", "has_foreign")
         .reads::<ObjectManifest>("ObjectManifest")
         .added("ObjectManifest", "foreign_makers")
+        .added("ObjectManifest", "position")
         .reads::<LogServerRecord>("LogServerRecord")
         .added("LogServerRecord", "zone")
         .reads::<JournalMark>("JournalMark")

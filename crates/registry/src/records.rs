@@ -157,6 +157,8 @@ pub struct ObjectManifest {
     pub objects: Vec<(StreamId, Range<u64>)>,
     /// The nonces in the names of another cluster's objects, which may have the same numbers.
     pub foreign_makers: BTreeSet<u64>,
+    /// From this entry on, the container's log may list further objects.
+    pub position: Lsn,
 }
 
 impl Record for ObjectManifest {

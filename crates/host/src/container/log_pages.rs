@@ -1,42 +1,12 @@
-//! Keeps the index small while objects wait for the registry, by paging it out to the log (`state::log_pages`).
+//! Opens the pages of the index that release 0.1.0 may have left in the log (`state::log_pages`).
 
 use anabranch_ledger::Progress;
-use anabranch_model::{Error, Lsn, Result, StreamId};
+use anabranch_model::{Error, Lsn, Result};
 
 use super::Container;
-use crate::state::{DataLocation, Located, Record};
+use crate::state::{DataLocation, Located};
 
 impl Container {
-    /// Pages out what is before `durable`, as far as the log has room. `planned` gives a stream's first entry that is in no
-    /// plan yet. No page goes across that, since a plan takes a page by its first entry.
-    pub(super) fn page_out_to_log(&self, durable: Lsn, planned: impl Fn(StreamId) -> Lsn) {
-        let mut core = self.core.lock();
-        self.work.notify_one();
-        for (stream, runs) in core.state().pageable_runs() {
-            let (planned, mut items) = (planned(stream).min(durable), Vec::new());
-            for mut rest in [Lsn(0)..planned, planned..durable] {
-                while let Some(tiering_queue) = core.state().shelves().get(&stream)
-                    && let Some((entries, _)) =
-                        tiering_queue.next_batch(rest.clone(), self.settings.object_bytes)
-                {
-                    rest.start = entries.end;
-                    let join = Record::JoinBacklog { stream, entries: entries.clone() };
-                    if tiering_queue.can_join(&entries) && !core.propose_if_room(join, &[]) {
-                        return;
-                    }
-                    items.push(entries);
-                }
-            }
-            for (run, range) in core.state().due_log_pages(&runs, &items) {
-                let (record, page) = core.state().log_page(run, range);
-                if !core.propose_if_room(record, &page) {
-                    return;
-                }
-                self.env.count("index_paged_to_log");
-            }
-        }
-    }
-
     /// Replaces each page that is in the log by what it says.
     pub(super) async fn open_log_pages(&self, mut located: Vec<Located>) -> Result<Vec<Located>> {
         if !located.iter().any(|it| matches!(it.location, DataLocation::LogPage(_))) {

@@ -52,7 +52,7 @@ pub(crate) use self::read::select::Selection;
 pub(crate) use self::read::tails::Tails;
 use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
-pub(crate) use self::tiering::manifest::{Finding, look_for_objects};
+pub(crate) use self::tiering::outside_check::{Finding, Occasion, OutsideCheck};
 use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;

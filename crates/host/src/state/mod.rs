@@ -154,12 +154,12 @@ pub(crate) enum Record {
     },
     /// Lets objects be made for detours, though none has been in the log.
     ExpectDetours,
-    /// Makes these entries one item of the stream's backlog, so that pages may cover them.
+    /// Makes these entries one item of the stream's backlog, so that pages may cover them. It is only read (`log_pages`).
     JoinBacklog {
         stream: StreamId,
         entries: Range<Lsn>,
     },
-    /// The body lists the extents that this part of a run has in the log, and takes their place in the index.
+    /// The body lists the extents that this part of a run has in the log, and takes their place in the index. It is only read.
     LogPage {
         run: RunId,
         range: Range<u64>,
@@ -179,6 +179,11 @@ pub(crate) enum Record {
     /// The storage has no object of these.
     ForgetMakers(Vec<MakerNumber>),
     AcceptForeign(Acceptance),
+    /// Tells other hosts of an object that has been put, and is about to count. It changes nothing here.
+    Listed {
+        stream: StreamId,
+        object: ObjectNumber,
+    },
 }
 
 impl StateMachine for State {
@@ -209,6 +214,7 @@ impl StateMachine for State {
             Record::Maker(maker) => self.makers.add(maker),
             Record::ForgetMakers(numbers) => self.makers.forget(&numbers),
             Record::AcceptForeign(acceptance) => self.makers.accept(acceptance),
+            Record::Listed { .. } => {}
         }
     }
 

@@ -3,7 +3,7 @@
 //! A run's extents are in the order in which they were logged. So what has been tiered is always a prefix, and
 //! tiering can name what it moved by run and length, whatever merges happened meanwhile.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -165,16 +165,6 @@ impl Runs {
     /// In no fixed order.
     pub fn of_stream(&self, stream: StreamId) -> impl Iterator<Item = (RunId, &Run)> {
         self.scan().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
-    }
-
-    /// Those that have at least so many extents in the log, in order.
-    pub fn logged_by_stream(&self, least_extents: usize) -> BTreeMap<StreamId, Vec<RunId>> {
-        let mut streams = BTreeMap::<_, Vec<_>>::new();
-        for (id, run) in self.scan().filter(|(_, run)| run.logged.len() >= least_extents) {
-            streams.entry(run.stream).or_default().push(*id);
-        }
-        streams.values_mut().for_each(|runs| runs.sort_unstable());
-        streams
     }
 
     pub fn logged_extents(&self) -> u64 {

@@ -91,11 +91,6 @@ impl TieringQueue {
         self.backlog_bytes += bytes;
     }
 
-    /// Whether the backlog has several items in these entries.
-    pub fn can_join(&self, entries: &Range<Lsn>) -> bool {
-        self.items_in(entries).len() > 1
-    }
-
     fn items_in(&self, entries: &Range<Lsn>) -> Range<usize> {
         let place = |lsn| self.backlog.partition_point(|logged| logged.lsn < lsn);
         place(entries.start)..place(entries.end)

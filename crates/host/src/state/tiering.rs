@@ -27,10 +27,6 @@ impl Tiered {
     pub fn has_pages(&self) -> bool {
         !self.pages.is_empty()
     }
-
-    pub fn run_count(&self) -> u64 {
-        self.runs.len() as u64
-    }
 }
 
 pub(crate) struct Plan {

@@ -5,13 +5,14 @@
 //! A verdict also says whether the owner has found another cluster's objects (`foreign`), which stops deletions too.
 //!
 //! No host has to rely on an owner, though. Unless a container's present owner says that all is well, every host looks for
-//! that container's objects itself (`container::manifest`), and goes by what it finds.
+//! that container's objects itself (`container::outside_check`), and goes by what it finds.
 //! When its storage has been replaced, no owner's word holds, so it looks for every container's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Instant;
 
+use anabranch_ledger::LogClient;
 use anabranch_model::{ContainerId, Error, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::{ObjectManifest, StorageVerdict};
@@ -21,7 +22,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{SetOnce, watch};
 
 use super::badge::Badged;
-use crate::container::{Finding, look_for_objects};
+use crate::container::{Finding, Occasion, OutsideCheck};
 use crate::tuning::{
     CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, POLL_INTERVAL, STAND_IN_INTERVAL, SWAP_GRACE,
 };
@@ -143,23 +144,23 @@ impl StorageChecks {
         })
     }
 
-    pub async fn run(&self, env: &Env, storage: &Badged) -> Infallible {
-        let (at_start, after_swaps) =
-            (self.check_at_start(env, storage), self.check_after_swaps(env, storage));
-        futures::future::join4(self.follow(), at_start, self.stand_in(env, storage), after_swaps).await.0
+    pub async fn run(&self, env: &Env, storage: &Badged, logs: &LogClient) -> Infallible {
+        let check = &OutsideCheck { env, registry: &self.registry, logs, storage };
+        let (at_start, after_swaps) = (self.check_at_start(env, check), self.check_after_swaps(env, check));
+        futures::future::join4(self.follow(), at_start, self.stand_in(env, check), after_swaps).await.0
     }
 
-    async fn check_after_swaps(&self, env: &Env, storage: &Badged) -> Infallible {
+    async fn check_after_swaps(&self, env: &Env, check: &OutsideCheck<'_>) -> Infallible {
         let (mut swaps, mut backoff) = (self.swaps.clone(), Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL));
         let mut awaited = 0;
         loop {
             let checked = self.view.borrow().checked_swaps;
             let count = *swaps.wait_for(|it| *it != checked).await.expect("the storage has the sender");
-            // What has landed in the old storage is in a manifest by then, or does not count.
+            // What has landed in the old storage has been listed by then, or does not count.
             if std::mem::replace(&mut awaited, count) != count {
                 env.sleep(SWAP_GRACE).await;
             }
-            match self.first_lack_of_any(storage).await {
+            match self.first_lack_of_any(check).await {
                 Ok(None) => {
                     self.view.send_modify(|view| (view.checked_swaps, view.lack_since_swap) = (count, None));
                     backoff.reset();
@@ -175,7 +176,7 @@ impl StorageChecks {
     /// The verdicts that a host finds as it starts may be about other storage. Their owners may have stopped with it, and
     /// the controller learns that only as each comes back. So new owners here wait until it has looked for itself, or each
     /// of those verdicts has been outdated. Hosts that start together therefore do not all list every container.
-    async fn check_at_start(&self, env: &Env, storage: &Badged) -> Infallible {
+    async fn check_at_start(&self, env: &Env, check: &OutsideCheck<'_>) -> Infallible {
         let mut changes = self.view.subscribe();
         let read = changes.wait_for(|view| view.verdicts.is_some());
         let at_start = read.await.expect("this has the sender").verdicts.clone().unwrap_or_default();
@@ -188,7 +189,10 @@ impl StorageChecks {
                 view.is_current(*id) && view.verdict(*id).as_ref() == at_start.get(id)
             };
             let mut backoff = Backoff::new(POLL_INTERVAL, STAND_IN_INTERVAL);
-            while self.first_lack(storage, at_start.keys().copied().collect(), still_counts).await != Ok(None)
+            while self
+                .first_lack(check, Occasion::HostStarted, at_start.keys().copied().collect(), still_counts)
+                .await
+                != Ok(None)
             {
                 backoff.wait(env).await;
             }
@@ -199,25 +203,24 @@ impl StorageChecks {
     }
 
     /// Looks for every container's objects.
-    async fn first_lack_of_any(&self, storage: &Badged) -> Result<Option<String>> {
+    async fn first_lack_of_any(&self, check: &OutsideCheck<'_>) -> Result<Option<String>> {
         let keys = self.registry.list::<ObjectManifest>().await?.entries.into_iter();
-        self.first_lack(
-            storage,
-            keys.filter_map(|(id, _)| id.parse().ok().map(ContainerId)).collect(),
-            |_| true,
-        )
-        .await
+        let mut ids = BTreeSet::from_iter(keys.filter_map(|(id, _)| id.parse().ok().map(ContainerId)));
+        // An owner may have listed objects before its first manifest.
+        ids.extend(self.view.borrow().containers());
+        self.first_lack(check, Occasion::StorageReplaced, Vec::from_iter(ids), |_| true).await
     }
 
     /// Looks for the objects of each of these containers that still `is_wanted` when its turn comes.
     async fn first_lack(
         &self,
-        storage: &Badged,
+        check: &OutsideCheck<'_>,
+        occasion: Occasion,
         ids: Vec<ContainerId>,
         is_wanted: impl Fn(&ContainerId) -> bool + Sync,
     ) -> Result<Option<String>> {
         let look = async |id| match is_wanted(&id) {
-            true => look_for_objects(&self.registry, storage, id).await,
+            true => check.look_for_objects(id, occasion).await,
             false => Ok(Finding::Inconclusive),
         };
         let looks = Vec::from_iter(ids.into_iter().map(look));
@@ -231,7 +234,7 @@ impl StorageChecks {
     }
 
     /// Looks for the objects of each container that stays in doubt.
-    async fn stand_in(&self, env: &Env, storage: &Badged) -> Infallible {
+    async fn stand_in(&self, env: &Env, check: &OutsideCheck<'_>) -> Infallible {
         let mut changes = self.view.subscribe();
         loop {
             let doubts = changes
@@ -247,7 +250,7 @@ impl StorageChecks {
                     is_in_doubt && view.findings.get(&id).is_none_or(|(_, due)| *due <= began)
                 };
                 if is_due(&self.view.borrow())
-                    && let Ok(finding) = look_for_objects(&self.registry, storage, id).await
+                    && let Ok(finding) = check.look_for_objects(id, Occasion::OwnerInDoubt).await
                     && is_due(&self.view.borrow())
                 {
                     // While an object is missing, no put competes for the storage, and every put waits for the next look.

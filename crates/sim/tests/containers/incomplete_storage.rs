@@ -1,5 +1,7 @@
 //! Hosts are started on a copy of the storage that has the current badge, and lacks objects, or are given one as they run.
 
+mod listings;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -537,7 +539,17 @@ fn others_go_on_beside_a_container_that_lost_the_registry_before_its_objects_exp
     });
 }
 
-/// As the next test, but the container's index is over half full, and counting on objects would empty it (bug 113).
+/// Finishes the copy.
+async fn require_whole_only_with(rig: &Rig, objects: &[(String, Bytes)]) {
+    let whole = rig.world.env().timeout(30 * SECOND, rig.client.wait_until_whole(1, |_| {})).await;
+    assert_eq!(whole, None, "the cluster is called whole");
+    for (name, object) in objects {
+        put(rig, name, object).await;
+    }
+    await_whole(rig).await;
+}
+
+/// As the next test, but the container's index is over half full, and counting on objects empties it (bug 113).
 #[test]
 fn nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_without_the_registry() {
     World::run(0, async |world| {
@@ -560,16 +572,17 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_wi
         let is_only_in_storage = world.count("object_tiered") > tiered;
 
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
-        let later = rig.deployment.objects().into_keys().filter(|name| !before.contains_key(name));
-        later.for_each(|name| rig.deployment.backend.lose(&name));
+        let later =
+            Vec::from_iter(rig.deployment.objects().into_iter().filter(|it| !before.contains_key(&it.0)));
+        later.iter().for_each(|(name, _)| rig.deployment.backend.lose(name));
         world.heal();
         rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| host.start());
-        let is_split = is_tiered(&rig, key).await && is_only_in_storage;
-        assert!(!is_split, "an object was put into storage that lacks one");
+        assert!(is_only_in_storage, "nothing has been tiered without the registry");
+        assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks one");
 
         world.heal();
-        await_whole(&rig).await;
+        require_whole_only_with(&rig, &later).await;
         assert_eq!(rig.audit().await, 3 * KEYS as usize + 3501);
     });
 }
@@ -590,16 +603,17 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_th
         let is_only_in_storage = rig.backlog_bytes().await == 0;
 
         rig.deployment.hosts().iter().for_each(|host| host.lose_power());
-        let later = rig.deployment.objects().into_keys().filter(|name| !before.contains_key(name));
-        later.for_each(|name| rig.deployment.backend.lose(&name));
+        let later =
+            Vec::from_iter(rig.deployment.objects().into_iter().filter(|it| !before.contains_key(&it.0)));
+        later.iter().for_each(|(name, _)| rig.deployment.backend.lose(name));
         world.heal();
         rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| host.start());
-        let is_split = is_tiered(&rig, key).await && is_only_in_storage;
-        assert!(!is_split, "an object was put into storage that lacks one");
+        assert!(is_only_in_storage, "nothing has been tiered without the registry");
+        assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks one");
 
         world.heal();
-        await_whole(&rig).await;
+        require_whole_only_with(&rig, &later).await;
         assert_eq!(rig.audit().await, 3 * KEYS as usize + 2);
     });
 }

@@ -1,4 +1,4 @@
-//! Without the registry, a container pages its index out to its log, and goes on.
+//! Without the registry, a container goes on tiering, and so keeps its index small.
 
 use anabranch_client::ReadOptions;
 use anabranch_sim::pipeline::Tuning;
@@ -44,12 +44,12 @@ async fn write_and_commit(rig: &Rig) -> usize {
     };
     rig.deployment.finish("writing and reading", futures::future::try_join(write, read())).await;
     rig.deployment.finish("reading again", read()).await;
-    assert!(rig.world.count("index_paged_to_log") > 0);
+    assert!(rig.world.count("object_tiered") > 1, "nothing has been tiered without the registry");
     EVENTS
 }
 
 #[test]
-fn what_is_paged_out_to_the_log_is_read_merged_and_tiered_by_the_same_owner_or_the_next() {
+fn what_is_written_without_the_registry_is_read_merged_and_tiered_by_the_same_owner_or_the_next() {
     for seed in 0..6 {
         World::run(seed, async |world| {
             let rig = start_without_the_registry(&world, 16, 256 << 10).await;
@@ -61,8 +61,8 @@ fn what_is_paged_out_to_the_log_is_read_merged_and_tiered_by_the_same_owner_or_t
             }
             rig.deployment.cluster.processes()[0].start();
             if seed % 3 == 2 {
-                let tiered = world.count("object_tiered");
-                while world.count("object_tiered") == tiered {
+                let written = world.count("manifest_written");
+                while world.count("manifest_written") == written {
                     world.sleep(SECOND / 1000).await;
                 }
                 host.lose_power();
@@ -75,9 +75,7 @@ fn what_is_paged_out_to_the_log_is_read_merged_and_tiered_by_the_same_owner_or_t
     }
 }
 
-/// The index still has an extent for each segment and each object's worth of its stream.
 #[test]
-#[should_panic(expected = "appends stopped")] // Known bug 113
 fn appends_go_on_without_the_registry_though_each_object_has_little_of_each_of_many_segments() {
     World::run(0, async |world| {
         let rig = start_without_the_registry(&world, 128, INDEX_EXTENTS * 512 / 48).await;
@@ -88,9 +86,7 @@ fn appends_go_on_without_the_registry_though_each_object_has_little_of_each_of_m
     });
 }
 
-/// Each commit leaves a run with one extent in each segment, and a page covers only one run.
 #[test]
-#[should_panic(expected = "commits stopped")] // Known bug 113
 fn small_commits_go_on_without_the_registry_while_the_log_has_room() {
     World::run(0, async |world| {
         let rig = start_without_the_registry(&world, 8, 256 << 10).await;

@@ -33,6 +33,7 @@ use super::append::window::Window;
 use super::load::Load;
 use super::read::cache::Cache;
 use super::read::tails::Tails;
+use super::tiering::listings::Listings;
 use crate::Settings;
 use crate::beat::Beat;
 use crate::container::append::overload::OverloadDetector;
@@ -66,6 +67,7 @@ pub(super) struct Core {
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
+    pub listings: Listings,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -128,6 +130,7 @@ impl Core {
             gathering: GroupCommit::new(env, beat),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
+            listings: Listings::of_new_owner(machine.log()),
             machine,
         };
         // Appends that waited for the takeover come before the first step.
@@ -536,7 +539,7 @@ impl Core {
         while let Some((_, oldest)) = self.later_oldest_bodies.pop_front_if(|(at, _)| *at <= durable) {
             self.oldest_body = oldest;
         }
-        self.machine.compact_keeping(Some(self.oldest_body));
+        self.machine.compact_keeping(Some(self.listings.limit_truncation(self.oldest_body)));
     }
 
     fn note_quorum(&mut self, has_quorum: bool) {

@@ -1,34 +1,25 @@
-//! Keeps a list of the container's objects in the registry, so that any host can look for them without its log.
+//! Keeps a list of the container's objects in the registry, so that any host can look for them without replaying its log.
 //!
-//! An object is listed after it has been put and before the log counts on it, and is deleted only once it is no longer
-//! listed. So storage is complete just if it has every listed object, whatever has become of the owner. Without the
-//! registry, tiering therefore frees nothing, but the log could not be truncated then either.
+//! A manifest covers the log up to a position, and the log lists any later objects (`listings`). An object is deleted only
+//! once neither names it. So storage is complete just if it has all that they name, whatever has become of the owner.
 //!
-//! A put can land in the old storage just as a copy is swapped in. Other hosts wait `SWAP_GRACE` before they check a copy by the
-//! manifests. An object that is listed later than that counts only if the storage still has it then.
-//!
-//! The registry keeps every version for an hour or two, and refuses all writes once it is full. So the containers share a
+//! Only truncations and deletions wait for a manifest, so it is written seldom while the log has room.
+//! The registry keeps every version for an hour or two, and refuses all writes once it is full. So the containers also share a
 //! fixed rate of bytes, however many they are.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anabranch_model::{ContainerId, Result, codec};
+use anabranch_model::codec;
 use anabranch_registry::records::ObjectManifest;
-use anabranch_registry::{Registry, Swap};
-use anabranch_storage::LongTerm;
-use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use anabranch_registry::{Swap, Versioned};
+use tokio::sync::{Notify, watch};
 
-use super::object::ObjectName;
-use super::object_set::{ObjectId, ObjectSet};
-use super::sizes::find_cut_short;
+use super::object_set::ObjectSet;
 use crate::container::Container;
 use crate::tuning::{
-    BLOCK_FETCHES, LEAST_MANIFEST_PAUSE, MANIFEST_BURST, MANIFEST_BYTES_PER_S, MANIFEST_PAUSE_PER_RANGE,
-    MOST_MANIFEST_RANGES, REGISTRY_WRITE_OVERHEAD_BYTES, SWAP_GRACE,
+    LEAST_MANIFEST_PAUSE, MANIFEST_BURST, MANIFEST_BYTES_PER_S, MANIFEST_DELAY, MANIFEST_HURRIED_BELOW,
+    MANIFEST_PAUSE_PER_RANGE, MOST_MANIFEST_RANGES, REGISTRY_WRITE_OVERHEAD_BYTES,
 };
 
 /// Counts the requests to bring the manifest up to date.
@@ -36,14 +27,11 @@ use crate::tuning::{
 pub(crate) struct Updates {
     asked: watch::Sender<u64>,
     done: watch::Sender<u64>,
-    /// Objects that have been put, and wait to be recorded.
-    pub unrecorded: Mutex<BTreeSet<ObjectId>>,
-    /// When each put began that the manifest has yet to list.
-    pub unlisted_puts: Mutex<BTreeMap<ObjectName, Instant>>,
+    pub(super) has_listed: Notify,
 }
 
 impl Updates {
-    /// Gives the request's number.
+    /// Gives the request's number. The container's index pages must have been opened.
     pub fn ask(&self) -> u64 {
         self.asked.send_modify(|asked| *asked += 1);
         *self.asked.borrow()
@@ -57,117 +45,85 @@ impl Updates {
 
 pub(crate) async fn publish_manifests(container: Arc<Container>) {
     let Container { id, epoch, env, settings, registry, manifest_updates: updates, .. } = &*container;
-    let (mut requests, mut published, mut revision) = (updates.asked.subscribe(), None, None);
+    let (mut requests, mut stored) = (updates.asked.subscribe(), None::<Versioned<ObjectManifest>>);
     // When the container's share of the rate will have paid for all that it has written.
     let mut paid_at = env.now();
-    // The last owner's manifest is the fuller one until pages have been read, and no one asks while storage is out.
-    if container.has_cut_pages() {
-        requests.wait_for(|asked| *asked > 0).await.map(drop).expect("the container has the sender");
-    }
     loop {
         let asked = *requests.borrow_and_update();
-        let put = updates.unrecorded.lock().clone();
-        let mut unrecorded = put.clone();
-        container.inspect(|state| unrecorded.retain(|(stream, _)| state.shelves().contains_key(stream)));
-        let unrecorded = unrecorded.into_iter().map(|(stream, number)| (stream, number.0..number.0 + 1));
-        let in_use = ObjectSet::from_iter(container.surely_in_use().ranges().chain(unrecorded));
-        let objects = Vec::from_iter(in_use.ranges().take(MOST_MANIFEST_RANGES));
-        let pause = LEAST_MANIFEST_PAUSE.max(MANIFEST_PAUSE_PER_RANGE * objects.len() as u32);
-        let foreign_makers = container.inspect(|state| state.makers().foreign_nonces());
-        let manifest = ObjectManifest { epoch: *epoch, objects, foreign_makers };
-        let is_new = published.as_ref() != Some(&manifest);
-        while published.as_ref() != Some(&manifest) {
-            match registry.swap(id, revision, &manifest).await {
-                Ok(Swap::Written(written)) => (published, revision) = (Some(manifest.clone()), Some(written)),
+        // The last owner's manifest is the fuller one until pages have been read, and no one asks while storage is out.
+        let inherited = stored.as_ref().filter(|_| asked == 0 && container.has_cut_pages());
+        let manifest = draw_up(&container, inherited.map(|it| &it.value));
+        let mut pause = Duration::ZERO;
+        if stored.as_ref().is_none_or(|it| is_outdated(&container, &it.value, &manifest)) {
+            let revision = match registry.swap(id, stored.as_ref().map(|it| it.revision), &manifest).await {
+                Ok(Swap::Written(revision)) => revision,
                 Ok(Swap::Conflict(Some(found))) if found.value.epoch > *epoch => return,
-                Ok(Swap::Conflict(found)) => revision = found.map(|it| it.revision),
+                Ok(Swap::Conflict(found)) => {
+                    stored = found;
+                    continue;
+                }
                 Err(error) => {
-                    tracing::error!(container = %id, %error, "cannot list the objects in the registry, so none is tiered or deleted");
+                    tracing::error!(container = %id, %error, "cannot list the objects in the registry, so nothing is truncated or deleted");
                     env.count("collection_failed");
                     env.sleep(settings.collect_interval).await;
+                    continue;
                 }
-            }
-        }
-        match confirm_late_puts(&container, &put).await {
-            Ok(()) => _ = updates.done.send_replace(asked),
-            Err(error) => {
-                tracing::warn!(container = %id, %error, "an object that has been put cannot be found, and does not count yet");
-                *container.tiering_error.lock() = Some(error.to_string());
-                env.sleep(settings.collect_interval).await;
-                updates.ask();
-            }
-        }
-        if is_new {
+            };
+            env.count("manifest_written");
             paid_at = paid_at.max(env.now()) + time_to_pay(&manifest, container.verdicts.owned_containers());
-            env.sleep(pause.max((paid_at - env.now()).saturating_sub(MANIFEST_BURST))).await;
+            pause = LEAST_MANIFEST_PAUSE
+                .max(MANIFEST_PAUSE_PER_RANGE * manifest.objects.len() as u32)
+                .max((paid_at - env.now()).saturating_sub(MANIFEST_BURST));
+            stored = Some(Versioned { revision, value: manifest });
         }
-        requests.changed().await.expect("the container has the sender");
+        container.core.lock().listings.on_manifest_written();
+        container.work.notify_one();
+        updates.done.send_replace(asked);
+        env.sleep(pause).await;
+        tokio::select! {
+            biased;
+            _ = requests.changed() => {}
+            () = await_due_listings(&container) => {}
+        }
     }
 }
 
-/// For objects that the manifest has just listed.
-async fn confirm_late_puts(container: &Container, listed: &BTreeSet<ObjectId>) -> Result<()> {
-    let (puts, now) = (&container.manifest_updates.unlisted_puts, container.env.now());
-    let is_wanted = |stream| container.inspect(|state| state.shelves().contains_key(&stream));
-    let mut late = puts.lock().clone();
-    late.retain(|name, began| {
-        listed.contains(&name.id()) && now - *began >= SWAP_GRACE && is_wanted(name.stream)
-    });
-    let look = async |name: ObjectName| container.storage.require(&name.to_string()).await;
-    let looks = Vec::from_iter(late.keys().copied().map(look));
-    futures::stream::iter(looks).buffered(BLOCK_FETCHES).try_collect::<()>().await?;
-    if !late.is_empty() {
-        container.tiering_error.lock().take();
+fn draw_up(container: &Container, inherited: Option<&ObjectManifest>) -> ObjectManifest {
+    let mut core = container.core.lock();
+    core.listings.begin_manifest();
+    let unrecorded =
+        core.listings.unrecorded.iter().map(|&(stream, number)| (stream, number.0..number.0 + 1));
+    let mut further =
+        Vec::from_iter(unrecorded.chain(inherited.into_iter().flat_map(|it| it.objects.clone())));
+    further.retain(|(stream, _)| core.state().shelves().contains_key(stream));
+    let (position, foreign_makers) = (core.durable(), core.state().makers().foreign_nonces());
+    drop(core);
+    let in_use = ObjectSet::from_iter(container.surely_in_use().ranges().chain(further));
+    let objects = Vec::from_iter(in_use.ranges().take(MOST_MANIFEST_RANGES));
+    ObjectManifest { epoch: container.epoch, objects, foreign_makers, position }
+}
+
+/// A listing past the stored position may name an object that is about to be deleted.
+fn is_outdated(container: &Container, stored: &ObjectManifest, new: &ObjectManifest) -> bool {
+    container.core.lock().listings.last >= Some(stored.position)
+        || *stored != ObjectManifest { position: stored.position, ..new.clone() }
+}
+
+async fn await_due_listings(container: &Container) {
+    while !container.core.lock().listings.has_unpublished() {
+        container.manifest_updates.has_listed.notified().await;
     }
-    puts.lock().retain(|name, _| !listed.contains(&name.id()));
-    Ok(())
+    let (env, due) = (&container.env, container.env.now() + MANIFEST_DELAY);
+    let has_room = || {
+        let room = container.progress.borrow().room;
+        room.free_bytes as f64 >= room.total_bytes as f64 * MANIFEST_HURRIED_BELOW
+    };
+    while has_room() && env.now() < due {
+        env.sleep(LEAST_MANIFEST_PAUSE).await;
+    }
 }
 
 fn time_to_pay(manifest: &ObjectManifest, containers: usize) -> Duration {
     let bytes = codec::encoded_bytes(manifest) + REGISTRY_WRITE_OVERHEAD_BYTES;
     Duration::from_secs_f64((bytes * containers.max(1)) as f64 / MANIFEST_BYTES_PER_S)
-}
-
-/// What a host has seen of the objects in a container's manifest.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Finding {
-    Whole,
-    /// None is missing, but the manifest has no room for all, or was never written.
-    Inconclusive,
-    Lacks(String),
-}
-
-pub(crate) async fn look_for_objects(
-    registry: &Registry,
-    storage: &dyn LongTerm,
-    id: ContainerId,
-) -> Result<Finding> {
-    let read = async || {
-        Ok::<_, anabranch_model::Error>(registry.get::<ObjectManifest>(&id).await?.map(|it| it.value))
-    };
-    let Some(ObjectManifest { objects: ranges, foreign_makers, .. }) = read().await? else {
-        return Ok(Finding::Inconclusive);
-    };
-    let all_found = if ranges.len() < MOST_MANIFEST_RANGES { Finding::Whole } else { Finding::Inconclusive };
-    let wanted = ObjectSet::from_iter(ranges);
-    if wanted.is_empty() {
-        return Ok(all_found);
-    }
-    let mut listed = ObjectName::list(storage, id).await?;
-    let is_foreign = |name: &ObjectName| name.maker.nonce.is_some_and(|it| foreign_makers.contains(&it));
-    listed.retain(|(name, _)| wanted.contains(&name.id()) && !is_foreign(name));
-    // Once a number has been recorded, no later owner uses it. So of several objects, the latest maker's counts.
-    listed.sort_by_key(|(name, _)| name.maker);
-    let mut present = BTreeMap::from_iter(listed.into_iter().map(|it| (it.0.id(), it)));
-    for name in find_cut_short(storage, &Vec::from_iter(present.values().copied())).await? {
-        present.remove(&name.id());
-    }
-    let mut missing = wanted.objects().filter(|object| !present.contains_key(object)).peekable();
-    if missing.peek().is_none() {
-        return Ok(all_found);
-    }
-    // The owner may have deleted them meanwhile.
-    let still_wanted = ObjectSet::from_iter(read().await?.into_iter().flat_map(|it| it.objects));
-    let first = missing.find(|object| still_wanted.contains(object));
-    Ok(first.map_or(all_found, |object| Finding::Lacks(format!("{}*", ObjectName::stem(id, object)))))
 }

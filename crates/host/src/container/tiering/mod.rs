@@ -1,6 +1,6 @@
 //! Moves events from the log to long-term storage, shadows included, so that nothing pins the log.
 //!
-//! An object counts only when it is durable, the `manifest` lists it, *and* a record names it. The log is truncated only
+//! An object counts only when it is durable, the log lists it (`listings`), *and* a record names it. The log is truncated only
 //! when that record is durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
 //!
 //! Pages of the index go out with a stream's events. An idle stream has none, and a wide one may never fill a page. So
@@ -9,10 +9,12 @@
 pub mod foreign;
 pub mod gc;
 pub mod inventory;
+pub mod listings;
 pub mod manifest;
 pub mod object;
 pub mod object_check;
 pub mod object_set;
+pub mod outside_check;
 pub mod own_makers;
 pub mod sizes;
 pub mod spot_check;
@@ -25,8 +27,9 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::Progress;
 use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
-use anabranch_platform::{Backoff, Env};
+use anabranch_platform::{Backoff, Env, Task};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 
 use self::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
@@ -37,8 +40,8 @@ use super::read::cache::BlockId;
 use crate::Settings;
 use crate::state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
-    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MANIFEST_PATIENCE, MOST_EARLINESS, POLL_INTERVAL,
-    SPOT_CHECK_LASTS, STORAGE_STALLED_AFTER,
+    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SPOT_CHECK_LASTS,
+    STORAGE_STALLED_AFTER,
 };
 
 /// How far one stream's uploads have been planned.
@@ -78,13 +81,13 @@ impl Ingredients {
     }
 }
 
-/// An object that has been put, and waits for the manifest.
+/// An object that has been put, and waits for its listing.
 struct Uploaded {
     tiered: Tiered,
     /// For the cache, unless too many are waiting.
     blocks: Vec<Bytes>,
-    /// To bring the manifest up to date.
-    request: u64,
+    /// Ends once it may be recorded.
+    listing: Task,
     took: Duration,
     ended: Instant,
 }
@@ -95,31 +98,21 @@ pub(super) async fn tier(container: Arc<Container>) {
     let mut cursors = BTreeMap::new();
     let mut uploads = Uploads::new(env, settings);
     let mut uploaded = VecDeque::<Uploaded>::new();
-    let (mut look_at_index, mut paged_at, mut uploaded_runs) = (env.now(), env.now(), 0);
+    let mut look_at_index = env.now();
     loop {
         let (log, now) = (progress.borrow_and_update().clone(), env.now());
         if now >= look_at_index {
             limit_index(&container, &mut cursors);
             look_at_index = now + settings.collect_interval;
         }
-        if uploaded.front().is_some_and(|it| now >= it.ended.max(paged_at) + MANIFEST_PATIENCE)
-            && container.inspect(|state| is_index_crowded(state, settings))
-        {
-            container.page_out_to_log(log.acknowledged, |stream| {
-                cursors.get(&stream).map_or(Lsn(0), |it| it.next.0)
-            });
-            paged_at = now;
-        }
-        // The records that wait for the manifest are an index too, and cannot be paged out.
         while uploads.has_room()
-            && uploaded_runs < settings.max_logged_extents()
             && let Some(ingredients) = plan_next(&container, &log, &mut cursors, uploads.object_bytes())
         {
             let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
             uploads.begin(stream, bytes, upload(container.clone(), ingredients));
         }
         container.core.lock().set_upload_time(uploads.upload_time());
-        let could_upload = uploads.has_room() && uploaded_runs < settings.max_logged_extents();
+        let could_upload = uploads.has_room();
         let waited =
             uploaded.front().map_or(uploads.stalled_for(), |it| now.saturating_duration_since(it.ended));
         let is_holding = divert_overdue(&container, could_upload, waited > STORAGE_STALLED_AFTER);
@@ -127,26 +120,22 @@ pub(super) async fn tier(container: Arc<Container>) {
         if !is_idle {
             container.claim.expect_puts();
         }
-        let listed = uploaded.front().map(|it| container.manifest_updates.await_done(it.request));
+        let listed = uploaded.front_mut().map(|it| &mut it.listing);
         tokio::select! {
             biased;
             Some(()) = OptionFuture::from(listed) => {
                 let Uploaded { tiered, blocks, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
-                uploaded_runs -= tiered.run_count();
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
                 record(&container, tiered, &blocks, took + (env.now() - ended));
             }
-            ((tiered, mut blocks), took) = uploads.next() => {
+            ((tiered, mut blocks, put), took) = uploads.next() => {
                 let kept_bytes: usize = uploaded.iter().flat_map(|it| &it.blocks).map(Bytes::len).sum();
                 if kept_bytes as u64 >= settings.object_bytes {
                     blocks = Vec::new();
                 }
-                let request = tiered.object.map_or(0, |(number, _)| {
-                    container.manifest_updates.unrecorded.lock().insert((tiered.stream, number));
-                    container.manifest_updates.ask()
-                });
-                uploaded_runs += tiered.run_count();
-                uploaded.push_back(Uploaded { tiered, blocks, request, took, ended: env.now() });
+                let listing = put.map(|(name, began)| listings::list(container.clone(), name, began));
+                let listing = env.spawn(OptionFuture::from(listing).map(drop));
+                uploaded.push_back(Uploaded { tiered, blocks, listing, took, ended: env.now() });
             }
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
@@ -257,18 +246,19 @@ fn due(
     })
 }
 
-/// Tries until the object is durable, or its stream is gone. Gives its record and its blocks.
+/// Tries until the object is durable, or its stream is gone. Gives its record, its blocks, and when its put began.
 async fn upload(
     container: Arc<Container>,
     Ingredients { plan, mut held, header }: Ingredients,
-) -> (Tiered, Vec<Bytes>) {
+) -> (Tiered, Vec<Bytes>, Option<(ObjectName, Instant)>) {
     let stream = plan.record.stream;
-    let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
+    let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new(), None) };
     let maker = container.inspect(|state| container.makers.get(state, maker));
     let name = ObjectName { container: container.id, stream, number, maker };
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
     let is_wanted = || container.inspect(|state| state.shelves().contains_key(&stream));
+    let mut stored = None;
     while is_wanted() {
         let attempt = async {
             may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
@@ -285,7 +275,8 @@ async fn upload(
             put(&container, name, &object).await
         };
         match attempt.await {
-            Ok(()) => {
+            Ok(began) => {
+                stored = Some((name, began));
                 let bytes = object.blocks.iter().map(|block| block.len() as u64).sum();
                 container.inventory.lock().note_upload(name, bytes);
                 break;
@@ -301,11 +292,11 @@ async fn upload(
         backoff.wait(&container.env).await;
     }
     *container.tiering_error.lock() = None;
-    (plan.record, object.blocks)
+    (plan.record, object.blocks, stored)
 }
 
 /// The log is truncated on the strength of this, so the object must have gone where the container's others are.
-async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<()> {
+async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<Instant> {
     let is_checked = container.check_budget.lock().allows_check(container.env.now());
     if is_checked {
         join(container.list_before_put(), container.look_before_put(name.stream)).await.1?;
@@ -320,8 +311,7 @@ async fn put(container: &Container, name: ObjectName, object: &Object) -> Result
         }
         container.require_no_objection()?;
     }
-    container.manifest_updates.unlisted_puts.lock().insert(name, checked);
-    Ok(())
+    Ok(checked)
 }
 
 /// Takes a turn for each block's worth of work.
@@ -385,7 +375,7 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duratio
     }
     if let Some(object) = object {
         container.sample.lock().note_recorded(object);
-        container.manifest_updates.unrecorded.lock().remove(&object);
+        container.core.lock().listings.unrecorded.remove(&object);
     }
     container.work.notify_one();
 }

@@ -7,6 +7,7 @@ mod marks;
 mod merges;
 mod named;
 mod old_numbers;
+mod page_writer;
 mod quotas;
 
 use std::collections::BTreeMap;
