@@ -106,7 +106,7 @@ pub(super) async fn tier(container: Arc<Container>) {
             look_at_index = now + settings.collect_interval;
         }
         while uploads.has_room()
-            && let Some(ingredients) = plan_next(&container, &log, &mut cursors, uploads.object_bytes())
+            && let Some(ingredients) = plan_next(&container, &log, &mut cursors, uploads.next_object_bytes())
         {
             let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
             uploads.begin(stream, bytes, upload(container.clone(), ingredients));

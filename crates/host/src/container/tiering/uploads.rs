@@ -61,8 +61,16 @@ impl<T: Send + 'static> Uploads<T> {
         self.last_took.max(self.stalled_for())
     }
 
-    /// How large the next object should be. An upload shows that storage is slow well before it ends.
-    pub fn object_bytes(&self) -> u64 {
+    /// How large the next object should be. Nothing is known of the storage until an upload has ended, and further large
+    /// ones could only put that off.
+    pub fn next_object_bytes(&self) -> u64 {
+        let is_beside_the_first = self.last_took.is_zero() && !self.all.is_empty();
+        let share = if is_beside_the_first { SMALL_OBJECT_SHARE as u64 } else { 1 };
+        self.object_bytes().min(self.usual_object_bytes.div_ceil(share))
+    }
+
+    /// An upload shows that storage is slow well before it ends.
+    fn object_bytes(&self) -> u64 {
         let after_oldest =
             self.all.first().map(|oldest| self.object_bytes_after(oldest.bytes, self.stalled_for()));
         self.object_bytes.min(after_oldest.unwrap_or(u64::MAX))
