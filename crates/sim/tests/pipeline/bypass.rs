@@ -176,12 +176,12 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
             ref other => Err(format!("{other:?}")),
         };
 
-        rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
         let written =
             host.call_with(&Write { no_relay: true, from_relay: false, max_defer_ms: 2000, appends }, &body);
         while world.count("log_bypassed") == 0 {
             world.next_count().await;
         }
+        rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
         assert!(ask_for_voucher().await.is_err(), "it was vouched for");
         let (written, _) = written.await.unwrap();
         assert!(matches!(written.outcomes[..], [Outcome::Failed(_)]), "it was answered with {written:?}");
