@@ -32,7 +32,7 @@ impl InLog {
         }
     }
 
-    fn level(self) -> u8 {
+    pub(super) fn level(self) -> u8 {
         match self {
             Self::Events(_) => 0,
             Self::Page { level, .. } => level,
