@@ -207,6 +207,8 @@ pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub const ROUNDS_PER_LISTING: u32 = 120;
 /// S3 lists so many at a time. A listing that takes more requests is made that much less often.
 pub const OBJECTS_PER_LIST_REQUEST: usize = 1000;
+/// S3 deletes so many at a time. The right to delete is checked again before each such batch.
+pub const OBJECTS_PER_DELETION: usize = 1000;
 /// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
 /// `node wait` waits as long for a check that the storage does not answer.
 pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
@@ -222,8 +224,10 @@ pub const CONTAINERS_CHECKED_AT_ONCE: usize = 4;
 pub const MOST_MANIFEST_RANGES: usize = 10_000;
 /// The objects that are put meanwhile share the next write of the manifest.
 pub const LEAST_MANIFEST_PAUSE: Duration = Duration::from_millis(100);
-/// Once an object has waited this long for the manifest, a crowded index is paged out to the log, and then at most this often.
-pub const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
+/// New objects share a write of the manifest this long after the first. A host that checks them reads that much of the log.
+pub const MANIFEST_DELAY: Duration = Duration::from_secs(10);
+/// They do not wait once less than this share of the log's room is free, so that the delay never has writers throttled.
+pub const MANIFEST_HURRIED_BELOW: f64 = 0.75;
 /// A longer manifest is written less often, so no container writes over about 20 KB a second to the registry.
 pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_micros(500);
 /// All containers together write no more to the registry for their manifests, each an equal share. An etcd that is compacted
@@ -237,7 +241,7 @@ pub const MANIFEST_BURST: Duration = Duration::from_secs(30);
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.
 pub const SPOT_CHECK_LASTS: Duration = Duration::from_secs(1);
-/// Nearly every object is in the manifest this long after its put began. Any other costs one more read.
+/// Nearly every object has been listed this long after its put began. Any other costs one more read.
 pub const SWAP_GRACE: Duration = Duration::from_secs(4);
 /// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
 /// it leaves only the sum, so that memory does not grow with a stream's history.
@@ -262,8 +266,8 @@ pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A probe asks so many places of the storage, and a listing of so many counts as one request. There may be as many places
 /// as hosts, so asking them all would cost the square of that.
 pub const PLACES_ASKED_FREELY: usize = 2;
-/// For each further place, a container makes its listings before puts so much less often.
-pub const LISTING_PAUSE_PER_PLACE: Duration = Duration::from_secs(2);
+/// For each further place, the badge is renewed so much less often. Renewals then cost a cluster eight requests a second at most.
+pub const RENEWAL_PAUSE_PER_PLACE: Duration = Duration::from_millis(250);
 /// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.
 pub const IDLE_STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.

@@ -59,7 +59,7 @@ impl Leader {
         }
         let status = self.state().transactions.status(txn);
         let begun = matches!(status, Ok(TxnStatus::Committing | TxnStatus::Committed(_)))
-            .then(|| self.enlist(self.state().admit_begin(&next, &self.bounds()), next.attempt).ok())
+            .then(|| self.enlist(self.state().admit_chained(&next, &self.bounds()), next.attempt).ok())
             .flatten();
         match earlier {
             Some(outcome) => self.journal.answer(responder, outcome.map(|commit| (commit, begun))),
@@ -107,7 +107,10 @@ impl Leader {
         let (txn, transactions) = (request.txn, &self.state().transactions);
         match transactions.outcome(txn).filter(|_| !transactions.is_merging(txn)) {
             Some(outcome) => self.journal.answer(responder, outcome),
-            None => self.commits.awaiting_merges.entry(txn).or_default().push(responder),
+            None => {
+                self.commits.awaiting_merges.entry(txn).or_default().push(responder);
+                self.order_senders.end_lingering(self.now);
+            }
         }
     }
 

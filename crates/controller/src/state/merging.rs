@@ -28,6 +28,7 @@ pub(super) struct Merging {
     pub open_streams: BTreeSet<StreamId>,
     /// The steps in those streams, which the answer waits for.
     pub awaited: usize,
+    pub is_chained: bool,
 }
 
 impl State {
@@ -103,6 +104,12 @@ impl State {
             self.end_merging(txn);
             self.changes.push(Change::Merged(self.clock.uptime.since(decided)));
         }
+    }
+
+    /// How long ago a transaction with a queued merge began, and whether its answer is waiting for any merge.
+    pub fn age_of_merging(&self, txn: TxnId) -> (Duration, bool) {
+        let Merging { began, awaited, .. } = self.transactions.merging[&txn];
+        (self.clock.wall.since(began), awaited > 0)
     }
 
     /// For each container that has anything to merge, how long ago the oldest of that was decided.

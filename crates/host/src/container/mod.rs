@@ -33,13 +33,13 @@ use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
-use anabranch_storage::LongTerm;
+use anabranch_storage::{CheckBudget, LongTerm};
 use anabranch_wire::calls::events::Source;
 use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, Semaphore, SetOnce, watch};
+use tokio::sync::{Notify, Semaphore, SetOnce, oneshot, watch};
 
 pub(crate) use self::append::pending::{Answer, Pending, Slot};
 pub(crate) use self::bulk_scheduler::BulkScheduler;
@@ -48,9 +48,11 @@ pub(crate) use self::read::Origin;
 use self::read::cache::Cache;
 use self::read::fetch::Fetches;
 pub(crate) use self::read::select::Selection;
+#[cfg(test)]
+pub(crate) use self::read::tails::Tails;
 use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
-pub(crate) use self::tiering::manifest::{Finding, look_for_objects};
+pub(crate) use self::tiering::outside_check::{Finding, Occasion, OutsideCheck};
 use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
@@ -128,6 +130,7 @@ pub(crate) struct Container {
     has_heard_others: SetOnce<()>,
     /// When a put next has to wait for a listing.
     next_listing: tokio::sync::Mutex<Instant>,
+    check_budget: Mutex<CheckBudget>,
     manifest_updates: tiering::manifest::Updates,
     floors: Mutex<tiering::gc::Floors>,
     sample: Mutex<tiering::spot_check::Sample>,
@@ -189,6 +192,7 @@ impl Container {
             verdict: watch::Sender::new(None),
             has_heard_others: SetOnce::new(),
             next_listing: env.now().into(),
+            check_budget: CheckBudget::new(env.now()).into(),
             manifest_updates: Default::default(),
             floors: Mutex::default(),
             sample: Mutex::default(),
@@ -304,6 +308,13 @@ impl Container {
         act: Act,
     ) -> impl Future<Output = Result<T>> + use<T, Act> {
         let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(space_class))));
+        self.after_barrier(begun)
+    }
+
+    fn after_barrier<T>(
+        &self,
+        begun: Result<(T, oneshot::Receiver<()>)>,
+    ) -> impl Future<Output = Result<T>> + use<T> {
         self.work.notify_one();
         async move {
             let (result, durable) = begun?;

@@ -33,6 +33,7 @@ use super::append::window::Window;
 use super::load::Load;
 use super::read::cache::Cache;
 use super::read::tails::Tails;
+use super::tiering::listings::Listings;
 use crate::Settings;
 use crate::beat::Beat;
 use crate::container::append::overload::OverloadDetector;
@@ -66,6 +67,7 @@ pub(super) struct Core {
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
+    pub listings: Listings,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -128,6 +130,7 @@ impl Core {
             gathering: GroupCommit::new(env, beat),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
+            listings: Listings::of_new_owner(machine.log()),
             machine,
         };
         // Appends that waited for the takeover come before the first step.
@@ -222,6 +225,11 @@ impl Core {
         self.tails.expect(lsn, segment, self.machine.state());
     }
 
+    /// As [`Core::reveal`], for a merge. Tells whether readers see it at once.
+    pub fn reveal_merge(&mut self, segment: SegmentId, lsn: Lsn) -> bool {
+        self.tails.expect_merge(lsn, segment, self.machine.state())
+    }
+
     /// Drops what was kept beside the state for segments that have been sealed.
     pub fn forget_sealed_segments(&mut self) {
         let state = self.machine.state();
@@ -238,8 +246,13 @@ impl Core {
     }
 
     pub fn barrier(&mut self, space_class: SpaceClass) -> oneshot::Receiver<()> {
+        self.barrier_with(space_class, true)
+    }
+
+    /// One that is not pressing waits for the beat, as an append does.
+    pub fn barrier_with(&mut self, space_class: SpaceClass, is_pressing: bool) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.gathering.add(true);
+        self.gathering.add(is_pressing);
         // On a full log, callers give up and ask again for as long as that lasts.
         let is_given_up =
             |(_, waiter): &mut (Lsn, Waiter)| matches!(waiter, Waiter::Barrier(it) if it.is_closed());
@@ -363,6 +376,9 @@ impl Core {
     fn answer_at(&mut self, lsn: Lsn, append: &Append, slot: Slot, outcome: Outcome) {
         if append.shadow().is_none() {
             self.reveal(append.segment, lsn);
+        }
+        if matches!(append.source, Source::Pulled { .. }) {
+            self.tails.expect_pull(lsn);
         }
         if matches!(append.source, Source::Writer(_)) {
             self.evict_writers(append.caller.client);
@@ -523,7 +539,7 @@ impl Core {
         while let Some((_, oldest)) = self.later_oldest_bodies.pop_front_if(|(at, _)| *at <= durable) {
             self.oldest_body = oldest;
         }
-        self.machine.compact_keeping(Some(self.oldest_body));
+        self.machine.compact_keeping(Some(self.listings.limit_truncation(self.oldest_body)));
     }
 
     fn note_quorum(&mut self, has_quorum: bool) {

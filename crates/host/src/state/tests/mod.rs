@@ -1,11 +1,13 @@
 //! A container's state, with a log and long-term storage that are only maps.
 
+mod early_reads;
 mod layout;
 mod log_pages;
 mod marks;
 mod merges;
 mod named;
 mod old_numbers;
+mod page_writer;
 mod quotas;
 
 use std::collections::BTreeMap;
