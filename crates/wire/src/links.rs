@@ -20,7 +20,7 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// answer, so a congested link gets few more.
 const FASTER_BY: u32 = 10;
 /// They are this many times rarer while all the nodes that an observer probes are idle.
-pub const IDLE_SLOWER_BY: u32 = 4;
+const IDLE_SLOWER_BY: u32 = 4;
 /// The runtime rounds each deadline up by as much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A link that has not been used for this long says nothing about the present.

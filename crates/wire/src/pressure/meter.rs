@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use super::tuning::*;
 use crate::calls::health::{Load, Pressure, TOLERATED_DELAY, TimedProbe};
-use crate::links::IDLE_SLOWER_BY;
 
 /// A node's totals since it started.
 #[derive(Clone, Copy, Default)]
@@ -102,7 +101,7 @@ impl LoadMeter {
         let before = self.observers.get(&observer).map_or(Duration::ZERO, |it| it.mean_lateness);
         let mean_lateness = (before * (PROBES_AVERAGED - 1) + lateness.min(PROOF_SPAN)) / PROBES_AVERAGED;
         if self.observers.len() < MOST_OBSERVERS || self.observers.contains_key(&observer) {
-            let longest_gap = LONGEST_PROBE_GAP * if self.is_idle() { IDLE_SLOWER_BY } else { 1 };
+            let longest_gap = if self.is_idle() { LONGEST_IDLE_PROBE_GAP } else { LONGEST_PROBE_GAP };
             self.observers.insert(observer, Observer { probed: now, mean_lateness, longest_gap });
         }
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(100);
 /// Twice the longest pause between two probes of one observer.
 pub const LONGEST_PROBE_GAP: Duration = Duration::from_millis(120);
+/// The same slack for a node that is idle, and so is probed less often.
+pub const LONGEST_IDLE_PROBE_GAP: Duration = Duration::from_millis(300);
 /// An observer's latest probe counts for one part in this many of its mean.
 pub const PROBES_AVERAGED: u32 = 4;
 /// This only bounds memory. A host has three observers, and a leader up to seven for each standby.
