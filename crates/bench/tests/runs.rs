@@ -79,6 +79,15 @@ fn with_workload(toml: &str) -> TempDir {
 }
 
 #[test]
+fn stages_keep_every_count_and_sum_through_the_medleys_faults() {
+    let folder = with_workload(&format!("state = true\n{MEDLEY}"));
+    let code = exit_code(bench(&folder, "run workload.toml --dir data --report report.json"));
+    let report = report(&folder);
+    assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);
+    assert_eq!(report["events_verified"], report["events_sent"]);
+}
+
+#[test]
 fn the_smoke_workload_passes_and_its_history_fails_once_an_event_is_taken_out() {
     let folder = with_workload(&fs::read_to_string(SMOKE).unwrap());
     let code =

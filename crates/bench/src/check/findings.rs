@@ -25,6 +25,8 @@ pub enum Breach {
     WrongOutcome,
     Unacknowledged,
     WrongBalance,
+    /// An output was made from a count or a sum that had drifted.
+    WrongState,
     /// Retention kept an event too long. That misses a bound, but breaks no promise.
     Overkept,
 }

@@ -6,6 +6,7 @@
 //! 4. [`order`] takes each account's order from stream 0, and holds every stream and reader to it.
 //! 5. [`atomicity`] checks each transaction's place among the others, and against cuts.
 //! 6. [`readers`] checks that each reader got everything once.
+//! 7. [`totals`] checks the state that each output was made from.
 
 mod atomicity;
 mod expected;
@@ -15,6 +16,7 @@ mod order;
 mod readers;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -49,6 +51,9 @@ pub fn check(workload: &Workload, history: &History) -> Verdict {
     let order = Order::new(pipeline, &expected, &findings);
     pipeline.par_iter().for_each(|layout| order.check_stream(layout, &findings));
     let widest_commit_segments = atomicity::check(&layouts, &transactions, &history.notes.cuts, &findings);
+    if workload.stages.state {
+        totals::check(&layouts[0], history, &expected, &findings);
+    }
     drop(layouts);
     if history.notes.store != Store::Anabranch {
         findings.waive(&[Breach::Interleaved, Breach::Tangled]);

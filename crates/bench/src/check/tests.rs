@@ -108,6 +108,21 @@ fn accepts_a_correct_history_also_from_its_files() {
 }
 
 #[test]
+fn rejects_an_output_whose_count_or_sum_is_wrong_or_missing() {
+    let with_state = |spoil: fn(&mut Vec<Totals>)| {
+        breaches_with("state = true", |history| {
+            let totals = &mut history.readings[2].totals;
+            totals.extend([1, 1, 2, 2, 3, 3, 0].map(|count| Totals { count, sum: 10 * i64::from(count) }));
+            spoil(totals);
+        })
+    };
+    assert_eq!(with_state(|_| {}), []);
+    assert_eq!(with_state(|totals| totals[4].count = 2), [Breach::WrongState]);
+    assert_eq!(with_state(|totals| totals[1].sum += 1), [Breach::WrongState]);
+    assert_eq!(with_state(Vec::clear), [Breach::WrongState]);
+}
+
+#[test]
 fn rejects_a_lost_event() {
     let nowhere = |history: &mut History| {
         history.readings.iter_mut().for_each(|reading| reading.seen[0].retain(|seen| seen.event.0 != 5));

@@ -1,27 +1,29 @@
 //! An event's bytes, and its routing key.
 //!
 //! ```text
-//! checksum u32 | origin u32 | event u32 | account u64 | writer u64 | sequence u32 | amount i16 | direct u8 |
-//! intended time u64 | random bytes
+//! checksum u32 | origin u32 | count u32 | sum i64 | event u32 | account u64 | writer u64 | sequence u32 |
+//! amount i16 | direct u8 | intended time u64 | random bytes
 //! ```
 //!
-//! A stage changes only the origin. The digest covers all that follows it, and the checksum covers both.
+//! A stage changes only the origin, the count and the sum. The digest covers all that follows them, and the checksum
+//! covers everything.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::history::{AttemptId, Digest, EventId};
+use crate::history::{AttemptId, Digest, EventId, Totals};
 use crate::workload::Workload;
 
 pub const AUDIT_BYTES: u32 = 128;
-const HEADER_BYTES: usize = 43;
-const CHANGING_BYTES: usize = 8;
+const HEADER_BYTES: usize = 55;
+const CHANGING_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Header {
     pub origin: AttemptId,
+    pub totals: Totals,
     pub event: EventId,
     pub account: u64,
     pub writer: u64,
@@ -44,15 +46,15 @@ pub fn write(buffer: &mut Vec<u8>, header: &Header, bytes: u32, filler: u64) -> 
     rest.put_u64_le(header.intended.as_micros() as u64);
     fastrand::Rng::with_seed(filler).fill(rest);
     let digest = digest(buffer);
-    sign(buffer, header.origin, digest);
+    sign(buffer, header.origin, header.totals, digest);
     digest
 }
 
 /// Makes `buffer` a stage's output for `input`. The output for a damaged input is damaged too.
-pub fn rewrite(buffer: &mut Vec<u8>, input: &[u8], digest: Digest, origin: AttemptId) {
+pub fn rewrite(buffer: &mut Vec<u8>, input: &[u8], digest: Digest, origin: AttemptId, totals: Totals) {
     input.clone_into(buffer);
     buffer.resize(input.len().max(HEADER_BYTES), 0);
-    sign(buffer, origin, digest);
+    sign(buffer, origin, totals, digest);
 }
 
 /// Reads an event that was found under `key` in `stream`.
@@ -61,6 +63,7 @@ pub fn read(workload: &Workload, stream: u32, key: &[u8], payload: &[u8]) -> (He
     let found = fields.get_u32_le();
     let header = Header {
         origin: AttemptId(fields.get_u32_le()),
+        totals: Totals::take_from(&mut fields),
         event: EventId(fields.get_u32_le()),
         account: fields.get_u64_le(),
         writer: fields.get_u64_le(),
@@ -70,7 +73,7 @@ pub fn read(workload: &Workload, stream: u32, key: &[u8], payload: &[u8]) -> (He
         intended: Duration::from_micros(fields.get_u64_le()),
     };
     let digest = digest(payload);
-    let intact = found == checksum(header.origin, digest)
+    let intact = found == checksum(header.origin, header.totals, digest)
         && key == routing_key(workload, stream, header.account)
         && (stream != workload.audit_stream() || payload.len() == AUDIT_BYTES as usize);
     (header, if intact { digest } else { Digest::DAMAGED })
@@ -90,13 +93,14 @@ fn digest(payload: &[u8]) -> Digest {
     Digest((xxh3_64(payload.get(CHANGING_BYTES..).unwrap_or_default()) as u32).max(1))
 }
 
-fn checksum(origin: AttemptId, digest: Digest) -> u32 {
-    xxh3_64_with_seed(&digest.0.to_le_bytes(), origin.0.into()) as u32
+fn checksum(origin: AttemptId, totals: Totals, digest: Digest) -> u32 {
+    xxh3_64_with_seed(&totals.encode(), u64::from(origin.0) << 32 | u64::from(digest.0)) as u32
 }
 
-fn sign(mut payload: &mut [u8], origin: AttemptId, digest: Digest) {
-    payload.put_u32_le(checksum(origin, digest));
+fn sign(mut payload: &mut [u8], origin: AttemptId, totals: Totals, digest: Digest) {
+    payload.put_u32_le(checksum(origin, totals, digest));
     payload.put_u32_le(origin.0);
+    payload.put_slice(&totals.encode());
 }
 
 #[cfg(test)]
@@ -112,7 +116,7 @@ mod tests {
         let header = Generator::new(workload.clone(), 0).next().unwrap().header;
         let (mut input, mut output) = (Vec::new(), Vec::new());
         let digest = write(&mut input, &header, 64, 5);
-        rewrite(&mut output, &input, digest, AttemptId(9));
+        rewrite(&mut output, &input, digest, AttemptId(9), Totals { count: 2, sum: -3 });
         let key = routing_key(&workload, 1, header.account);
         let (found, found_digest) = read(&workload, 1, &key, &output);
         assert_eq!((found.origin, found.account, found_digest), (AttemptId(9), header.account, digest));

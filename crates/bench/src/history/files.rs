@@ -20,7 +20,7 @@ struct Index<N, R> {
     version: u32,
     workload: Source,
     notes: N,
-    /// Reading number n has the tables `seen-n.csv` and `balances-n.csv`, unless they would be empty.
+    /// Reading number n has the tables `seen-n.csv`, `totals-n.csv` and `balances-n.csv`, unless they would be empty.
     readings: R,
 }
 
@@ -42,6 +42,7 @@ impl History {
         self.readings.par_iter().enumerate().try_for_each(|(number, reading)| {
             let balances = reading.balances.iter().map(|&(account, balance)| Balance { account, balance });
             write_table(&folder.join(format!("balances-{number}.csv")), balances)?;
+            write_table(&folder.join(format!("totals-{number}.csv")), &reading.totals)?;
             write_table(&folder.join(format!("seen-{number}.csv")), reading.events())
         })?;
         let index = Index {
@@ -82,6 +83,7 @@ impl History {
         readings.par_iter_mut().enumerate().try_for_each(|(number, reading)| {
             let balances: Vec<Balance> = read_table(&folder.join(format!("balances-{number}.csv")))?;
             reading.balances = balances.iter().map(|row| (row.account, row.balance)).collect();
+            reading.totals = read_table(&folder.join(format!("totals-{number}.csv")))?;
             read_table(&folder.join(format!("seen-{number}.csv"))).map(|seen| reading.seen = vec![seen])
         })?;
         let (sent, attempts) =

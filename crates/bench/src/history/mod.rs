@@ -128,6 +128,31 @@ pub struct Attempt {
     pub answer: Answer,
 }
 
+/// Of the amounts of an account's events so far. Stages keep these in their state, and write them in each output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Totals {
+    pub count: u32,
+    pub sum: i64,
+}
+
+impl Totals {
+    #[must_use]
+    pub fn with(self, amount: i16) -> Self {
+        Self { count: self.count + 1, sum: self.sum + i64::from(amount) }
+    }
+
+    pub fn encode(self) -> [u8; 12] {
+        let mut bytes = [0; 12];
+        bytes[..4].copy_from_slice(&self.count.to_le_bytes());
+        bytes[4..].copy_from_slice(&self.sum.to_le_bytes());
+        bytes
+    }
+
+    pub fn take_from(bytes: &mut impl bytes::Buf) -> Self {
+        Self { count: bytes.get_u32_le(), sum: bytes.get_i64_le() }
+    }
+}
+
 /// One delivery of one event.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
@@ -186,13 +211,16 @@ pub struct Reading {
     /// Accounts and their balances. Only the final reader keeps them.
     #[serde(skip)]
     pub balances: Vec<(u64, i64)>,
+    /// Those of each event that was seen, in a run with state.
+    #[serde(skip)]
+    pub totals: Vec<Totals>,
 }
 
 impl Reading {
     const CHUNK_EVENTS: usize = 16 << 10;
 
     pub fn new(reader: Reader, stream: u32, started: Moment) -> Self {
-        let (seen, balances) = Default::default();
+        let (seen, balances, totals) = Default::default();
         Self {
             reader,
             stream,
@@ -202,6 +230,7 @@ impl Reading {
             complete: false,
             seen,
             balances,
+ totals,
         }
     }
 

@@ -64,6 +64,7 @@ fn refuse_what_cannot_be_honoured(workload: &Workload) -> Result<()> {
             stages.rows.iter().any(|row| row.mode == Mode::Stage),
             "mode \"stage\": a transaction has one producer",
         ),
+        (stages.state, "`state`: its clients keep none, and the benchmark does not run Kafka Streams"),
         (stages.abandon_share > 0.0, "`abandon_share`: the benchmark has no hung worker for it"),
         (workload.retention.is_some(), "`retention_s`: the benchmark sets no retention for it"),
         (!workload.catchups.is_empty(), "`catchup`: the benchmark has no catch-up reader for it"),

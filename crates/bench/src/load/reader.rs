@@ -124,6 +124,7 @@ impl Shard {
                 continue;
             }
             reading.push(seen);
+            reading.totals.extend(self.scene.workload.stages.state.then_some(header.totals));
             if reading.reader == Reader::Final {
                 *self.balances.entry(header.account).or_default() += i64::from(header.amount);
             }

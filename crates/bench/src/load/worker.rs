@@ -16,7 +16,7 @@ use super::scene::Scene;
 use crate::affliction::Afflictions;
 use crate::clock::Clock;
 use crate::events::payload::{self, AUDIT_BYTES, Header};
-use crate::history::{Answer, Attempt, AttemptId, History, Moment, Reader, Reading, Request};
+use crate::history::{Answer, Attempt, AttemptId, History, Moment, Reader, Reading, Request, Totals};
 use crate::store::{self, Error, Step, Stream, Transaction};
 use crate::workload::{Action, Mode};
 
@@ -167,7 +167,14 @@ impl Worker {
         for event in events {
             let (header, seen) = observe(&workload, self.stage - 1, event, now, id);
             self.inputs.push(seen);
-            payload::rewrite(&mut self.buffer, event.payload(), seen.digest, id);
+            let mut totals = Totals::default();
+            if workload.stages.state {
+                self.inputs.totals.push(header.totals);
+                let kept = member.state().get(event.key())?;
+                totals = kept.map_or(totals, |kept| Totals::take_from(&mut &kept[..])).with(header.amount);
+                member.state().put(event.key(), totals.encode())?;
+            }
+            payload::rewrite(&mut self.buffer, event.payload(), seen.digest, id, totals);
             member
                 .write(&to.output, payload::routing_key(&workload, self.stage, header.account), &self.buffer)
                 .await?;

@@ -86,6 +86,7 @@ pub struct Stages {
     pub audit: Option<Audit>,
     pub abort_share: f64,
     pub abandon_share: f64,
+    pub state: bool,
     pub txn_timeout: Duration,
 }
 

@@ -33,6 +33,7 @@ const DEFAULTS: &str = r#"
     audit = []
     abort_share = 0
     abandon_share = 0
+    state = false
     txn_timeout_s = 60
     segments = [[0, 16]]
     autoscale = []
@@ -211,6 +212,7 @@ fn stages(keys: &mut Keys) -> Result<Stages> {
         audit: audit.map(|(share, segments)| Audit { share: share.0, segments: segments.0 }),
         abort_share: keys.take::<Share>("abort_share")?.0,
         abandon_share: keys.take::<Share>("abandon_share")?.0,
+        state: keys.take("state")?,
         txn_timeout: keys.take::<Seconds>("txn_timeout_s")?.0,
     };
     ensure!(stages.rows.iter().all(|row| !row.commit_every.is_zero()), "commit_ms must be above 0");
