@@ -11,7 +11,7 @@ These calls block. `anabranch.aio` has the same ones for asyncio. All spans of t
 import os
 
 from . import _native
-from ._native import Event
+from ._native import Event, Tombstone
 from .blocking import Ack, Batch, Client, NamedWriter, Reader, Stage, Transaction, Writer, connect
 from .errors import (
     AbortedError,
@@ -28,9 +28,14 @@ from .errors import (
     UnknownStreamError,
 )
 from .positions import divide_position, join_positions
-from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts
+from .state import State
+from .values import Autoscale, GroupInfo, KeyState, Outcome, StreamInfo, Timer, WriteCounts
+
+TOMBSTONE = Tombstone()
+"""Write this as an event's data, to say that its key has been deleted."""
 
 __all__ = [
+    "TOMBSTONE",
     "AbortedError",
     "Ack",
     "AnabranchError",
@@ -41,6 +46,7 @@ __all__ = [
     "Event",
     "ForkedError",
     "GroupInfo",
+    "KeyState",
     "NamedWriter",
     "NotAppliedError",
     "Outcome",
@@ -49,8 +55,11 @@ __all__ = [
     "RefusedError",
     "ReplacedError",
     "Stage",
+    "State",
     "StreamExistsError",
     "StreamInfo",
+    "Timer",
+    "Tombstone",
     "Transaction",
     "TruncatedError",
     "UnfinishedBatchError",

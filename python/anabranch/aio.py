@@ -6,15 +6,30 @@ import asyncio
 import atexit
 import json
 import os
-from collections.abc import AsyncIterator, Coroutine, Iterator
-from contextlib import suppress
-from typing import Any, Literal
+from collections.abc import AsyncIterator, Coroutine, Iterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from typing import Any, Literal, TypeVar
 
 from . import _log, _native
 from ._loop import wait
 from ._native import Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError
-from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts, _group_info, _stream_info
+from .state import State
+from .values import (
+    Autoscale,
+    GroupInfo,
+    KeyState,
+    Outcome,
+    StreamInfo,
+    Timer,
+    WriteCounts,
+    _group_info,
+    _stream_info,
+)
+
+_T = TypeVar("_T")
+_Data = bytes | str | _native.Tombstone
+_Headers = Mapping[str, bytes | str] | None
 
 # An exception is held up this long at most, to tell the store. Failing that, its timeouts do the same.
 _GIVE_UP_WITHIN = 5.0
@@ -109,8 +124,13 @@ class Client:
         return [_group_info(group) for group in json.loads(await wait(self._native.groups()))]
 
     async def delete_group(self, name: str) -> None:
-        """Forgets how far a stage has read. Refused while it has workers."""
+        """Forgets how far a stage has read, and its state. Refused while it has workers."""
         await wait(self._native.delete_group(name))
+
+    async def state_of(self, group: str, key: bytes | str) -> KeyState | None:
+        """What a stage has committed for one key, if anything. It is too slow to call for every event."""
+        found = await wait(self._native.state_of(group, key))
+        return KeyState(*found) if found else None
 
     async def writer(self, stream: str) -> Writer:
         """Makes a writer with an identity of its own."""
@@ -188,6 +208,8 @@ class Client:
         max_batch_events: int = 500,
         transaction_timeout: float = 60,
         member_timeout: float = 10,
+        state_memory_bytes: int = 256 << 20,
+        state_folder: str | os.PathLike[str] | None = None,
     ) -> Stage:
         """One worker of a stage. Loop over it for batches. Workers of one `group` share out `source`'s keys.
 
@@ -200,6 +222,8 @@ class Client:
             max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
             transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
             member_timeout: A worker whose process is silent for this long loses its keys.
+            state_memory_bytes: About the most memory that `batch.state` takes. The rest is kept on disk.
+            state_folder: Where that is. By default, the system's folder for temporary files.
         """
         options = dict(
             name=name,
@@ -209,6 +233,8 @@ class Client:
             max_batch_events=max_batch_events,
             transaction_timeout=transaction_timeout,
             member_timeout=member_timeout,
+            state_memory_bytes=state_memory_bytes,
+            state_folder=state_folder,
         )
         return Stage(self, group, source, options)
 
@@ -237,10 +263,17 @@ class Writer:
     def __init__(self, native: _native.Writer) -> None:
         self._native = native
 
-    async def write(self, key: bytes | str, data: bytes | str) -> Ack:
-        """Accepts an event, which is not yet saved. Waits only for room in the client's buffer."""
+    async def write(
+        self, key: bytes | str, data: _Data, *, headers: _Headers = None, time: float | None = None
+    ) -> Ack:
+        """Accepts an event, which is not yet saved. Waits only for room in the client's buffer.
+
+        `data` may be `TOMBSTONE`. `time` is in seconds since 1970, and is now by default.
+        """
         ack = Ack()
-        ack._inner = self._native.try_write(key, data) or await wait(self._native.write(key, data))
+        ack._inner = self._native.try_write((key, data, headers, time)) or await wait(
+            self._native.write((key, data, headers, time))
+        )
         return ack
 
     async def flush(self, timeout: float | None = None) -> None:
@@ -266,10 +299,18 @@ class NamedWriter:
     def __init__(self, native: _native.NamedWriter) -> None:
         self._native = native
 
-    async def write(self, sequence: int, key: bytes | str, data: bytes | str) -> Ack:
+    async def write(
+        self,
+        sequence: int,
+        key: bytes | str,
+        data: _Data,
+        *,
+        headers: _Headers = None,
+        time: float | None = None,
+    ) -> Ack:
         """See `Writer.write`."""
         ack = Ack()
-        ack._inner = await wait(self._native.write(sequence, key, data))
+        ack._inner = await wait(self._native.write(sequence, (key, data, headers, time)))
         return ack
 
     async def flush(self, timeout: float | None = None) -> None:
@@ -342,10 +383,18 @@ class Transaction:
         """The handle by which any process can join it, commit it, or ask for its outcome."""
         return self._native.id
 
-    async def write(self, stream: str, key: bytes | str, data: bytes | str) -> None:
+    async def write(
+        self,
+        stream: str,
+        key: bytes | str,
+        data: _Data,
+        *,
+        headers: _Headers = None,
+        time: float | None = None,
+    ) -> None:
         """Adds an event. Waits only if the store is behind."""
         output = self._outputs.get(stream) or await self._outputs.open(stream)
-        await wait(self._native.write(output, key, data))
+        await wait(self._native.write(output, (key, data, headers, time)))
 
     async def renew(self, timeout: float) -> None:
         """Makes the transaction time out `timeout` from now."""
@@ -392,9 +441,21 @@ class Transaction:
 
 
 class Batch:
-    """Some of a stage's input. What is written through it is committed together with its having been read."""
+    """Some of a stage's input: events, or else `timers` that have fired.
 
-    def __init__(self, worker: _native.Worker, outputs: _Outputs, events: list[Event]) -> None:
+    What is written through it, and what is changed in its `state`, is committed with its having been read.
+    """
+
+    def __init__(
+        self,
+        worker: _native.Worker,
+        outputs: _Outputs,
+        events: list[Event],
+        timers: list[tuple[bytes, float]],
+        state: _native.State,
+    ) -> None:
+        self.state = State(state)
+        self._timers = [Timer(*timer) for timer in timers]
         self._worker = worker
         self._outputs = outputs
         self._events = events
@@ -407,28 +468,80 @@ class Batch:
         return len(self._events)
 
     def __iter__(self) -> Iterator[Event]:
-        self._loops_begun += 1
-        yield from self._events
-        self._loops_ended += 1
+        return self._loop(self._events)
 
-    def write(self, stream: str, key: bytes | str, data: bytes | str) -> Coroutine[Any, Any, None]:
+    @property
+    def timers(self) -> Iterator[Timer]:
+        """The timers that have fired. A stage that sets any must loop over these in every batch."""
+        return self._loop(self._timers)
+
+    def _loop(self, items: list[_T]) -> Iterator[_T]:
+        if items:
+            self._loops_begun += 1
+            yield from items
+            self._loops_ended += 1
+
+    @asynccontextmanager
+    async def or_dead_letter(
+        self, event: Event, stream: str, *, on: type[Exception] | tuple[type[Exception], ...] = Exception
+    ) -> AsyncIterator[None]:
+        """A block for all the work on one event. Nothing else may use the batch meanwhile.
+
+        If the block raises one of `on`, what it wrote or changed is taken back, the event is written to
+        `stream` instead, and the stage goes on. The header `dead-letter-reason` says why.
+        """
+        dead_letters = self._outputs.get(stream) or await self._outputs.open(stream)
+        self._require_current()
+        self._unwritten.append(stream)
+        before = self._unwritten.copy(), self.state._failed_changes
+        await wait(self._worker.begin_savepoint())
+        try:
+            yield
+        except on as error:
+            # Trouble in the cluster, or a missing stream, is no fault of this event's.
+            if isinstance(error, AnabranchError) and type(error) is not RefusedError:
+                raise
+            await wait(self._worker.end_savepoint((event, dead_letters, ascii(error))))
+            self._unwritten, self.state._failed_changes = before
+        else:
+            await wait(self._worker.end_savepoint(None))
+        self._unwritten.remove(stream)
+
+    def write(
+        self,
+        stream: str,
+        key: bytes | str,
+        data: _Data,
+        *,
+        headers: _Headers = None,
+        time: float | None = None,
+    ) -> Coroutine[Any, Any, None]:
         """Adds an event to the stage's output. Refused once the loop has moved on from this batch.
 
         Unless it succeeds, the batch is unfinished and cannot be committed, even if its exception is caught.
         """
         # It counts from the call, so that one which is never run to its end is noticed too.
         self._unwritten.append(stream)
-        return self._write(stream, key, data)
+        return self._write(stream, (key, data, headers, time))
 
-    async def _write(self, stream: str, key: bytes | str, data: bytes | str) -> None:
+    async def _write(self, stream: str, event: _native._Draft) -> None:
         output = self._outputs.get(stream) or await self._outputs.open(stream)
+        self._require_current()
+        await wait(self._worker.write(output, event))
+        self._unwritten.remove(stream)
+
+    def _require_current(self) -> None:
         if not self._current:
             raise RefusedError("the stage has moved on from this batch; write before taking the next")
-        await wait(self._worker.write(output, key, data))
-        self._unwritten.remove(stream)
 
     def _end(self) -> None:
         self._current = False
+        if self._timers and not self._loops_begun:
+            raise UnfinishedBatchError(
+                "timers fired, and will again; loop over `batch.timers` in every batch"
+            )
+        if self.state._failed_changes:
+            raise UnfinishedBatchError("a change of state did not succeed, so its batch will come again")
         if not self._loops_begun:
             raise UnfinishedBatchError("the last batch was not read to its end, and will come again")
         if self._loops_ended < self._loops_begun:
@@ -444,7 +557,7 @@ class Stage:
     """A worker of a stage. Whatever fails, each input event has its output committed exactly once.
 
     It commits only between batches. Leaving the loop by an exception, `break` or `return` gives up all since
-    the last commit, and that input comes again, so a stage should have no effect but what it writes.
+    the last commit, and that input comes again, so a stage should have no effects but writes and state.
     """
 
     def __init__(self, client: Client, group: str, source: str, options: dict[str, Any]) -> None:
@@ -473,8 +586,8 @@ class Stage:
         if self._stopping:
             worker.stop()
         try:
-            while events := await wait(worker.next_batch()):
-                batch = Batch(worker, outputs, events)
+            while parts := await wait(worker.next_batch()):
+                batch = Batch(worker, outputs, *parts)
                 yield batch
                 batch._end()
                 await asyncio.sleep(0)  # A backlog must not starve other tasks.

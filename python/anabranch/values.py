@@ -35,6 +35,21 @@ class WriteCounts(NamedTuple):
     uncounted: int = 0
 
 
+class Timer(NamedTuple):
+    """A timer that has fired, with the time that it was set for."""
+
+    key: bytes
+    time: float
+
+
+class KeyState(NamedTuple):
+    """What a group has committed for one key. `value` is None if it has only timers."""
+
+    value: bytes | None
+    expires_at: float | None
+    timers: list[float]
+
+
 @dataclass(frozen=True)
 class StreamInfo:
     """A stream's shape and settings, and its size and traffic as last reported.

@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 
-use anabranch_client::{Address, Credentials, Result, Settings, TxnId, TxnStatus};
+use anabranch_client::{Address, Credentials, KeyState, Result, Settings, TxnId, TxnStatus};
 use anabranch_model::Token;
 use pyo3::prelude::*;
 use serde::Serialize;
 
 use crate::call::{Call, seconds};
 use crate::error::exception;
+use crate::event::{bytes, since_1970};
 use crate::process::{Local, Process};
 use crate::stream::{Stream, StreamOptions};
 use crate::transaction::Transaction;
@@ -88,6 +89,14 @@ impl Client {
     fn delete_group(&self, name: String) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move { client.delete_group(&name).await }))
+    }
+
+    fn state_of(&self, group: String, key: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let (client, key) = (self.0.get()?.clone(), bytes(key)?.to_vec());
+        let plain = |KeyState { value, expires_at, timers }| {
+            (value, expires_at.map(since_1970), Vec::from_iter(timers.into_iter().map(since_1970)))
+        };
+        Ok(Call::new(async move { Ok(client.state_of(&group, key).await?.map(plain)) }))
     }
 
     fn begin(&self, timeout: f64) -> PyResult<Call> {

@@ -2,12 +2,12 @@
 
 use std::cell::RefCell;
 
-use anabranch_client::StoredEvent;
-use anabranch_model::EventHeader;
+use anabranch_client::{StoredEvent, Timestamp};
+use anabranch_model::{EventHeader, NewEvent};
 use bytes::BytesMut;
-use pyo3::exceptions::PyTypeError;
+use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyString};
+use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyMapping, PyString};
 
 use crate::error::exception;
 use crate::process::Process;
@@ -22,7 +22,22 @@ thread_local! {
 
 /// An event that has been read.
 #[pyclass(frozen, module = "anabranch")]
-pub struct Event(StoredEvent);
+pub struct Event(pub StoredEvent);
+
+/// The type of `anabranch.TOMBSTONE`.
+#[pyclass(frozen, module = "anabranch")]
+pub struct Tombstone;
+
+#[pymethods]
+impl Tombstone {
+    #[new]
+    fn new() -> Self {
+        Self
+    }
+}
+
+/// An event to be written: its key, data, headers and time.
+pub type Draft<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyMapping>>, Option<f64>);
 
 impl Event {
     pub fn new(event: StoredEvent) -> Self {
@@ -51,7 +66,25 @@ impl Event {
     /// When it was written, by its writer's clock, in seconds since 1970.
     #[getter]
     fn time(&self) -> f64 {
-        self.0.time().0 as f64 / 1e6
+        since_1970(self.0.time())
+    }
+
+    /// Its headers. Of several with one name, this has the last.
+    #[getter]
+    fn headers<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        self.0.headers().into_py_dict(py)
+    }
+
+    /// The same whenever this event is read, and unlike any other event's in its cluster.
+    #[getter]
+    fn id(&self) -> String {
+        self.0.id().to_string()
+    }
+
+    /// Whether it says that its key has been deleted. It then has no data.
+    #[getter]
+    fn is_tombstone(&self) -> bool {
+        self.0.is_tombstone()
     }
 
     /// Its transaction's place in the order of all commits, or None if it was written outside any.
@@ -66,15 +99,19 @@ impl Event {
 }
 
 /// The only copy that is made of a payload before it is sent.
-pub fn encode(key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<anabranch_client::Event> {
-    let now = Process::current(key.py())?.env.wall_clock();
-    let (key, data) = (bytes(key)?, bytes(data)?);
+pub fn encode((key, data, headers, time): Draft) -> PyResult<anabranch_client::Event> {
+    let time = time.map_or_else(|| Ok(Process::current(key.py())?.env.wall_clock()), timestamp)?;
+    let (key, payload) =
+        (bytes(&key)?, (!data.is_exact_instance_of::<Tombstone>()).then(|| bytes(&data)).transpose()?);
+    let headers: Vec<(String, Bound<PyAny>)> = headers.map_or(Ok(Vec::new()), |it| it.items()?.extract())?;
+    let headers: Vec<_> =
+        headers.iter().map(|(name, value)| Ok((&**name, bytes(value)?))).collect::<PyResult<_>>()?;
     BLOCK.with_borrow_mut(|block| {
-        let event_bytes = EventHeader::BYTES + key.len() + data.len();
+        let event_bytes = EventHeader::BYTES + key.len() + payload.map_or(0, <[u8]>::len);
         if block.capacity() < event_bytes {
             *block = new_block(event_bytes);
         }
-        anabranch_client::Event::encode(block, key, data, now).map_err(exception)
+        NewEvent { key, payload, headers: &headers, time }.encode(block).map_err(exception)
     })
 }
 
@@ -89,7 +126,19 @@ fn new_block(event_bytes: usize) -> BytesMut {
     block
 }
 
-fn bytes<'a>(value: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {
+pub fn since_1970(time: Timestamp) -> f64 {
+    time.0 as f64 / 1e6
+}
+
+/// It rounds, so that a time which was given out comes back the same.
+pub fn timestamp(seconds: f64) -> PyResult<Timestamp> {
+    match (seconds * 1e6).round() {
+        micros if (0.0..u64::MAX as f64).contains(&micros) => Ok(Timestamp(micros as u64)),
+        _ => Err(PyValueError::new_err(format!("{seconds} is not a time in seconds since 1970"))),
+    }
+}
+
+pub fn bytes<'a>(value: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {
     if let Ok(bytes) = value.cast::<PyBytes>() {
         Ok(bytes.as_bytes())
     } else if let Ok(text) = value.cast::<PyString>() {

@@ -10,6 +10,7 @@ mod log;
 mod position;
 mod process;
 mod reader;
+mod state;
 mod stream;
 mod transaction;
 mod worker;
@@ -26,11 +27,12 @@ mod _native {
         bell::Bell,
         call::Call,
         client::{Client, connect},
-        event::Event,
+        event::{Event, Tombstone},
         log::log_descriptor,
         position::{divide_position, join_positions},
         process::forked,
         reader::Reader,
+        state::State,
         stream::Stream,
         transaction::Transaction,
         worker::{Worker, workers_left},

@@ -47,6 +47,8 @@ pub struct StageOptions {
     max_batch_events: usize,
     transaction_timeout: f64,
     member_timeout: f64,
+    state_memory_bytes: usize,
+    state_folder: Option<std::path::PathBuf>,
 }
 
 #[pyclass(frozen, module = "anabranch._native")]
@@ -147,6 +149,8 @@ impl Stream {
             max_batch_events: options.max_batch_events,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,
+            state_memory_bytes: options.state_memory_bytes,
+            state_folder: options.state_folder,
             // Python's `Batch` judges whether a batch is finished, before it asks for the next.
             explicit_finish: true,
             ..WorkerOptions::default()

@@ -3,7 +3,7 @@
 use pyo3::prelude::*;
 
 use crate::call::{Call, seconds};
-use crate::event::encode;
+use crate::event::{Draft, encode};
 use crate::process::{Exclusive, Local};
 use crate::stream::Stream;
 
@@ -22,8 +22,8 @@ impl Transaction {
 
 #[pymethods]
 impl Transaction {
-    fn write(&self, stream: &Stream, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let (part, stream, event) = (self.part.get()?.clone(), stream.get()?, encode(key, data)?);
+    fn write(&self, stream: &Stream, event: Draft) -> PyResult<Call> {
+        let (part, stream, event) = (self.part.get()?.clone(), stream.get()?, encode(event)?);
         Call::new(async move { part.lock().await.write_event(&stream, &event).await }).writing_to(&self.part)
     }
 

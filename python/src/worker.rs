@@ -5,47 +5,97 @@ use pyo3::prelude::*;
 use tokio::sync::{oneshot, watch};
 
 use crate::call::Call;
-use crate::event::{Event, encode};
+use crate::event::{Draft, Event, encode, since_1970};
 use crate::process::{Exclusive, Local, Process};
+use crate::state::{Loan, State};
 use crate::stream::Stream;
 
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Worker {
     /// `None` once it has left its group.
-    worker: Exclusive<Option<anabranch_client::Worker>>,
+    worker: Exclusive<Option<Lender>>,
     stopping: Local<watch::Sender<bool>>,
+}
+
+struct Lender {
+    worker: anabranch_client::Worker,
+    loan: Loan,
+}
+
+impl Lender {
+    /// Ends the last batch's use of the state.
+    fn reclaim(&mut self) {
+        self.loan.lock().take().into_iter().for_each(|state| self.worker.take_back_state(state));
+    }
 }
 
 impl Worker {
     pub fn new(worker: anabranch_client::Worker) -> Self {
-        Self { worker: Local::exclusive(Some(worker)), stopping: Local::new(watch::Sender::new(false)) }
+        let lender = Lender { worker, loan: Loan::default() };
+        Self { worker: Local::exclusive(Some(lender)), stopping: Local::new(watch::Sender::new(false)) }
     }
 }
 
 #[pymethods]
 impl Worker {
-    /// After `stop`, this commits, leaves the group, and gives no events.
+    /// After `stop`, this commits, leaves the group, and gives no batch.
     fn next_batch(&self) -> PyResult<Call> {
         let (worker, stopping) = (self.worker.get()?.clone(), self.stopping.get()?.clone());
         Call::new(async move {
             let (mut worker, mut stopping) = (worker.lock().await, stopping.subscribe());
-            present(worker.as_mut())?.finish_batch();
-            let next_batch = present(worker.as_mut())?.next_batch();
-            tokio::select! {
+            let lender = present(worker.as_mut())?;
+            lender.reclaim();
+            lender.worker.finish_batch();
+            let batch = tokio::select! {
                 biased;
-                _ = stopping.wait_for(|&stopping| stopping) => {}
-                events = next_batch => return events.map(|batch| batch.into_iter().map(Event::new).collect()),
-            }
-            present(worker.take())?.leave().await?;
-            Ok(Vec::new())
+                _ = stopping.wait_for(|&stopping| stopping) => None,
+                batch = lender.worker.next_batch() => Some(batch?),
+            };
+            let Some(batch) = batch else {
+                return present(worker.take())?.worker.leave().await.map(|()| None);
+            };
+            lender.loan = Loan::new(lender.worker.lend_state());
+            let timers =
+                Vec::from_iter(batch.timers().map(|timer| (timer.key.clone(), since_1970(timer.time))));
+            let events = Vec::from_iter(batch.into_iter().map(Event::new));
+            Ok(Some((events, timers, State::new(lender.loan.clone()))))
         })
         .reading_from(&self.worker)
     }
 
-    fn write(&self, stream: &Stream, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let (worker, stream, event) = (self.worker.get()?.clone(), stream.get()?, encode(key, data)?);
-        Call::new(async move { present(worker.lock().await.as_mut())?.write_event(&stream, &event).await })
-            .writing_to(&self.worker)
+    fn write(&self, stream: &Stream, event: Draft) -> PyResult<Call> {
+        let (worker, stream, event) = (self.worker.get()?.clone(), stream.get()?, encode(event)?);
+        Call::new(
+            async move { present(worker.lock().await.as_mut())?.worker.write_event(&stream, &event).await },
+        )
+        .writing_to(&self.worker)
+    }
+
+    fn begin_savepoint(&self) -> PyResult<Call> {
+        let worker = self.worker.get()?.clone();
+        Call::new(async move {
+            let mut worker = worker.lock().await;
+            let Lender { worker, loan } = present(worker.as_mut())?;
+            loan.with(|state| worker.begin_savepoint().map(|()| state.begin_savepoint()))
+        })
+        .writing_to(&self.worker)
+    }
+
+    /// With a dead letter, it takes back all since the savepoint.
+    fn end_savepoint(&self, letter: Option<(PyRef<Event>, PyRef<Stream>, String)>) -> PyResult<Call> {
+        let letter =
+            letter.map(|(event, stream, reason)| stream.get().map(|it| (event.0.clone(), it, reason)));
+        let (worker, letter) = (self.worker.get()?.clone(), letter.transpose()?);
+        Call::new(async move {
+            let mut worker = worker.lock().await;
+            let Lender { worker, loan } = present(worker.as_mut())?;
+            loan.with(|state| state.end_savepoint(letter.is_some()))?;
+            match letter {
+                Some((event, stream, reason)) => worker.dead_letter(&event, &stream, &reason).await,
+                None => worker.keep_savepoint().await,
+            }
+        })
+        .writing_to(&self.worker)
     }
 
     fn stop(&self) -> PyResult<()> {
@@ -59,10 +109,11 @@ impl Worker {
         let (worker, process) = (self.worker.get()?.clone(), Process::current(py)?);
         let (leaving, (done, is_done)) = (process.leaving.subscribe(), oneshot::channel());
         let leave = async move {
-            if let Some(mut worker) = worker.lock().await.take() {
+            if let Some(mut lender) = worker.lock().await.take() {
+                lender.reclaim();
                 // Whatever the store answers, this rewinds the worker, so leaving finds nothing to commit.
-                _ = worker.abort().await;
-                _ = worker.leave().await;
+                _ = lender.worker.abort().await;
+                _ = lender.worker.leave().await;
             }
             drop(leaving);
             _ = done.send(());

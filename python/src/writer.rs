@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 
 use crate::call::Call;
 use crate::error::exception;
-use crate::event::encode;
+use crate::event::{Draft, encode};
 use crate::process::{Exclusive, Local};
 
 #[pyclass(frozen, module = "anabranch._native")]
@@ -24,14 +24,14 @@ impl Writer {
 #[pymethods]
 impl Writer {
     /// Writes only if that needs no wait. This is the usual case, and it costs no `Call`.
-    fn try_write(&self, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Option<Ack>> {
+    fn try_write(&self, event: Draft) -> PyResult<Option<Ack>> {
         let Ok(mut writer) = self.0.get()?.try_lock() else { return Ok(None) };
-        let accepted = writer.write_event(encode(key, data)?).now_or_never();
+        let accepted = writer.write_event(encode(event)?).now_or_never();
         Ok(accepted.transpose().map_err(exception)?.map(Ack::new))
     }
 
-    fn write(&self, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let (writer, event) = (self.0.get()?.clone(), encode(key, data)?);
+    fn write(&self, event: Draft) -> PyResult<Call> {
+        let (writer, event) = (self.0.get()?.clone(), encode(event)?);
         Call::new(async move { writer.lock().await.write_event(event).await.map(Ack::new) })
             .writing_to(&self.0)
     }
@@ -53,8 +53,8 @@ impl NamedWriter {
 
 #[pymethods]
 impl NamedWriter {
-    fn write(&self, sequence: u64, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence), encode(key, data)?);
+    fn write(&self, sequence: u64, event: Draft) -> PyResult<Call> {
+        let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence), encode(event)?);
         Call::new(async move { writer.lock().await.write_event(sequence, event).await.map(Ack::new) })
             .writing_to(&self.0)
     }

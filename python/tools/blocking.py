@@ -12,6 +12,7 @@ RULES = {
     r"from \._loop import wait\n": "",
     r"import Event\n": "import Call, Event\n",
     r"Coroutine\[Any, Any, None\]": "None",
+    r"asynccontextmanager": "contextmanager",
     r"await wait\(": "Call.wait(",
     r"\(await (self\._open\(\w+\))\)": r"\1",
     r"async |await |AsyncIterator, |Coroutine, ": "",

@@ -65,5 +65,7 @@ pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::Stream;
 pub use transaction::Transaction;
-pub use worker::{Batch, BatchIter, CommitMode, PendingCommit, State, Step, Tick, Worker, WorkerOptions};
+pub use worker::{
+    Batch, BatchIter, CommitMode, LentState, PendingCommit, State, Step, Tick, Worker, WorkerOptions,
+};
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

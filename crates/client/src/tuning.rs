@@ -262,3 +262,5 @@ pub const SPILL_FILE_CACHE_PARTS: usize = 8;
 pub const SPILLS_PER_SWEEP: usize = 64;
 /// When many values expire at once, input and ticks get their turn after this many.
 pub const SCHEDULE_ITEMS_PER_STEP: usize = 4096;
+/// A dead letter's header says this much of why it failed.
+pub const DEAD_LETTER_REASON_BYTES: usize = 1000;

@@ -10,7 +10,8 @@ use crate::history::{History, Totals};
 
 pub fn check(first: &Layout, history: &History, expected: &Expected, findings: &Findings) {
     // A direct event passes through no stage, and so has no totals.
-    let (mut due, mut accounts) = (vec![Totals::default(); expected.items(0)], FxHashMap::<u64, Totals>::default());
+    let (mut due, mut accounts) =
+        (vec![Totals::default(); expected.items(0)], FxHashMap::<u64, Totals>::default());
     for sent in first.events.iter().filter_map(|stored| expected.sent(stored.item as Item)) {
         let totals = accounts.entry(sent.account).or_default();
         *totals = totals.with(sent.amount);

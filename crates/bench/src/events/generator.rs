@@ -98,7 +98,7 @@ impl Iterator for Generator {
         }
         writer.sequence += 1;
         let header = Header {
- totals: Default::default(),
+            totals: Default::default(),
             event: self.next_event,
             account: self.accounts.draw(workload, intended, rng),
             writer: writer.identity,

@@ -230,7 +230,7 @@ impl Reading {
             complete: false,
             seen,
             balances,
- totals,
+            totals,
         }
     }
 

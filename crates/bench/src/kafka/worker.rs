@@ -135,7 +135,13 @@ impl<'a> Worker<'a> {
         let (header, seen) = observe(workload, self.stage - 1, message, clock.now(), id);
         self.inputs.push(seen);
         self.taken.insert(message.partition(), message.offset() + 1);
-        payload::rewrite(&mut self.buffer, message.payload().unwrap_or_default(), seen.digest, id, Default::default());
+        payload::rewrite(
+            &mut self.buffer,
+            message.payload().unwrap_or_default(),
+            seen.digest,
+            id,
+            Default::default(),
+        );
         self.write(self.stage, header.account)?;
         if workload.audits(self.stage, header.event) {
             let filler = u64::from(id.0) << 32 | u64::from(header.event.0);

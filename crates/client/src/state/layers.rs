@@ -3,7 +3,7 @@
 //! The cache takes only what is known to be committed. The changes of a transaction stay in an overlay, which reads see
 //! first, until its outcome is known. So a rollback only drops an overlay.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
 
@@ -21,6 +21,8 @@ pub struct Layers {
     /// The overlay that takes changes. An empty value in an overlay is a deletion.
     open: Memtable,
     overlay_bytes: usize,
+    /// While there is a savepoint: what each key that has changed since had then.
+    savepoint: Option<BTreeMap<SortKey, Encoded>>,
     /// Has each key under the time when its entry, as reads see it, is next due. Other times may be left over.
     schedule: SpillMap,
     /// Nothing in the schedule is before this. `None` if it is empty.
@@ -41,6 +43,7 @@ impl Layers {
             sealed: VecDeque::new(),
             open: Memtable::default(),
             overlay_bytes: part_bytes,
+            savepoint: None,
             schedule: SpillMap::new(folder, part_bytes),
             schedule_floor: None,
         }
@@ -68,9 +71,22 @@ impl Layers {
     }
 
     pub fn change(&mut self, key: SortKey, old: &Encoded, new: Encoded) -> DiskResult<()> {
+        if self.savepoint.as_ref().is_some_and(|before| !before.contains_key(&key)) {
+            let before = self.get(&key)?;
+            self.savepoint.get_or_insert_default().insert(key.clone(), before);
+        }
         self.reschedule(&key, old, &new)?;
         self.open.insert(key, new);
         Ok(())
+    }
+
+    pub fn begin_savepoint(&mut self) {
+        self.savepoint = Some(BTreeMap::new());
+    }
+
+    pub fn end_savepoint(&mut self, rolls_back: bool) -> DiskResult<()> {
+        let mut before = self.savepoint.take().filter(|_| rolls_back).into_iter().flatten();
+        before.try_for_each(|(key, before)| self.change(key.clone(), &self.get(&key)?, before))
     }
 
     /// For a key that is in no overlay.
@@ -116,6 +132,7 @@ impl Layers {
     }
 
     pub fn drop_changes(&mut self) -> DiskResult<()> {
+        self.savepoint = None;
         let changes = std::mem::take(&mut self.open);
         self.undo(changes)
     }

@@ -169,6 +169,14 @@ impl StateStore {
         })
     }
 
+    pub fn begin_savepoint(&mut self) {
+        self.layers.begin_savepoint();
+    }
+
+    pub fn end_savepoint(&mut self, rolls_back: bool) -> Result<()> {
+        self.on_layers(|layers| layers.end_savepoint(rolls_back)).and_then(|()| self.require_usable())
+    }
+
     pub fn has_changes(&self) -> bool {
         self.layers.changes().len() > 0
     }

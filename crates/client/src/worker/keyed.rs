@@ -15,11 +15,64 @@ use crate::state::StateStore;
 ///
 /// Use the key of the event or timer in hand. Any other is refused unless this worker happens to hold it. If a change
 /// fails, all input since the last commit comes again, as it does when [`Worker::write`] fails.
-pub struct State<'a>(pub(super) &'a mut Worker);
+pub struct State<'a>(Holder<'a>);
+
+enum Holder<'a> {
+    Worker(&'a mut Worker),
+    Borrower(&'a mut LentState),
+}
+
+/// A worker's state, apart from the worker for one batch. It is for other languages' bindings, in which one task may use
+/// the state while another has the worker and is waiting in a write.
+#[doc(hidden)]
+pub struct LentState {
+    store: StateStore,
+    has_failed_change: bool,
+    had_failed_at_savepoint: bool,
+}
+
+impl LentState {
+    pub fn state(&mut self) -> State<'_> {
+        State(Holder::Borrower(self))
+    }
+
+    pub fn begin_savepoint(&mut self) {
+        self.had_failed_at_savepoint = self.has_failed_change;
+        self.store.begin_savepoint();
+    }
+
+    pub fn end_savepoint(&mut self, rolls_back: bool) -> Result<()> {
+        self.has_failed_change &= self.had_failed_at_savepoint || !rolls_back;
+        self.store.end_savepoint(rolls_back)
+    }
+}
+
+impl Worker {
+    /// The state of the keys that it holds.
+    pub fn state(&mut self) -> State<'_> {
+        State(Holder::Worker(self))
+    }
+
+    /// It must be given back before the worker's next step or commit.
+    #[doc(hidden)]
+    pub fn lend_state(&mut self) -> LentState {
+        let empty = StateStore::new(self.source.hosts(), &self.member.membership, &self.options);
+        let store = std::mem::replace(&mut self.state, empty);
+        LentState { store, has_failed_change: false, had_failed_at_savepoint: false }
+    }
+
+    #[doc(hidden)]
+    pub fn take_back_state(&mut self, lent: LentState) {
+        self.state = lent.store;
+        if lent.has_failed_change {
+            self.work().is_incomplete = true;
+        }
+    }
+}
 
 impl<'a> State<'a> {
     pub fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
-        self.0.state.get(key.as_ref())
+        self.store().get(key.as_ref())
     }
 
     /// Sets a value that stays until it is replaced or deleted.
@@ -54,8 +107,8 @@ impl<'a> State<'a> {
     }
 
     /// The worker's clock when it gave out the present batch. No value expires during a batch.
-    pub fn now(&self) -> Timestamp {
-        self.0.state.now()
+    pub fn now(&mut self) -> Timestamp {
+        self.store().now()
     }
 
     /// Every key that the worker holds and that has a value, with that value, in the order of the keys' hashes.
@@ -70,11 +123,23 @@ impl<'a> State<'a> {
 
     /// One step of [`State::scan`], for a stage that writes or changes state as it goes. `None` asks for the first.
     pub fn next_after(&mut self, key: Option<&[u8]>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
-        self.0.state.next_after(key)
+        self.store().next_after(key)
+    }
+
+    fn store(&mut self) -> &mut StateStore {
+        match &mut self.0 {
+            Holder::Worker(worker) => &mut worker.state,
+            Holder::Borrower(lent) => &mut lent.store,
+        }
     }
 
     fn change(&mut self, change: impl FnOnce(&mut StateStore) -> Result<()>) -> Result<()> {
-        let worker = &mut *self.0;
+        let worker = match &mut self.0 {
+            Holder::Worker(worker) => worker,
+            Holder::Borrower(lent) => {
+                return change(&mut lent.store).inspect_err(|_| lent.has_failed_change = true);
+            }
+        };
         let changed = match worker.transaction().filter(|transaction| transaction.has_receipt()) {
             Some(transaction) => Err(Error::Closed(transaction.id())),
             None => worker.require_batch_unfinished().and_then(|()| change(&mut worker.state)),

@@ -6,6 +6,7 @@
 
 mod batch;
 mod batch_size;
+mod dead_letters;
 mod keyed;
 mod member;
 mod options;
@@ -31,7 +32,8 @@ use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Timer, Transaction,
 use batch::Progress;
 pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
-pub use keyed::State;
+use dead_letters::Savepoint;
+pub use keyed::{LentState, State};
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
@@ -112,6 +114,15 @@ struct Work {
     renewal: Option<Renewal>,
     /// Whether some input may lack some of its output, so that this must not be committed.
     is_incomplete: bool,
+    /// Work that still has one at its commit is incomplete too.
+    savepoint: Option<Savepoint>,
+}
+
+impl Work {
+    /// Makes it incomplete for a reason that going back to a savepoint cannot mend.
+    fn give_up(&mut self) {
+        (self.is_incomplete, self.savepoint) = (true, None);
+    }
 }
 
 #[derive(Default)]
@@ -286,11 +297,6 @@ impl Worker {
             }
             tokio::task::yield_now().await;
         }
-    }
-
-    /// The state of the keys that it holds.
-    pub fn state(&mut self) -> State<'_> {
-        State(self)
     }
 
     fn give(&mut self, events: Vec<StoredEvent>, timers: Vec<Timer>) -> Batch {
@@ -476,6 +482,7 @@ impl Worker {
                 attempt: self.member.next_attempt(),
                 transaction: None,
                 renewal: None,
+                savepoint: None,
                 is_incomplete: self.aborted.as_ref().is_some_and(|aborted| aborted.had_input),
             }
         })

@@ -38,6 +38,11 @@ impl Worker {
         let was_incomplete = std::mem::replace(&mut self.work().is_incomplete, true);
         self.require_batch_unfinished()?;
         stream.name().require_not_changelog("write to")?;
+        if let Work { savepoint: Some(savepoint), is_incomplete, .. } = self.work() {
+            savepoint.writes.push((stream.clone(), event.clone()));
+            *is_incomplete = was_incomplete;
+            return Ok(());
+        }
         self.renew_if_late().await;
         let (transaction, renewal) = self.open().await?;
         unless_aborted(renewal.during(transaction.write_event(stream, event)).await)?;
@@ -164,7 +169,7 @@ impl Worker {
         };
         env.count("overlapped_commit_failed");
         tracing::warn!(%error, "a commit has failed, so the work that followed it is given up too");
-        self.work().is_incomplete = true;
+        self.work().give_up();
         read_to.into_iter().for_each(|read_to| self.owe(&error, read_to));
         match error {
             Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. } => {
@@ -350,10 +355,19 @@ impl Worker {
     /// that others share. Once a receipt has been made, no later write belongs to its input.
     async fn prepare(&mut self) -> Result<(&mut Transaction, &mut Renewal)> {
         self.finish_batch();
-        let (advance, is_incomplete) = (self.advance(), self.work().is_incomplete || self.state.has_failed());
+        let (advance, is_incomplete) = (
+            self.advance(),
+            self.work().is_incomplete || self.work().savepoint.is_some() || self.state.has_failed(),
+        );
         let env = self.source.hosts().env.clone();
         self.open().await?;
-        let Some(Work { transaction: Some(transaction), renewal: Some(renewal), .. }) = &mut self.work else {
+        let Some(Work {
+            transaction: Some(transaction),
+            renewal: Some(renewal),
+            is_incomplete: must_abort,
+            ..
+        }) = &mut self.work
+        else {
             unreachable!("it has just been opened");
         };
         if is_incomplete && transaction.is_writing() {
@@ -368,7 +382,10 @@ impl Worker {
             match renewal.during(self.state.write_changes(transaction)).await {
                 // The commit will tell.
                 Ok(()) | Err(Error::Aborted { .. } | Error::GivenUp { .. }) => {}
-                Err(error) => return Err(error),
+                Err(error) => {
+                    *must_abort |= error.is_refusal();
+                    return Err(error);
+                }
             }
         }
         transaction.set_advance(advance);

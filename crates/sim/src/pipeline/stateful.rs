@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_client::Compactor;
 use anabranch_model::Timestamp;
 use anabranch_world::World;
 use futures::FutureExt;
@@ -17,7 +18,13 @@ use crate::Scenario;
 pub const STATEFUL: Scenario = Scenario {
     name: "stateful",
     run: |world| run(world).boxed_local(),
-    must_reach: &["state_restored", "timer_fired", "worker_released_keys", "worker_rewound"],
+    must_reach: &[
+        "client_entered_base",
+        "state_restored",
+        "timer_fired",
+        "worker_released_keys",
+        "worker_rewound",
+    ],
     must_reach_in_a_soak: &["state_settled_as_committed"],
 };
 
@@ -62,6 +69,12 @@ impl Notes {
 async fn run(world: World) {
     let mut rng = world.rng();
     let trial = Trial::start(&world, Some(Extra::State), &mut rng).await;
+    for (number, address) in trial.deployment.host_addresses().into_iter().enumerate() {
+        trial.deployment.cluster.add(&format!("compactor-{number}"), move |env, _| {
+            let (host, address) = (format!("host-{number}").parse().expect("it is a name"), address.clone());
+            async move { match (Compactor { host, address, max_keys: 1000 }).run(env).await {} }
+        });
+    }
     trial.weather_storm(&mut rng).await;
     // A timer waits for its worker's clock, which the storm may have set back by hours.
     for node in trial.performers.iter().map(|performer| &performer.node) {

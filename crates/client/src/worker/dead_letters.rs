@@ -1,0 +1,82 @@
+//! A way past an event that always fails: it goes to another stream, in the worker's transaction.
+//!
+//! The stage may have done half of its work for the event when it fails, and half a transfer must not be committed. So
+//! that work is done under a *savepoint*. Its writes wait in memory, and its changes of state can be taken back.
+
+use std::fmt::Display;
+
+use anabranch_model::{Error, Event, NewEvent, Result};
+
+use super::Worker;
+use crate::tuning::DEAD_LETTER_REASON_BYTES;
+use crate::{StoredEvent, Stream};
+
+pub(super) struct Savepoint {
+    pub writes: Vec<(Stream, Event)>,
+    was_incomplete: bool,
+}
+
+impl Worker {
+    /// Runs `process`, which should do all of the stage's work for `event`. If it fails, whatever it wrote or changed is
+    /// taken back, the event is written to `dead_letters` instead, and the stage goes on. Gives `None` in that case.
+    ///
+    /// The copy keeps the event's key, payload, time and headers. It gains the headers `dead-letter-group`,
+    /// `dead-letter-id` and `dead-letter-reason`, if there is room for them. If this call fails or is cancelled, all
+    /// input since the last commit comes again.
+    pub async fn or_dead_letter<T, E: Display>(
+        &mut self,
+        event: &StoredEvent,
+        dead_letters: &Stream,
+        process: impl AsyncFnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<Option<T>> {
+        self.begin_savepoint()?;
+        match process(self).await.map_err(|error| format!("{error:#}")) {
+            Ok(done) => self.keep_savepoint().await.map(|()| Some(done)),
+            Err(reason) => self.dead_letter(event, dead_letters, &reason).await.map(|()| None),
+        }
+    }
+
+    /// This and the next two are the parts of [`Worker::or_dead_letter`], for other languages' bindings.
+    #[doc(hidden)]
+    pub fn begin_savepoint(&mut self) -> Result<()> {
+        let (is_allowed, work) = (self.require_batch_unfinished(), self.work());
+        let is_nested = work.savepoint.is_some();
+        work.is_incomplete |= is_nested || is_allowed.is_err();
+        work.savepoint = Some(Savepoint { writes: Vec::new(), was_incomplete: work.is_incomplete });
+        if is_nested {
+            return Err(Error::Invalid(
+                "a stage can try only one event at a time for its dead letters".into(),
+            ));
+        }
+        self.state.begin_savepoint();
+        is_allowed
+    }
+
+    #[doc(hidden)]
+    pub async fn keep_savepoint(&mut self) -> Result<()> {
+        let writes = self.work().savepoint.take().map(|savepoint| savepoint.writes);
+        self.state.end_savepoint(false)?;
+        for (stream, event) in writes.into_iter().flatten() {
+            self.write_event(&stream, &event).await?;
+        }
+        Ok(())
+    }
+
+    #[doc(hidden)]
+    pub async fn dead_letter(&mut self, event: &StoredEvent, stream: &Stream, reason: &str) -> Result<()> {
+        let work = self.work();
+        work.is_incomplete = work.savepoint.take().is_none_or(|savepoint| savepoint.was_incomplete);
+        self.state.end_savepoint(true)?;
+        let (group, id) = (self.member.membership.group.clone(), event.id().to_string());
+        let reason = &reason[..reason.floor_char_boundary(DEAD_LETTER_REASON_BYTES)];
+        tracing::warn!(%group, id, reason, "an event goes to {}", stream.name());
+        let added =
+            [("dead-letter-group", group.as_str()), ("dead-letter-id", &id), ("dead-letter-reason", reason)];
+        let own = event.headers().filter(|(name, _)| added.iter().all(|(added, _)| added != name));
+        let headers = Vec::from_iter(own.chain(added.map(|(name, value)| (name, value.as_bytes()))));
+        let payload = (!event.is_tombstone()).then(|| event.payload());
+        let letter = NewEvent { key: event.key(), payload, headers: &headers, time: event.time() };
+        let letter = letter.encode(&mut self.scratch).unwrap_or_else(|_| event.event.clone());
+        self.write_event(stream, &letter).await
+    }
+}

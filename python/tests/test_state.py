@@ -1,0 +1,150 @@
+"""Stages that keep balances in their state."""
+
+import asyncio
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import Cluster
+from conftest import fill, new_stream, numbers, wait_until
+
+import anabranch
+import anabranch.aio
+
+KEYS = 20
+
+
+def keep_balances(stage: anabranch.Stage, output: str) -> None:
+    for batch in stage:
+        for event in batch:
+            balance = int(batch.state.get(event.key, b"0")) + int(event.data)
+            batch.state[event.key] = str(balance)
+            batch.write(output, key=event.key, data=str(balance))
+
+
+def require_balances(client: anabranch.Client, output: str, events: int) -> None:
+    balances, due = Counter[bytes](), []
+    for number in range(events):
+        key = f"key-{number % KEYS}".encode()
+        balances[key] += number
+        due.append((key, balances[key]))
+    found = [(event.key, int(event.data)) for event in client.reader(output, until="tail")]
+    assert sorted(found, key=lambda it: it[0]) == sorted(due, key=lambda it: it[0])
+
+
+def test_balances_are_right_while_workers_join_and_leave(
+    client: anabranch.Client, stream: str, output: str
+) -> None:
+    def pay(hundreds: int) -> None:
+        fill(client, stream, range(100 * hundreds, 100 * hundreds + 100), KEYS)
+        wait_until(lambda: len(numbers(client, output)) >= 100 * hundreds + 100)
+
+    first = client.stage(stream, source=stream, commit_every=0.05)
+    second = client.stage(stream, source=stream, commit_every=0.05, state_memory_bytes=2000)
+    with ThreadPoolExecutor() as pool:
+        runs = [pool.submit(keep_balances, first, output)]
+        pay(0)
+        runs.append(pool.submit(keep_balances, second, output))
+        wait_until(lambda: any(it.name == stream and len(it.members) == 2 for it in client.groups()))
+        for hundreds in range(1, 9):
+            pay(hundreds)
+        second.stop()
+        runs[1].result()
+        pay(9)
+        first.stop()
+        runs[0].result()
+    require_balances(client, output, 1000)
+    assert client.state_of(stream, "key-3") == (str(sum(range(3, 1000, KEYS))).encode(), None, [])
+    assert client.state_of(stream, "another") is None
+
+
+def test_tasks_use_state_while_others_wait_in_a_write(
+    cluster: Cluster, client: anabranch.Client, stream: str, output: str
+) -> None:
+    async def book(batch: anabranch.aio.Batch, event: anabranch.Event) -> None:
+        batch.state[event.key] = str(int(batch.state.get(event.key, b"0")) + int(event.data))
+        await batch.write(output, event.key, b"x" * 200_000)
+
+    async def run() -> None:
+        stage, seen = (await anabranch.aio.connect(cluster.address)).stage(stream, source=stream), 0
+        async for batch in stage:
+            await asyncio.gather(*(book(batch, event) for event in batch))
+            if (seen := seen + len(batch)) == 400:
+                stage.stop()
+
+    fill(client, stream, range(400))
+    asyncio.run(run())
+    assert client.state_of(stream, "key-0") == (str(sum(range(400))).encode(), None, [])
+
+
+def test_an_exception_takes_back_the_state_with_the_output(
+    client: anabranch.Client, stream: str, output: str
+) -> None:
+    fill(client, stream, range(100), KEYS)
+    with pytest.raises(anabranch.UnfinishedBatchError, match="change of state"):
+        for batch in client.stage(stream, source=stream):
+            for event in batch:
+                batch.state[event.key] = "1000000"
+                with pytest.raises(anabranch.RefusedError, match="over the limit"):
+                    batch.state[event.key] = bytes(5 << 20)
+    with pytest.raises(anabranch.RefusedError, match="moved on"):
+        batch.state.get("key-0")
+    stage = client.stage(stream, source=stream, commit_every=0.05)
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(keep_balances, stage, output)
+        wait_until(lambda: len(numbers(client, output)) >= 100)
+        stage.stop()
+        run.result()
+    require_balances(client, output, 100)
+
+
+def test_a_timer_closes_a_window_in_another_worker_without_input(
+    client: anabranch.Client, stream: str, output: str
+) -> None:
+    fill(client, stream, range(1))
+    for batch in (stage := client.stage(stream, source=stream)):
+        for event in batch:
+            closes = round(batch.state.now + 0.5, 3)
+            batch.state.update({event.key: b"7", b"empty": b""})
+            batch.state.put("brief", "1", ttl=0.2)
+            batch.state.set_timer(event.key, closes)
+            assert dict(batch.state) == {b"key-0": b"7", b"empty": b"", b"brief": b"1"}
+        stage.stop()
+    with pytest.raises(anabranch.UnfinishedBatchError, match="timers"):
+        keep_balances(client.stage(stream, source=stream), output)
+    for batch in (stage := client.stage(stream, source=stream)):
+        for timer in batch.timers:
+            assert (timer, len(batch), batch.state.now >= closes) == ((b"key-0", closes), 0, True)
+            batch.write(output, timer.key, batch.state.pop(timer.key))
+            assert list(batch.state) == [b"empty"]
+        stage.stop()
+    assert (numbers(client, output), client.state_of(stream, "key-0")) == ([7], None)
+
+
+def test_a_dead_letter_leaves_no_half_done_work(client: anabranch.Client, stream: str, output: str) -> None:
+    failed = new_stream(client)
+    with client.writer(stream) as writer:
+        for data in ["1", "oops", "2"]:
+            writer.write("card", data, headers={"shop": "7"}, time=1577836800.25)
+    for batch in (stage := client.stage(stream, source=stream)):
+        for event in batch:
+            with batch.or_dead_letter(event, failed):
+                batch.state[event.key] = batch.state.get(event.key, b"") + event.data
+                batch.write(output, event.key, batch.state[event.key])
+                if int(event.data) == 2:
+                    stage.stop()
+    assert numbers(client, output) == [1, 12]
+    [letter], bad = client.reader(failed, until="tail"), list(client.reader(stream, until="tail"))[1]
+    assert (letter.key, letter.data, letter.time) == (b"card", b"oops", 1577836800.25)
+    assert (letter.headers["shop"], letter.headers["dead-letter-id"]) == (b"7", bad.id.encode())
+    assert letter.headers["dead-letter-reason"].startswith(b"ValueError")
+
+
+def test_a_tombstone_differs_from_an_empty_event(client: anabranch.Client, stream: str) -> None:
+    with client.transaction() as transaction:
+        transaction.write(stream, "card", "")
+        transaction.write(stream, "card", anabranch.TOMBSTONE)
+    assert [(it.data, it.is_tombstone) for it in client.reader(stream, until="tail")] == [
+        (b"", False),
+        (b"", True),
+    ]
