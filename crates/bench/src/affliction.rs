@@ -6,7 +6,7 @@ use tokio::sync::mpsc;
 
 use crate::clock::Clock;
 use crate::history::{Hit, Moment, Target};
-use crate::workload::{Action, Fault, Workload};
+use crate::workload::{Action, Fault, Role, Workload};
 
 /// Takes the index of each fault as it starts. Dropping it undoes them all. A workload's faults bound it.
 pub type Afflict = mpsc::UnboundedSender<usize>;
@@ -59,6 +59,10 @@ impl Afflictions {
 
     pub fn has(&self, action: Action) -> bool {
         self.lasting(action).next().is_some()
+    }
+
+    pub fn isolated_as(&self, role: Role) -> bool {
+        self.lasting(Action::Isolate).any(|fault| fault.role == role)
     }
 
     pub fn cap_bytes_per_s(&self) -> Option<u64> {

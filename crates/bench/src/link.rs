@@ -44,6 +44,8 @@ pub enum Cue {
 pub enum News {
     Here(Part, Source),
     Progress(Progress),
+    /// The member of etcd with this index says that it leads.
+    EtcdLeader(u32),
     /// A worker is sending a commit request, which the director may be waiting for.
     Committing {
         at: Moment,

@@ -11,7 +11,7 @@ use anabranch_model::Address;
 use anabranch_tls::{CA_FILE, CERTIFICATE_FILE, KEY_FILE};
 use anyhow::{Context, Result, bail};
 
-use crate::{Port, Process, wait_for};
+use crate::{Node, Port, Process, Role, wait_for};
 
 const ASK_WITHIN: Duration = Duration::from_secs(1);
 
@@ -105,6 +105,39 @@ impl Etcd {
         command.arg(format!("--listen-metrics-urls=http://{metrics}"));
         command.stdout(output.try_clone()?).stderr(output);
         Process::start(command).context("etcd must be installed; `make tools` does that")
+    }
+
+    /// A member that was started in `folder`, for whoever treats it like any other server.
+    pub fn as_node(
+        folder: &Path,
+        index: usize,
+        address: Address,
+        metrics: Address,
+        process: Process,
+    ) -> Node {
+        let (name, log) = (format!("etcd-{index}"), log(folder, index));
+        Node {
+            role: Role::Registry,
+            index,
+            folder: folder.join(&name),
+            name,
+            address,
+            http: Some(metrics),
+            log,
+            process,
+        }
+    }
+
+    /// As [`Etcd::as_node`] for every member. Their ports stay reserved for as long as the second result is kept.
+    pub fn into_nodes(self) -> (Vec<Node>, Vec<[Port; 3]>) {
+        let members = self.members.into_iter().enumerate().map(|(index, Member { process, log, ports })| {
+            let (folder, Ports { clients, peers, metrics }) = (log.parent().expect("it is in one"), ports);
+            (
+                Self::as_node(folder, index, clients.address(), metrics.address(), process),
+                [clients, peers, metrics],
+            )
+        });
+        members.unzip()
     }
 
     pub fn addresses(&self) -> Vec<Address> {

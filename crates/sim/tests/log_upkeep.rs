@@ -48,7 +48,8 @@ impl<const LIMIT: u8> StateMachine for Picky<LIMIT> {
 
 async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
     let budget_bytes = BUDGET_BYTES as u64;
-    let shape = Shape { copies: 3, log_servers, file_bytes: 8 << 10, budget_bytes, believe_after: None };
+    let shape =
+        Shape { copies: 3, log_servers, zones: 1, file_bytes: 8 << 10, budget_bytes, believe_after: None };
     let cluster = Cluster::start(world, shape).await;
     let (id, address) = (cluster.id, world.node("owner").address(1));
     let node =

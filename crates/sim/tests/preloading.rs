@@ -40,8 +40,14 @@ struct Scene {
 
 fn run(log_servers: usize, test: impl AsyncFnOnce(&Scene)) {
     World::run(0, async |world| {
-        let shape =
-            Shape { copies: 3, log_servers, file_bytes: 8 << 10, budget_bytes: 4 << 20, believe_after: None };
+        let shape = Shape {
+            copies: 3,
+            log_servers,
+            zones: 1,
+            file_bytes: 8 << 10,
+            budget_bytes: 4 << 20,
+            believe_after: None,
+        };
         let cluster = Cluster::start(&world, shape).await;
         let (owner, successor) =
             (add_client(&cluster, "owner").await, add_client(&cluster, "successor").await);

@@ -18,6 +18,7 @@ pub struct Company {
     outgoing: Mutex<Vec<Outgoing>>,
     /// Of each load part, once it has told any.
     progress: watch::Sender<BTreeMap<Part, Option<Progress>>>,
+    etcd_leader: watch::Sender<Option<u32>>,
     done: SetOnce<()>,
 }
 
@@ -46,7 +47,12 @@ impl Company {
             outgoing.push(to);
         }
         Ok((
-            Self { outgoing: outgoing.into(), progress: watch::Sender::new(loads), done: SetOnce::new() },
+            Self {
+                outgoing: outgoing.into(),
+                progress: watch::Sender::new(loads),
+                etcd_leader: watch::Sender::default(),
+                done: SetOnce::new(),
+            },
             incoming,
         ))
     }
@@ -65,6 +71,7 @@ impl Company {
                 Ok(News::Committing { at, segments }) => {
                     _ = occasions.send(Occasion { on: Trigger::Commit, at, segments })
                 }
+                Ok(News::EtcdLeader(member)) => _ = self.etcd_leader.send_replace(Some(member)),
                 Ok(News::Here(..)) => {}
                 Err(_) if self.done.initialized() => return Ok(()),
                 Err(_) => bail!("{part} has ended early"),
@@ -81,6 +88,15 @@ impl Company {
         for part in self.outgoing.lock().await.iter_mut() {
             part.send(&cue).await.ok();
         }
+    }
+
+    /// The last member that said so.
+    pub fn etcd_leader(&self) -> Option<u32> {
+        *self.etcd_leader.borrow()
+    }
+
+    pub async fn until_etcd_leader_is_known(&self) {
+        self.etcd_leader.subscribe().wait_for(Option::is_some).await.expect("the sender is here");
     }
 
     pub fn progress(&self) -> Progress {

@@ -24,7 +24,7 @@ use crate::clock::{Alarm, Clock};
 use crate::history::{Cut, Ending, Moment, Notes, Part, Shape, Target};
 use crate::link::{Cue, Progress};
 use crate::store::{self, Client, Position, ScalePlan, Stream, StreamMap};
-use crate::workload::{Action, Fault, Trigger, Workload};
+use crate::workload::{Action, Fault, Role, Trigger, Workload};
 
 const SET_UP_WITHIN: Duration = Duration::from_secs(180);
 const LAST_CUT_WITHIN: Duration = Duration::from_secs(60);
@@ -204,6 +204,9 @@ impl<'a> Director<'a> {
             alarm.until(self.clock.instant(at.time() + delay)).await;
             self.notes.borrow_mut().triggers.push((index, at));
         }
+        if fault.role == Role::Zone {
+            self.company.until_etcd_leader_is_known().await;
+        }
         let targets = self.targets(index, occasion.map(|occasion| occasion.segments).unwrap_or_default());
         let undone = self.clock.now() + fault.lasts;
         self.started.borrow_mut()[index] = Some(Started { targets: targets.clone(), undone });
@@ -231,7 +234,13 @@ impl<'a> Director<'a> {
         targets::choose(
             self.workload,
             index,
-            &Circumstances { view: &self.view.borrow(), segments, workers_with_input, down },
+            &Circumstances {
+                view: &self.view.borrow(),
+                segments,
+                workers_with_input,
+                down,
+                etcd_leader: self.company.etcd_leader(),
+            },
         )
     }
 

@@ -17,6 +17,7 @@ pub struct Circumstances<'a> {
     pub segments: Vec<u64>,
     pub workers_with_input: Vec<u32>,
     pub down: BTreeSet<Target>,
+    pub etcd_leader: Option<u32>,
 }
 
 pub fn choose(workload: &Workload, index: usize, now: &Circumstances) -> Vec<Target> {
@@ -42,9 +43,11 @@ pub fn choose(workload: &Workload, index: usize, now: &Circumstances) -> Vec<Tar
             (Target::Worker, shuffled(with_input, rng), workers)
         }
         Role::LongTerm => return vec![Target::LongTerm],
-        Role::All => {
-            let hosts = (0..workload.hosts).flat_map(|host| [Target::Owner(host), Target::Log(host)]);
-            return hosts.chain((0..CONTROLLERS).map(Target::Controller)).collect();
+        Role::All => return (0..workload.hosts).flat_map(servers_on).collect(),
+        Role::Zone => {
+            let leader = now.etcd_leader.expect("the director waits to hear of one");
+            let machines = (leader..workload.hosts).step_by(workload.zones as usize);
+            return machines.flat_map(servers_on).chain([Target::Etcd(leader)]).collect();
         }
     };
     let mut ranked = [likeliest, shuffled(all, rng)].concat();
@@ -54,6 +57,11 @@ pub fn choose(workload: &Workload, index: usize, now: &Circumstances) -> Vec<Tar
     let beside = |index| (fault.role == Role::Host).then_some(Target::Log(index));
     let chosen = ranked.into_iter().take(fault.count as usize);
     chosen.flat_map(|index| [Some(target(index)), beside(index)]).flatten().collect()
+}
+
+fn servers_on(machine: u32) -> impl Iterator<Item = Target> {
+    let controller = (machine < CONTROLLERS).then_some(Target::Controller(machine));
+    [Target::Owner(machine), Target::Log(machine)].into_iter().chain(controller)
 }
 
 fn shuffled<T>(things: impl Iterator<Item = T>, rng: &mut Rng) -> Vec<T> {
@@ -102,9 +110,16 @@ mod tests {
             merge_delay: Default::default(),
         };
         let (view, down) = (&View::new(status, vec![map(0), map(1)]), down.iter().copied().collect());
-        let workload =
-            Workload::from_toml(&format!("hosts = 8\nfaults = [{{ at_s = 1, action = 'crash', {fault} }}]"));
-        let now = Circumstances { view, segments: segments.into(), workers_with_input: vec![0, 6], down };
+        let workload = Workload::from_toml(&format!(
+            "hosts = 8\nzones = 3\nfaults = [{{ at_s = 1, action = 'crash', {fault} }}]"
+        ));
+        let now = Circumstances {
+            view,
+            segments: segments.into(),
+            workers_with_input: vec![0, 6],
+            down,
+            etcd_leader: Some(2),
+        };
         let mut targets = choose(&workload.unwrap(), 0, &now);
         targets.sort();
         targets
@@ -119,6 +134,10 @@ mod tests {
         assert_eq!(chosen("role = 'log', count = 2", &[1], &[Log(2)]), [Log(1), Log(3)]);
         assert_eq!(chosen("role = 'controller'", &[], &[]), [Controller(2)]);
         assert_eq!(chosen("role = 'stage2'", &[], &[]), [Worker(6)]);
+        assert_eq!(
+            chosen("role = 'zone'", &[], &[]),
+            [Owner(2), Owner(5), Log(2), Log(5), Controller(2), Target::Etcd(2)]
+        );
         assert_eq!(chosen("role = 'all'", &[], &[]).len(), 19);
     }
 }

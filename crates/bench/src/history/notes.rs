@@ -28,6 +28,9 @@ pub struct Notes {
     pub registry_requests: u64,
     #[serde(default)]
     pub storage_requests: u64,
+    /// Sent to storage machines of other zones, apart from long-term storage. Only separate machines count them.
+    #[serde(default)]
+    pub cross_zone_bytes: u64,
     /// Terminal events that the benchmark itself offered over a millisecond late.
     pub late_events: u64,
     /// What went wrong that no other record shows, such as a server that ended by itself.
@@ -50,6 +53,7 @@ impl Notes {
         self.client_cpu_s += other.client_cpu_s;
         self.registry_requests += other.registry_requests;
         self.storage_requests += other.storage_requests;
+        self.cross_zone_bytes += other.cross_zone_bytes;
         self.late_events += other.late_events;
         self.mishaps.extend(other.mishaps);
     }
@@ -146,6 +150,7 @@ pub enum Target {
     LongTerm,
     Client(u32),
     Worker(u32),
+    Etcd(u32),
 }
 
 /// One fault on one target, as whoever carried it out saw it.

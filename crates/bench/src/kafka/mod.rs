@@ -59,6 +59,7 @@ fn refuse_what_cannot_be_honoured(workload: &Workload) -> Result<()> {
     };
     let refusals = [
         (segments.len() > 1, "`segments` with several rows: it cannot split or merge partitions in order"),
+        (workload.zones > 1, "`zones`: the benchmark gives its brokers no racks"),
         (workload.autoscale.is_some(), "`autoscale`: it does not scale by itself"),
         (
             stages.rows.iter().any(|row| row.mode == Mode::Stage),

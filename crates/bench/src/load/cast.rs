@@ -89,7 +89,11 @@ impl Cast {
                 self.terminals.iter().for_each(|thread| _ = thread.send((fault, number)))
             }
             Target::Worker(number) => _ = self.workers.get(&number).map(|worker| worker.send(fault)),
-            Target::Owner(_) | Target::Log(_) | Target::Controller(_) | Target::LongTerm => {}
+            Target::Owner(_)
+            | Target::Log(_)
+            | Target::Controller(_)
+            | Target::Etcd(_)
+            | Target::LongTerm => {}
         }
     }
 }

@@ -49,6 +49,8 @@ pub struct Report {
     pub peak_log_mb: f64,
     pub peak_memory_mb: f64,
     pub registry_requests_per_s: f64,
+    /// Zero unless separate machines have counted them.
+    pub cross_zone_bytes_per_byte: f64,
     pub storage_requests_per_gb: f64,
     pub log_bytes_per_byte: f64,
     pub long_term_bytes_per_byte: f64,
@@ -138,6 +140,7 @@ impl Report {
             peak_log_mb: notes.peak_log_bytes as f64 / 1e6,
             peak_memory_mb: notes.peak_memory_bytes as f64 / 1e6,
             registry_requests_per_s: ratio(notes.registry_requests as f64, end.seconds()),
+            cross_zone_bytes_per_byte: ratio(notes.cross_zone_bytes as f64, event_bytes as f64),
             storage_requests_per_gb: ratio(notes.storage_requests as f64, event_bytes as f64 / 1e9),
             log_bytes_per_byte: written_per_byte(Program::LogServer),
             long_term_bytes_per_byte: written_per_byte(Program::FileStore),
@@ -265,6 +268,13 @@ impl fmt::Display for Report {
             f,
             "requests    {registry:.0} a second to the registry, {storage:.0} for each GB to storage"
         )?;
+        if self.cross_zone_bytes_per_byte > 0.0 {
+            writeln!(
+                f,
+                "zones       {:.2} bytes between storage machines of different zones for each byte",
+                self.cross_zone_bytes_per_byte
+            )?;
+        }
         for Happened { action, targets, at_s, undone_s, .. } in &self.faults {
             let whom =
                 if targets.len() > 4 { format!("{} targets", targets.len()) } else { targets.join(", ") };

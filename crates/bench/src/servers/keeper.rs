@@ -16,12 +16,12 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::Result;
 use tokio::sync::watch;
 
-use super::firewall::Firewall;
+use super::firewall::{CutFrom, Firewall};
 use crate::affliction::Afflictions;
 use crate::clock::Clock;
 use crate::history::{Notes, Program};
 use crate::meter::Meter;
-use crate::workload::Action;
+use crate::workload::{self, Action};
 
 /// What a server that ends by itself had used since the last look is still there to read, until it is waited for.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -44,7 +44,7 @@ struct State {
     down: bool,
     wiped: bool,
     frozen: bool,
-    isolated: bool,
+    isolated: Option<CutFrom>,
     cap_bytes_per_s: Option<u64>,
 }
 
@@ -96,7 +96,12 @@ impl Keeper {
             down: has(Action::Crash) || has(Action::Wipe),
             wiped: has(Action::Wipe),
             frozen: self.faults.is_frozen(),
-            isolated: has(Action::Isolate),
+            isolated: [
+                (workload::Role::Host, CutFrom::OtherMachines),
+                (workload::Role::Zone, CutFrom::OtherZones),
+            ]
+            .into_iter()
+            .find_map(|(role, cut)| self.faults.isolated_as(role).then_some(cut)),
             cap_bytes_per_s: self.faults.cap_bytes_per_s(),
         }
     }

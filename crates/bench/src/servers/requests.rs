@@ -50,12 +50,7 @@ impl Counter {
     }
 }
 
-/// Counts from now until the sender of `stop` is dropped.
-pub async fn count(
-    mut counters: Vec<Counter>,
-    certs: Option<MachineCerts>,
-    mut stop: oneshot::Receiver<()>,
-) -> Result<Notes> {
+pub fn http_client(certs: Option<MachineCerts>) -> Result<reqwest::Client> {
     #[expect(
         deprecated,
         reason = "the provider with post-quantum key exchange needs more than a C compiler"
@@ -63,8 +58,16 @@ pub async fn count(
     rustls::crypto::ring::default_provider().install_default().ok();
     let authority = certs.map(|certs| fs::read(certs.folder.join(CA_FILE))).transpose()?;
     let authority = reqwest::Certificate::from_pem_bundle(&authority.unwrap_or_default())?;
-    let client =
-        reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN).tls_certs_only(authority).build()?;
+    Ok(reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN).tls_certs_only(authority).build()?)
+}
+
+/// Counts from now until the sender of `stop` is dropped.
+pub async fn count(
+    mut counters: Vec<Counter>,
+    certs: Option<MachineCerts>,
+    mut stop: oneshot::Receiver<()>,
+) -> Result<Notes> {
+    let client = http_client(certs)?;
     // A server that a fault has stopped gives no answer, and is counted at a later look.
     let mut is_last = false;
     loop {

@@ -12,7 +12,7 @@ use super::requests::Counter;
 use crate::certs::MachineCerts;
 use crate::history::Program;
 use crate::store::{Address, Entrance};
-use crate::workload::{Action, CONTROLLERS, Workload};
+use crate::workload::{self, Action, CONTROLLERS, Workload};
 
 /// Of a host's memory, what is left for the log server beside it.
 const LOG_SERVER_MEMORY_SHARE: u64 = 5;
@@ -40,31 +40,32 @@ pub struct Machines {
 
 pub struct Site {
     pub nodes: Vec<Node>,
-    /// The names and process ids of etcd's members here.
-    pub etcd: Vec<(String, u32)>,
+    /// etcd's members here.
+    pub etcd: Vec<Node>,
     /// In the whole cluster.
     pub file_stores: u64,
     pub firewall: Option<Firewall>,
     pub certs: Option<MachineCerts>,
     pub counters: Vec<Counter>,
-    /// Keeps etcd running and ports reserved.
+    /// Keeps ports reserved.
     pub _rest: Box<dyn Any + Send>,
 }
 
 impl Site {
     pub fn whole(workload: &Workload, folder: &Path, registry: Registry, secure: bool) -> Result<Self> {
-        let (hosts, etcd) = (workload.hosts as usize, registry == Registry::Etcd);
+        require_etcd_for_zone_faults(workload, registry)?;
+        let (hosts, zones, etcd) =
+            (workload.hosts as usize, workload.zones as usize, registry == Registry::Etcd);
         let (mut flags, mut ports) = (flags(workload), Vec::new());
         let mut counters = serve_counters(&mut flags, &mut ports, !etcd, secure)?;
-        let mut cluster = Plan { hosts, etcd, secure, flags, ..Plan::new(binary()?, folder) }.start()?;
-        let members = cluster.etcd.iter_mut().flat_map(|etcd| {
-            (0..Etcd::MEMBERS).map(|index| (format!("etcd-{index}"), etcd.member(index).id()))
-        });
-        let (etcd, nodes) = (members.collect(), std::mem::take(&mut cluster.nodes));
+        let mut cluster =
+            Plan { hosts, zones, etcd, secure, flags, ..Plan::new(binary()?, folder) }.start()?;
+        let nodes = std::mem::take(&mut cluster.nodes);
         let file_stores = nodes.iter().filter(|node| node.role == Role::FileStore).count() as u64;
         let certs = cluster.certs.clone().map(MachineCerts::load).transpose()?;
         counters
             .extend(cluster.etcd.iter().flat_map(Etcd::metrics_addresses).map(|it| Counter::of_etcd(&it)));
+        let (etcd, etcd_ports) = cluster.etcd.take().map(Etcd::into_nodes).unwrap_or_default();
         Ok(Self {
             nodes,
             etcd,
@@ -72,7 +73,7 @@ impl Site {
             certs,
             counters,
             firewall: None,
-            _rest: Box::new((cluster, ports)),
+            _rest: Box::new((cluster, ports, etcd_ports)),
         })
     }
 
@@ -85,7 +86,8 @@ impl Site {
         registry: Registry,
         certs: Option<&Path>,
     ) -> Result<Self> {
-        let hosts = &machines.machines;
+        require_etcd_for_zone_faults(workload, registry)?;
+        let (hosts, zones) = (&machines.machines, workload.zones as usize);
         ensure!(hosts.len() == workload.hosts as usize, "--machines must name {} machines", workload.hosts);
         ensure!(index < hosts.len(), "--index must be below {}", hosts.len());
         let isolates = workload.faults.iter().any(|fault| fault.action == Action::Isolate);
@@ -94,8 +96,10 @@ impl Site {
             "isolate needs the same ports on every machine"
         );
         let spared_port = machines.port + place(Role::FileStore);
+        let firewall = || Firewall::new(folder, index, hosts, zones, spared_port);
+        // A run that isolates nothing can do without the count of bytes between zones.
         let firewall =
-            isolates.then(|| Firewall::new(folder, &hosts[index], hosts, spared_port)).transpose()?;
+            if isolates { Some(firewall()?) } else { (zones > 1).then(firewall).and_then(Result::ok) };
 
         let certs =
             certs.map(|folder| MachineCerts::find(folder, hosts[index].split(':').next())).transpose()?;
@@ -107,7 +111,7 @@ impl Site {
         Role::ALL.into_iter().for_each(|role| flags.entry(role).or_default().push(security.clone()));
 
         let registries = machines.all(place(Role::Registry))?;
-        let (mut etcd, mut roles) = (None, vec![Role::FileStore, Role::LogServer, Role::Host]);
+        let (mut etcd, mut roles) = (Vec::new(), vec![Role::FileStore, Role::LogServer, Role::Host]);
         roles.extend((index < CONTROLLERS as usize).then_some(Role::Controller));
         match registry {
             Registry::Embedded if index == 0 => roles.insert(0, Role::Registry),
@@ -116,7 +120,8 @@ impl Site {
                 let metrics = Port::reserve_among(&mut ports)?;
                 counters.push(Counter::of_etcd(&metrics));
                 let (folder, clients) = (folder.join("etcd"), &registries[index]);
-                etcd = Some(Etcd::start_member(&folder, index, clients, &metrics, peers, certs_folder)?);
+                let process = Etcd::start_member(&folder, index, clients, &metrics, peers, certs_folder)?;
+                etcd.push(Etcd::as_node(&folder, index, clients.clone(), metrics, process));
             }
             Registry::Embedded | Registry::Etcd => {}
         }
@@ -129,7 +134,7 @@ impl Site {
             },
             long_term: format!("file-store://{}", list(&machines.all(place(Role::FileStore))?)),
             flags,
-            zones: 1,
+            zones,
             port_as_group: false,
         };
         let start = |role| launcher.start(role, index, machines.all(place(role))?.swap_remove(index));
@@ -139,15 +144,14 @@ impl Site {
             // The other machines may be started at leisure.
             launcher.init(&["--wait=1h"])?;
         }
-        let members = etcd.iter().map(|process| (format!("etcd-{index}"), process.id())).collect();
         Ok(Self {
             nodes,
-            etcd: members,
+            etcd,
             file_stores: hosts.len() as u64,
             firewall,
             certs,
             counters,
-            _rest: Box::new((etcd, ports)),
+            _rest: Box::new(ports),
         })
     }
 
@@ -172,6 +176,12 @@ impl Machines {
         };
         self.machines.iter().map(address).collect()
     }
+}
+
+fn require_etcd_for_zone_faults(workload: &Workload, registry: Registry) -> Result<()> {
+    let loses_a_zone = workload.faults.iter().any(|fault| fault.role == workload::Role::Zone);
+    ensure!(!loses_a_zone || registry == Registry::Etcd, "the loss of a zone needs --registry etcd");
+    Ok(())
 }
 
 /// Among a machine's ports.

@@ -23,7 +23,7 @@ impl Watched {
         let ((cues, mut given), workload) = (mpsc::unbounded_channel(), workload.clone());
         let thread = std::thread::spawn(move || {
             let next_cue = async || given.recv().await.context("the run has ended early");
-            block_on(follow(&workload, Part::Servers(0), site, next_cue))
+            block_on(follow(&workload, Part::Servers(0), site, next_cue, async |_| Ok(())))
         });
         Self { cues, thread }
     }

@@ -60,6 +60,7 @@ pub enum Role {
     Log,
     Host,
     Controller,
+    Zone,
     All,
     LongTerm,
     Clients,
@@ -146,6 +147,10 @@ impl Fault {
             Role::Log => (&[Crash, Wipe, Pause, Stutter, Slow], workload.hosts),
             Role::Host => (&[Crash, Wipe, Pause, Stutter, Isolate], workload.hosts),
             Role::Controller => (&[Crash, Pause, Stutter], CONTROLLERS),
+            Role::Zone => {
+                ensure!(workload.zones >= 3, "the loss of a zone needs zones of 3 or more");
+                (&[Crash, Pause, Isolate], 1)
+            }
             Role::All => (&[Crash], 1),
             Role::LongTerm => (&[Slow], 1),
             Role::Clients => (&[Drop], workload.terminals.clients),
@@ -164,11 +169,12 @@ impl Fault {
     }
 }
 
-const ROLES: [(&str, Role); 7] = [
+const ROLES: [(&str, Role); 8] = [
     ("owner", Role::Owner),
     ("log", Role::Log),
     ("host", Role::Host),
     ("controller", Role::Controller),
+    ("zone", Role::Zone),
     ("all", Role::All),
     ("long_term", Role::LongTerm),
     ("clients", Role::Clients),

@@ -36,6 +36,8 @@ pub struct Workload {
     pub duration: Duration,
     pub hosts: u32,
     pub client_machines: u32,
+    /// Host i is in zone i mod this.
+    pub zones: u32,
     pub log_budget_bytes: Option<u64>,
     pub memory_bytes: Option<u64>,
     pub retention: Option<Duration>,

@@ -16,6 +16,7 @@ const DEFAULTS: &str = r#"
     duration_s = 60
     hosts = 3
     client_machines = 0
+    zones = 1
     log_budget_mb = 0
     memory_mb = 0
     retention_s = 0
@@ -79,6 +80,7 @@ impl Workload {
             duration: keys.take::<Seconds>("duration_s")?.0,
             hosts: keys.take::<Count>("hosts")?.0,
             client_machines: keys.take::<Whole>("client_machines")?.0,
+            zones: keys.take::<Count>("zones")?.0,
             log_budget_bytes: unless_zero(keys.take::<Megabytes>("log_budget_mb")?.0),
             memory_bytes: unless_zero(keys.take::<Megabytes>("memory_mb")?.0),
             retention: unless_zero(keys.take::<Seconds>("retention_s")?.0),
@@ -103,6 +105,7 @@ impl Workload {
         ensure!(!self.duration.is_zero(), "duration_s must be above 0");
         ensure!(end <= LONGEST_RUN, "a run and its drain may take {LONGEST_RUN:?} at most");
         ensure!(self.hosts >= 3, "three copies need at least 3 hosts");
+        ensure!(self.zones <= self.hosts, "each zone needs a host");
         let events = self.terminals.rate.events_before(self.duration.as_secs_f64());
         let spread = (f64::from(self.terminals.clients) / f64::from(self.terminals.writers)).max(1.0);
         ensure!(events * spread <= MOST_RECORDS, "that is more events than a history can hold");

@@ -6,6 +6,7 @@
 
 mod loss;
 mod passing;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +61,10 @@ const FAULTS: &[Fault] = faults![
     loss::bad_disk_and_long_pause,
     loss::empty_folders,
 ];
+
+/// In a cluster that has zones, one fault in [`ZONE_FAULT_ONE_IN`] is one of these instead.
+const ZONE_FAULTS: &[Fault] = faults![zones::zone_power_loss, zones::zone_pause, zones::zone_cut_off];
+const ZONE_FAULT_ONE_IN: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Storm {
@@ -121,7 +126,9 @@ impl Storm {
                 None
             };
             let span = Duration::from_micros(rng.up_to(self.longest_fault.as_micros() as u64, 7));
-            let (name, fault) = FAULTS[rng.pick(&self.mix)];
+            let is_of_a_zone = cluster.shape.zones > 1 && rng.one_in(ZONE_FAULT_ONE_IN);
+            let (name, fault) =
+                if is_of_a_zone { rng.pick(ZONE_FAULTS) } else { FAULTS[rng.pick(&self.mix)] };
             let strike =
                 Strike { cluster: cluster.clone(), losses: losses.clone(), rng: rng.fork(), aim, span };
             env.count(name);

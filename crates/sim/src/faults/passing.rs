@@ -134,7 +134,7 @@ pub async fn partition(mut strike: Strike) {
 }
 
 /// What the cuts have stalled either goes on or is lost.
-async fn cut(mut strike: Strike, mut is_cut: impl FnMut(&Node, &Node) -> bool) {
+pub async fn cut(mut strike: Strike, mut is_cut: impl FnMut(&Node, &Node) -> bool) {
     let (world, processes) = (strike.cluster.world.clone(), strike.cluster.processes());
     let links = processes.iter().flat_map(|from| processes.iter().map(|to| (&from.node, &to.node)));
     let links: Vec<_> = Vec::from_iter(links.filter(|(from, to)| from != to && is_cut(from, to)));

@@ -89,7 +89,7 @@ struct Trial {
 
 async fn run(world: World) {
     let mut rng = world.rng();
-    let cluster = Cluster::start(&world, Shape::draw(&mut rng)).await;
+    let cluster = Cluster::start(&world, Shape::draw(&mut rng).with_drawn_zones(&world)).await;
     let (settings, storm) = (draw_settings(&cluster.shape, &mut rng), Storm::draw(&mut rng));
     tracing::info!(?settings, ?storm);
     let hosts = (0..rng.usize(2..=3)).map(|number| add_host(&cluster, number, &settings, &mut rng)).collect();
@@ -127,13 +127,10 @@ pub(crate) fn draw_settings(shape: &Shape, rng: &mut Rng) -> LogSettings {
 fn add_host(cluster: &Cluster, number: usize, settings: &LogSettings, rng: &mut Rng) -> Host {
     let (name, host, settings, id) =
         (format!("host-{number}"), Host::default(), settings.clone(), cluster.id);
-    let node = Node {
-        name: name.parse().expect("it is a valid name"),
-        // This decides only which servers it prefers. It fails apart from them.
-        machine: rng.pick(&cluster.log_servers).node.name().parse().expect("it is a valid name"),
-        address: address_of(&cluster.world.node(&name)),
-        zone: None,
-    };
+    // This decides only which servers it prefers. It fails apart from them.
+    let (machine, zone) = cluster.shape.place_of(rng.pick(&cluster.log_servers).node.name());
+    let address = address_of(&cluster.world.node(&name));
+    let node = Node { name: name.parse().expect("it is a valid name"), machine, zone, address };
     let started = host.clone();
     cluster.add(&name, move |env, registry| {
         let client = LogClient::new(&env, &registry, id, node.clone(), settings.clone());

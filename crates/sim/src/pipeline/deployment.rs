@@ -183,12 +183,8 @@ impl Deployment {
 
 fn identify(cluster: &Cluster, name: &str) -> Node {
     let address = address_of(&cluster.world.node(name));
-    Node {
-        name: name.parse().expect("it is valid"),
-        machine: name.parse().expect("it is valid"),
-        address,
-        zone: None,
-    }
+    let (machine, zone) = cluster.shape.place_of(name);
+    Node { name: name.parse().expect("it is valid"), machine, zone, address }
 }
 
 async fn listen(env: &Env, address: &Address) -> Box<dyn Listener> {

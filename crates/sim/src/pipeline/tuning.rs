@@ -26,6 +26,7 @@ impl Default for Tuning {
             shape: Shape {
                 copies: 3,
                 log_servers: 3,
+                zones: 1,
                 file_bytes: 1 << 20,
                 budget_bytes: 1 << 30,
                 believe_after,

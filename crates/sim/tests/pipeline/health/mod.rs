@@ -13,3 +13,4 @@ mod partial_failures;
 mod slow_nodes;
 mod trial;
 mod waits;
+mod zones;

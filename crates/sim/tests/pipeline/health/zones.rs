@@ -1,0 +1,122 @@
+//! A cluster in three zones: one of them fails, comes back, or is merely some way off.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anabranch_model::LogId;
+use anabranch_sim::Shape;
+use anabranch_sim::pipeline::Tuning;
+use anabranch_world::{Impairment, Node, World};
+
+use super::trial::{Trial, at_seeds_with, ms};
+use super::waits::{Kind, WRITES};
+use crate::rig::{Rig, SECOND};
+
+fn in_three_zones(machines: usize) -> Tuning {
+    let tuning = Tuning::default();
+    Tuning { hosts: machines, shape: Shape { log_servers: machines, zones: 3, ..tuning.shape }, ..tuning }
+}
+
+/// Every ordered pair of nodes that are not in the same zone, with the zones of both.
+fn links_between_zones(trial: &Trial) -> Vec<(Node, Node, [Option<usize>; 2])> {
+    let (nodes, shape) = (trial.world.nodes(), &trial.rig.deployment.cluster.shape);
+    let link = |a: &Node, b: &Node| (a.clone(), b.clone(), [a, b].map(|it| shape.zone_of(it.name())));
+    let links = nodes.iter().flat_map(|a| nodes.iter().map(|b| link(a, b)));
+    links.filter(|(.., zones)| zones[0] != zones[1]).collect()
+}
+
+async fn require_whole_and_spread(trial: &Trial) {
+    let Rig { deployment, client, .. } = &trial.rig;
+    deployment.finish("a whole cluster", client.wait_until_whole(3, |_| {})).await;
+    let status = trial.status().await;
+    for log in &status.logs {
+        let zones =
+            BTreeSet::from_iter(log.servers.iter().map(|it| deployment.cluster.shape.zone_of(it.as_str())));
+        trial.require(zones.len() == 3, || format!("{log:?} is not in three zones"));
+    }
+}
+
+/// Each seed loses another zone, so one of three loses the leader's. Its seven hosts are more than may be found slow at once.
+fn lose_a_zone(longest_wait: Duration, strike: impl Fn(&Trial, usize)) {
+    at_seeds_with(in_three_zones(21), 3, async |trial| {
+        let (world, cluster) = (&trial.world, &trial.rig.deployment.cluster);
+        require_whole_and_spread(trial).await;
+        let (zone, before) = (world.seed() as usize % 3, world.count("container_moved"));
+        strike(trial, zone);
+        world.sleep(8 * SECOND).await;
+        trial.require_waits_under(&[WRITES[0], WRITES[1], Kind::Commit], longest_wait, &trial.since(ms(0)));
+        trial.require_normal(&trial.since(4 * SECOND));
+        let moves = world.count("container_moved") - before;
+        trial.require(moves == 7, || format!("seven containers made {moves} moves"));
+
+        trial.mend().await;
+        cluster.processes_in(zone).iter().for_each(|process| process.start());
+        require_whole_and_spread(trial).await;
+    });
+}
+
+#[test]
+fn a_zone_that_freezes_stalls_clients_no_longer_than_one_machine_would() {
+    lose_a_zone(ms(1), |trial, zone| {
+        trial.rig.deployment.cluster.processes_in(zone).iter().for_each(|process| process.node.pause());
+    });
+}
+
+#[test]
+fn a_zone_that_loses_power_stalls_clients_no_longer_than_one_machine_would() {
+    lose_a_zone(ms(1), |trial, zone| {
+        trial.rig.deployment.cluster.processes_in(zone).iter().for_each(|process| process.lose_power());
+    });
+}
+
+#[test]
+fn clients_soon_leave_a_zone_that_is_cut_off_though_they_still_reach_it() {
+    lose_a_zone(ms(1), |trial, zone| {
+        for (from, to, zones) in links_between_zones(trial) {
+            if zones[0] == Some(zone) && (zones[1].is_some() || to.name() == "registry") {
+                trial.world.cut(&from, &to);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_zone_that_is_a_few_milliseconds_further_than_the_others_is_not_sick() {
+    for far in [2, 3, 4, 5] {
+        for machines in [3, 9] {
+            println!("{far} {machines}");
+            at_seeds_with(in_three_zones(machines), 3, async |trial| {
+                for (from, to, zones) in links_between_zones(trial).iter().filter(|it| !it.2.contains(&None))
+                {
+                    let is_far = zones.contains(&Some(trial.world.seed() as usize % 3));
+                    let delay = if is_far { ms(far) } else { ms(1) / 4 };
+                    trial.world.impair(from, to, Impairment { delay, ..Impairment::default() });
+                }
+                let before = trial.takeovers().await;
+                trial.world.sleep(12 * SECOND).await;
+                let verdicts = ["host_found_sick", "log_server_found_sick"].map(|it| trial.world.count(it));
+                let takeovers = trial.takeovers().await - before;
+                trial.require((verdicts, takeovers) == ([0, 0], 0), || {
+                    format!("{verdicts:?} verdicts, {takeovers} takeovers")
+                });
+            });
+        }
+    }
+}
+
+#[test]
+fn among_thirty_machines_those_of_the_controllers_get_no_segments_and_no_copies_of_busy_logs() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, in_three_zones(30), 54).await;
+        rig.deployment.finish("a whole cluster", rig.client.wait_until_whole(3, |_| {})).await;
+        world.sleep(3 * SECOND).await;
+        let status = rig.client.status().await.unwrap();
+        let is_reserved = |name: &str| ["0", "1", "2"].contains(&name.rsplit('-').next().unwrap());
+        let segments = rig.segments().await;
+        for log in status.logs.iter().filter(|it| it.log != LogId::Controller) {
+            let held = segments.iter().filter(|it| LogId::Container(it.container) == log.log).count();
+            assert_eq!(held, if is_reserved(log.owner.as_str()) { 0 } else { 2 }, "{log:?}");
+            assert!(held == 0 || !log.servers.iter().any(|it| is_reserved(it.as_str())), "{log:?}");
+        }
+    });
+}
