@@ -99,3 +99,6 @@ pub const SHORTEST_LINGER: Duration = Duration::from_millis(1);
 /// For a younger transaction, a host's write to its log is a large part of the time from input to output. So its merges
 /// do not wait for the answer to an earlier call.
 pub const SHORT_TRANSACTION: Duration = Duration::from_millis(100);
+/// A link between two zones may take this much longer than others. Zones of one region are at most a few milliseconds
+/// apart, and with the delay that any link is allowed, a round trip of 10 ms draws no complaint.
+pub const DELAY_BETWEEN_ZONES: Duration = Duration::from_millis(6);

@@ -1,7 +1,7 @@
 //! Watches a few other hosts and long-term storage, and tells controllers how promptly they and the log servers answer.
 //!
-//! The hosts form a ring, in the order of their names, and each probes those that follow it. So every host has the
-//! same number of observers, and the cost for each host does not grow with the cluster.
+//! The hosts form a ring, in which zones take turns, and each probes those that follow it. So every host has the
+//! same number of observers, most of them in other zones, and the cost for each host does not grow with the cluster.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -15,7 +15,7 @@ use anabranch_registry::first_start::{HostAnswer, LogServerAnswer, RollCall, Wai
 use anabranch_registry::records::{Founding, Ledger, LogRecord, LogServerRecord, Member};
 
 use crate::LogSettings;
-use crate::ensemble::on_distinct_machines;
+use crate::ensemble::spread;
 use crate::settings::quorum;
 
 /// How long a roll call waits for nodes that it could do without.
@@ -99,8 +99,9 @@ impl Init {
     }
 
     fn first_members(&self, servers: &[LogServerRecord]) -> Vec<Member> {
-        let spread = on_distinct_machines(servers, |it| it.machine.clone()).into_iter().take(self.copies);
-        spread.map(|it| Member { server: it.name.clone(), identity: it.identity }).collect()
+        let chosen =
+            spread(Vec::from_iter(servers), self.copies, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
+        chosen.into_iter().map(|it| Member { server: it.name.clone(), identity: it.identity }).collect()
     }
 
     /// Ends early if nothing is left to wait for.

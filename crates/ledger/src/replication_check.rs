@@ -3,9 +3,10 @@
 //! It takes no owner's word, so it holds even for a log whose owner is stuck or gone.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use anabranch_model::{LogId, Lsn, NodeName, Result};
+use anabranch_model::{LogId, Lsn, NodeName, Result, Zone};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::future::join_all;
@@ -19,13 +20,47 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 impl LogClient {
     /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
-    /// or one on each of the remaining machines if those are fewer.
+    /// or one on each of the remaining machines if those are fewer. Unless a server is leaving, which may be while a zone
+    /// is down, they must also be in as many zones as they can be.
     pub async fn census(&self, leaving: Option<&NodeName>) -> Result<Vec<String>> {
         let mut counts = Vec::new();
         for (log, stored) in self.registry.list::<LogRecord>().await?.entries {
             counts.push(self.count_copies(log.parse()?, stored.value, leaving));
         }
         Ok(join_all(counts).await.into_iter().flatten().collect())
+    }
+
+    /// Those of `zones` without which the log could not be taken over, or read whole, from the servers that are `up`.
+    pub async fn zones_needed_by(
+        &self,
+        log: LogId,
+        record: &LogRecord,
+        zones: &BTreeSet<Zone>,
+        up: &BTreeSet<NodeName>,
+    ) -> BTreeSet<Zone> {
+        let Some(open) = record.ledgers.last() else { return BTreeSet::new() };
+        let holders = record.closed_ledgers().flat_map(|(ledger, _)| ledger.servers());
+        let holders = BTreeSet::from_iter(holders.filter(|it| up.contains(it)).cloned());
+        let answers = self.survey(GetReplicaStatus::of(log), Vec::from_iter(holders), usize::MAX).await;
+        // What a server has let go of since the record was read is truncated, and no loss.
+        let latest =
+            if answers.is_empty() { None } else { self.registry.get::<LogRecord>(&log).await.ok().flatten() };
+        let (roster, start) = (self.roster(), latest.map_or(record.start, |it| it.value.start));
+        let survives_without = |zone: &Zone| {
+            let is_left = |server: &&NodeName| {
+                up.contains(server)
+                    && roster.get(server).is_some_and(|it| it.zone.as_ref().is_some_and(|it| it != zone))
+            };
+            let has_a_copy_left = |(ledger, entries): (&Ledger, Range<Lsn>)| {
+                let mut left = ledger.servers().filter(is_left).filter_map(|server| answers.get(server));
+                let entries = entries.start.max(start)..entries.end;
+                entries.is_empty()
+                    || left.any(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
+            };
+            open.servers().filter(is_left).count() >= quorum(open.copies)
+                && record.closed_ledgers().all(has_a_copy_left)
+        };
+        zones.iter().filter(|zone| !survives_without(zone)).cloned().collect()
     }
 
     async fn count_copies(
@@ -41,6 +76,7 @@ impl LogClient {
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);
         let machines = BTreeSet::from_iter(machines).len();
         let wanted = |ledger: &Ledger| ledger.copies.min(machines);
+        let zones = if leaving.is_none() { self.zones_of(roster.keys().filter(|it| stays(it))) } else { 0 };
 
         let open = record.ledgers.last()?;
         let is_sound = |Member { server, identity }: &Member| {
@@ -48,6 +84,9 @@ impl LogClient {
         };
         if open.members.len() < wanted(open) || !open.members.iter().all(is_sound) {
             return Some(format!("log {log} to roll to {} sound servers", wanted(open)));
+        }
+        if self.zones_of(open.servers()) < zones.min(wanted(open)) {
+            return Some(format!("log {log} to roll to servers in {} zones", zones.min(wanted(open))));
         }
         if let Some(server) = self.lagging_member(log, &record, answers.clone()).await {
             return Some(format!("log server {server} to catch up with log {log}"));
@@ -58,8 +97,10 @@ impl LogClient {
                     .get(*server)
                     .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
             };
-            let whole = ledger.servers().filter(|server| stays(server)).filter(is_whole);
-            !entries.is_empty() && self.machines_of(whole) < wanted(ledger)
+            let whole = || ledger.servers().filter(|server| stays(server)).filter(is_whole);
+            !entries.is_empty()
+                && (self.machines_of(whole()) < wanted(ledger)
+                    || self.zones_of(whole()) < zones.min(wanted(ledger)))
         });
         let entries: u64 = short.map(|(_, entries)| entries.end - entries.start).sum();
         (entries > 0).then(|| format!("log {log} to be copied or truncated (entries left: {entries})"))

@@ -1,6 +1,6 @@
 //! What a store must offer to serve as the registry.
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Address, Error, Result};
 use anabranch_wire::calls::registry::{Incarnation, Listing, RegistryHealth, Revision, Swap, Versioned};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -85,6 +85,11 @@ pub trait Backend: Send + Sync + 'static {
     /// What the store's answers have shown so far. It asks nothing.
     fn health(&self) -> RegistryHealth {
         RegistryHealth::default()
+    }
+
+    /// Where its members are. It needs most of them.
+    fn addresses(&self) -> Vec<Address> {
+        Vec::new()
     }
 
     /// Incarnations that are known to have begun, without asking. They may have ended too.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::health::PROBE_PADDING;
 use bytes::Bytes;
@@ -34,6 +34,11 @@ impl Registry {
     /// What etcd's answers to this process have shown so far. It asks nothing.
     pub fn health(&self) -> RegistryHealth {
         self.backend.health()
+    }
+
+    /// Where its members are. It needs most of them.
+    pub fn addresses(&self) -> Vec<Address> {
+        self.backend.addresses()
     }
 
     /// For reads that a person waits for. If they fail, or outlast `limit`, the error names the registry as the cause.

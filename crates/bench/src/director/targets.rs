@@ -104,6 +104,7 @@ mod tests {
             hosts,
             log_servers,
             logs: vec![log(0), log(1)],
+            zones: Vec::new(),
             open_transactions,
             commits: Default::default(),
             merges: Default::default(),

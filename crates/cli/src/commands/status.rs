@@ -6,7 +6,7 @@ use std::time::Duration;
 use anabranch_client::Status;
 use anabranch_model::Error;
 use anabranch_registry::records::LostDisk;
-use anabranch_wire::calls::control::Problem;
+use anabranch_wire::calls::control::{Problem, ZoneStatus};
 use anabranch_wire::calls::health::Verdict;
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 use anyhow::Result;
@@ -32,7 +32,12 @@ pub fn run(client: &ClientArgs) -> Result<()> {
         );
         output.show(
             &status,
-            [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),
+            joined(
+                [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)]
+                    .into_iter()
+                    .chain(zones(&status)),
+                "\n\n",
+            ),
         )
     });
     // Connecting fails in this way too, if the host has started since a controller last led.
@@ -147,4 +152,18 @@ fn logs(status: &Status) -> String {
         .iter()
         .map(|log| format!("{}\t{}\t{}\t{}", log.log, log.owner, log.epoch, joined(&log.servers, ",")));
     table("LOG\tOWNER\tOWNER EPOCH\tCOPIES ON", rows)
+}
+
+fn zones(status: &Status) -> Option<String> {
+    let rows = status.zones.iter().map(|ZoneStatus { name, risks, is_registry_checked }| {
+        let hosts = status.hosts.iter().filter(|it| it.zone.as_ref() == Some(name)).count();
+        let log_servers = status.log_servers.iter().filter(|it| it.zone.as_ref() == Some(name)).count();
+        let survives = match (risks.is_empty(), is_registry_checked) {
+            (true, true) => "yes".into(),
+            (true, false) => "yes, if most of the registry's members are elsewhere".into(),
+            (false, _) => format!("NO: {}", risks.join("; ")),
+        };
+        format!("{name}\t{hosts}\t{log_servers}\t{survives}")
+    });
+    (!status.zones.is_empty()).then(|| table("ZONE\tHOSTS\tLOG SERVERS\tITS LOSS IS SURVIVABLE", rows))
 }

@@ -9,6 +9,7 @@ use anabranch_model::Address;
 use anabranch_wire::calls::standby::CanTakeOver;
 use anabranch_wire::pressure::BeaconKey;
 use anabranch_wire::rpc::Peers;
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::watch;
 
@@ -31,10 +32,11 @@ impl Standbys {
         self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect()
     }
 
-    pub async fn count_ready(&self, peers: &Peers) -> usize {
-        let answers =
-            join_all(self.addresses().into_iter().map(|address| peers.get(&address).call(&CanTakeOver)))
-                .await;
-        answers.into_iter().filter(|answer| *answer == Ok(true)).count()
+    /// Those that could take over.
+    pub async fn ready(&self, peers: &Peers) -> BTreeSet<Arc<Address>> {
+        let if_ready = |address: Arc<Address>| {
+            peers.get(&address).call(&CanTakeOver).map(|answer| (answer == Ok(true)).then_some(address))
+        };
+        join_all(self.addresses().into_iter().map(if_ready)).await.into_iter().flatten().collect()
     }
 }

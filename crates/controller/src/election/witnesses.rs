@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use anabranch_model::topology::interleave_zones;
 use anabranch_model::{Address, Error, LogId, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{GetOutcome, GetStatus};
@@ -21,7 +22,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::election::confirmation::is_overloaded;
-use crate::leader::{ControllerContext, follow_links, host_records};
+use crate::leader::{ControllerContext, follow_links, host_records, zones_of};
 use crate::policy::Health;
 use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
 
@@ -30,8 +31,8 @@ const WITNESSES: usize = 7;
 
 /// Every controller chooses the same. So two cannot each find a majority that reaches it and not the other.
 fn choose(hosts: &[HostRecord]) -> Vec<(NodeName, Address)> {
-    let staying = hosts.iter().filter(|host| !host.draining);
-    staying.take(WITNESSES).map(|host| (host.name.clone(), host.address.clone())).collect()
+    let staying = interleave_zones(hosts.iter().filter(|host| !host.draining), |host| host.zone.clone());
+    staying.into_iter().take(WITNESSES).map(|host| (host.name.clone(), host.address.clone())).collect()
 }
 
 /// The hosts that are not witnesses.
@@ -135,6 +136,7 @@ async fn hear_witnesses(
         let (host, links) = tokio::select! {
             biased;
             Some(records) = records.next() => {
+                health.zones = zones_of(&context.registry, &records);
                 let chosen = choose(&records);
                 has_others = records.len() > chosen.len();
                 if chosen != witnesses {

@@ -14,10 +14,10 @@ use futures::future::join;
 use super::confirmation::{ControlGroup, Suspicion};
 use super::controllers::Controllers;
 use super::delays::DelayPublisher;
-use super::monitor::{Heard, Monitor, find_hosts};
+use super::monitor::{Heard, Monitor, find_hosts, zones_of};
 use super::{ControllerContext, Event, Events, Leader};
 use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
-use crate::state::{PlacementChange, Record, State};
+use crate::state::{Placement, PlacementChange, Record, State};
 
 pub struct Hosts {
     pub placer: ContainerPlacer,
@@ -65,6 +65,14 @@ impl Hosts {
             _finder: context.env.spawn(find_hosts(context.clone(), events.clone())),
         }
     }
+
+    pub fn is_in_lost_zone(&self, node: &Component, placement: &Placement) -> bool {
+        self.health.zones.is_in_lost_zone(node, |node| {
+            self.placer.suspects.contains(node)
+                || placement.sick.get(node) == Some(&Verdict::Silent)
+                || matches!(node, Component::Host(host) if placement.is_down(host))
+        })
+    }
 }
 
 impl Leader {
@@ -89,6 +97,7 @@ impl Leader {
                 self.hosts.monitors.insert(host, self.context.env.spawn(join(monitor.run(), news).map(drop)));
             }
         }
+        self.hosts.health.zones = zones_of(&self.context.registry, self.hosts.placer.records());
         self.place_containers();
         self.even_out_load();
     }
@@ -180,7 +189,10 @@ impl Leader {
         {
             tracing::warn!(%host, "a host is down");
             self.context.env.count("host_declared_down");
-            self.hosts.placer.damping.note_verdict(&host, self.now);
+            // A zone that is soon back has not shown that verdicts are hasty.
+            if !self.hosts.is_in_lost_zone(&Component::Host(host.clone()), &self.state().placement) {
+                self.hosts.placer.damping.note_verdict(&host, self.now);
+            }
             self.propose(Record::Placement(PlacementChange::HostDown(host)));
             self.place_containers();
         }

@@ -34,6 +34,7 @@ mod streams;
 mod transactions;
 mod unreadable;
 mod verdicts;
+mod zone_status;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -65,7 +66,7 @@ use crate::election::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
 pub use self::controllers::keep_own_record;
-pub use monitor::{follow_links, host_records};
+pub use monitor::{follow_links, host_records, zones_of};
 pub use status::survey_log_servers;
 
 /// How many events, calls or answers a turn takes on, even if it has time for more.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anabranch_model::{Address, BootId, NodeName, OwnerEpoch};
 use anabranch_platform::Backoff;
-use anabranch_registry::records::HostRecord;
+use anabranch_registry::Registry;
+use anabranch_registry::records::{ControllerRecord, HostRecord, LogServerRecord};
 use anabranch_wire::calls::health::{Component, LinkReport, Observation, Observe};
 use anabranch_wire::calls::orders::{Assign, Continuity, LeaderId, Report, SetContinuity};
 use anabranch_wire::rpc::Peer;
@@ -13,6 +14,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
 
 use super::{ControllerContext, Event, Events};
+use crate::policy::Zones;
 use crate::tuning::LINK_REPORT_TICKS;
 
 const REPORT_WINDOW_BYTES: u32 = 1 << 20;
@@ -40,6 +42,18 @@ pub fn host_records(context: ControllerContext) -> impl Stream<Item = Vec<HostRe
             backoff.wait(&context.env).await;
         }
     })
+}
+
+/// It takes the log servers and the controllers from the records that every controller follows anyway.
+pub fn zones_of<'a>(registry: &Registry, hosts: impl IntoIterator<Item = &'a HostRecord>) -> Zones {
+    let (servers, controllers) =
+        (registry.follow::<LogServerRecord>(), registry.follow::<ControllerRecord>());
+    let (servers, controllers) = (servers.view(), controllers.view());
+    let hosts = hosts.into_iter().map(|it| (Component::Host(it.name.clone()), it.zone.clone()));
+    let servers = servers.values().map(|it| (Component::LogServer(it.name.clone()), it.zone.clone()));
+    let controllers =
+        controllers.values().map(|it| (Component::Controller(it.address.clone()), it.zone.clone()));
+    hosts.chain(servers).chain(controllers).collect()
 }
 
 pub async fn find_hosts(context: ControllerContext, events: Events) {

@@ -141,7 +141,7 @@ impl Leader {
         let (status, wanted) = (self.status(&mut responder, Vec::new()), request.controllers as usize);
         let survey = async move {
             let controllers =
-                if wanted > 1 { 1 + context.standbys.count_ready(&context.peers).await } else { 1 };
+                if wanted > 1 { 1 + context.standbys.ready(&context.peers).await.len() } else { 1 };
             if controllers < wanted {
                 pending.push(format!("{wanted} controllers, of which {controllers} are here"));
             }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anabranch_model::StreamId;
 use anabranch_wire::encryption::MasterKey;
 
-use super::Leader;
 use super::backlog::Job;
+use super::{Leader, zones_of};
 use crate::policy::SegmentPlacer;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
 
@@ -71,6 +71,7 @@ impl Leader {
             self.hosts.meter.sample(span, streams);
             self.hosts.spread = SegmentPlacer::measure(streams, &self.hosts.meter);
             self.begin_passes();
+            self.hosts.health.zones = zones_of(&self.context.registry, self.hosts.placer.records());
             self.schedule_autoscaling();
             self.even_out_load();
             self.shed_load();

@@ -18,6 +18,7 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 
 use super::backlog::SURVEY_BYTES;
 use super::storage_check::check_storage;
+use super::zone_status::zone_statuses;
 use super::{ControllerContext, Leader};
 use crate::policy::Observation;
 
@@ -87,7 +88,8 @@ impl Leader {
                 .iter_mut()
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
-                logs,
+                zones: zone_statuses(&context, &hosts, &log_servers, &logs).await,
+                logs: logs.into_iter().map(describe_log).collect(),
                 problems,
                 commits: context.env.metrics().latencies(Timing::Commit),
                 merges: context.env.metrics().latencies(Timing::Merge),
@@ -148,16 +150,18 @@ pub async fn survey_log_servers(
     Ok(surveys.collect::<FuturesUnordered<_>>())
 }
 
-async fn list_logs(context: &ControllerContext) -> Result<Vec<LogStatus>> {
-    let mut logs = Vec::new();
-    for (key, stored) in context.registry.list::<LogRecord>().await?.entries {
-        let LogRecord { owner, ledgers, .. } = stored.value;
-        let members = ledgers.last().into_iter().flat_map(|ledger| &ledger.members);
-        let servers = members.map(|member| member.server.clone()).collect();
-        logs.push(LogStatus { log: log_named(&key)?, owner: owner.node, epoch: owner.epoch, servers });
-    }
-    logs.sort_unstable_by_key(|status| status.log);
+async fn list_logs(context: &ControllerContext) -> Result<Vec<(LogId, LogRecord)>> {
+    let records = context.registry.list::<LogRecord>().await?.entries.into_iter();
+    let mut logs =
+        records.map(|(key, stored)| Ok((log_named(&key)?, stored.value))).collect::<Result<Vec<_>>>()?;
+    logs.sort_unstable_by_key(|(log, _)| *log);
     Ok(logs)
+}
+
+fn describe_log((log, LogRecord { owner, ledgers, .. }): (LogId, LogRecord)) -> LogStatus {
+    let members = ledgers.last().into_iter().flat_map(|ledger| &ledger.members);
+    let servers = members.map(|member| member.server.clone()).collect();
+    LogStatus { log, owner: owner.node, epoch: owner.epoch, servers }
 }
 
 fn log_named(key: &str) -> Result<LogId> {

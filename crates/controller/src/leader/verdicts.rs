@@ -102,8 +102,10 @@ impl Leader {
             accused.iter().map(|&it| (it.clone(), evidence.lost_log_servers(it))).collect();
         hosts.placer.shortage_grace = hosts.health.shortage_grace();
         for node in accused.into_iter().filter(|node| !placement.sick.contains_key(node)) {
-            let is_allowed =
-                |it: &Verdict| may_be_sick(node, *it, placement, &verdicts, settings.max_sick_hosts);
+            let is_in_lost_zone = hosts.is_in_lost_zone(node, placement);
+            let is_allowed = |it: &Verdict| {
+                may_be_sick(node, *it, is_in_lost_zone, placement, &verdicts, settings.max_sick_hosts)
+            };
             let is_to_blame = |verdict: &Verdict| match (verdict, node) {
                 (Verdict::Slow { .. }, Component::Host(host)) => hosts.hot_containers.blames_host(
                     host,
@@ -123,7 +125,7 @@ impl Leader {
         for node in to_vacate {
             let verdict = Verdict::CutOffFromNextLeader;
             if !verdicts.contains_key(&node)
-                && may_be_sick(&node, verdict, placement, &verdicts, settings.max_sick_hosts)
+                && may_be_sick(&node, verdict, false, placement, &verdicts, settings.max_sick_hosts)
             {
                 verdicts.insert(node.clone(), verdict);
                 hosts.quarantine.record_unwell(&node, now);
@@ -180,10 +182,11 @@ fn assess_overload(
 }
 
 /// Each host that is relieved burdens another, so only a few may be at once for how they answer probes. More that
-/// are really gone are still declared down, a little later.
+/// are really gone are still declared down, a little later. The hosts of a zone that is lost need not wait for that.
 fn may_be_sick(
     node: &Component,
     verdict: Verdict,
+    is_in_lost_zone: bool,
     placement: &Placement,
     verdicts: &BTreeMap<Component, Verdict>,
     max_hosts: usize,
@@ -191,6 +194,7 @@ fn may_be_sick(
     let is_up =
         |node: &Component| matches!(node, Component::Host(host) if placement.hosts.contains_key(host));
     let limit = match verdict {
+        Verdict::Silent if is_in_lost_zone => max_hosts,
         Verdict::Silent | Verdict::Slow { .. } | Verdict::CutOffFromNextLeader => {
             max_hosts.min(most_slow_nodes(placement.hosts.len()))
         }

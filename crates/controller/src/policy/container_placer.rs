@@ -316,6 +316,10 @@ impl ContainerPlacer {
         self.contacts.get(host).is_some_and(|contact| matches!(contact.link, Link::Sound { .. }))
     }
 
+    pub fn records(&self) -> impl Iterator<Item = &HostRecord> {
+        self.contacts.values().map(|contact| &contact.record)
+    }
+
     pub fn record_of(&self, host: &NodeName) -> Option<&HostRecord> {
         self.contacts.get(host).map(|contact| &contact.record)
     }
@@ -405,24 +409,28 @@ impl ContainerPlacer {
         now: Instant,
     ) -> Option<PlacementChange> {
         let colocations = self.colocations(placement, now);
-        self.next_arrival(placement).or_else(|| self.next_drain(placement)).or_else(|| {
-            placement.seats.iter().find_map(|(&container, seat)| {
-                let move_to = |host, past: OwnerEpoch| {
-                    Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
-                };
-                let name_successor =
-                    |host| (host != seat.successor).then_some(PlacementChange::Successor(container, host));
-                match self.plan(container, seat, colocations.get(&container), placement, spread, now) {
-                    Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
-                    Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
-                    Some(Plan::HandOver(host)) if self.is_ready(&host, container, seat) => {
-                        move_to(host, seat.epoch)
+        self.next_arrival(placement)
+            .or_else(|| self.next_drain(placement))
+            .or_else(|| self.next_zone(placement))
+            .or_else(|| {
+                placement.seats.iter().find_map(|(&container, seat)| {
+                    let move_to = |host, past: OwnerEpoch| {
+                        Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
+                    };
+                    let name_successor = |host| {
+                        (host != seat.successor).then_some(PlacementChange::Successor(container, host))
+                    };
+                    match self.plan(container, seat, colocations.get(&container), placement, spread, now) {
+                        Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
+                        Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
+                        Some(Plan::HandOver(host)) if self.is_ready(&host, container, seat) => {
+                            move_to(host, seat.epoch)
+                        }
+                        Some(Plan::HandOver(host) | Plan::Prepare(host)) => name_successor(Some(host)),
+                        None => name_successor(None),
                     }
-                    Some(Plan::HandOver(host) | Plan::Prepare(host)) => name_successor(Some(host)),
-                    None => name_successor(None),
-                }
+                })
             })
-        })
     }
 
     /// A new host gets its containers unheard, so that a stream made as a cluster starts is spread over all of it.
@@ -441,6 +449,11 @@ impl ContainerPlacer {
         let mut records = self.contacts.values().map(|contact| &contact.record);
         let changed = records.find(|it| it.draining != placement.draining.contains(&it.name))?;
         Some(PlacementChange::Draining(changed.name.clone(), changed.draining))
+    }
+
+    fn next_zone(&self, placement: &Placement) -> Option<PlacementChange> {
+        let changed = self.records().find(|it| it.zone.as_ref() != placement.zones.get(&it.name))?;
+        Some(PlacementChange::HostInZone(changed.name.clone(), changed.zone.clone()))
     }
 
     fn is_ready(&self, host: &NodeName, container: ContainerId, seat: &ContainerAssignment) -> bool {

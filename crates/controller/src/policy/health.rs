@@ -9,6 +9,7 @@ use anabranch_wire::calls::health::{
     Component, DelayCounts, LinkKind, LinkReport, TOLERATED_DELAY, USUAL_FACTOR,
 };
 
+use super::Zones;
 use super::confirmation::Tally;
 use super::evidence::{Edge, Evidence};
 use super::overload::Overload;
@@ -27,6 +28,7 @@ const SHORTAGE_KEPT_FOR: Duration = COMPLAINTS_KEPT_FOR;
 const SHORTAGE_FACTOR: u32 = 64;
 
 pub struct Health {
+    pub zones: Zones,
     report_interval: Duration,
     tick: Duration,
     observers: BTreeMap<Component, Observer>,
@@ -69,7 +71,16 @@ impl Health {
     pub fn new(settings: &Settings) -> Self {
         let (observers, usual_delays, overload, has_suspicion, probed_faster) = Default::default();
         let &Settings { report_interval, tick, .. } = settings;
-        Self { report_interval, tick, observers, usual_delays, overload, has_suspicion, probed_faster }
+        Self {
+            zones: Zones::default(),
+            report_interval,
+            tick,
+            observers,
+            usual_delays,
+            overload,
+            has_suspicion,
+            probed_faster,
+        }
     }
 
     /// Returns the longest that any of these links is overdue.
@@ -101,7 +112,8 @@ impl Health {
                 let usual =
                     self.usual_delays.as_ref().and_then(|(_, it)| it.get(&report.subject.link_kind()));
                 let usual = usual.copied().unwrap_or_default();
-                let degrees = [delay, delay / SEVERE_FACTOR].into_iter().filter(|it| is_late(*it, usual));
+                let excess = delay.saturating_sub(self.zones.excused_delay(&observer, &report.subject));
+                let degrees = [excess, excess / SEVERE_FACTOR].into_iter().filter(|it| is_late(*it, usual));
                 link.complaints.extend(degrees.map(|_| (now, delay)));
             }
             link

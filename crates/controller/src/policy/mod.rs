@@ -18,6 +18,7 @@ mod segment_placer;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod zones;
 
 pub use autoscale::{Autoscaler, Sample};
 pub use compaction_pace::CompactionPace;
@@ -33,3 +34,4 @@ pub use pace::Pace;
 pub use quarantine::Quarantine;
 pub use segment_placer::{Containers, SegmentPlacer};
 pub use timers::Timers;
+pub use zones::Zones;

@@ -31,6 +31,7 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Transaction", "is_chained")
         .added("Merging", "is_chained")
         .added("Batch", "blocks")
+        .added("Placement", "zones")
         .added("Group", "origin")
         .added("Group", "changelog")
         .derived("Record::Cut", "keys", |_: NoFields| KeyRange::ALL)

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anabranch_model::{Address, BootId, ContainerId, NodeName, OwnerEpoch};
+use anabranch_model::topology::interleave_zones;
+use anabranch_model::{Address, BootId, ContainerId, NodeName, OwnerEpoch, Zone};
 use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::orders::{Assign, Assignment};
 use anabranch_wire::encryption::{MasterKey, MasterKeys};
@@ -37,6 +38,8 @@ pub struct Placement {
     master_key_drawn_at: Uptime,
     /// The containers that have been seen to have a ledger. See [`State::has_begun`](super::State::has_begun).
     pub begun: BTreeSet<ContainerId>,
+    /// Of the hosts that name one.
+    pub zones: BTreeMap<NodeName, Zone>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ pub enum PlacementChange {
     Successor(ContainerId, Option<NodeName>),
     Verdict(Component, Option<Verdict>),
     Begun(Vec<ContainerId>),
+    HostInZone(NodeName, Option<Zone>),
 }
 
 impl Placement {
@@ -169,7 +173,7 @@ impl Placement {
             leader: Default::default(),
             version: self.version,
             new_containers,
-            hosts: hosts.into_values().collect(),
+            hosts: interleave_zones(hosts.into_values(), |it| self.zones.get(&it.host).cloned()),
             sick_log_servers: self.sick_log_servers(),
             voucher_key: self.voucher_key.unwrap_or_default(),
             master_keys: self.master_keys.clone(),
@@ -223,6 +227,8 @@ impl Placement {
             PlacementChange::Verdict(node, Some(verdict)) => _ = self.sick.insert(node, verdict),
             PlacementChange::Verdict(node, None) => _ = self.sick.remove(&node),
             PlacementChange::Begun(containers) => self.begun.extend(containers),
+            PlacementChange::HostInZone(host, Some(zone)) => _ = self.zones.insert(host, zone),
+            PlacementChange::HostInZone(host, None) => _ = self.zones.remove(&host),
             PlacementChange::SpreadOver(containers) => self.spread_over = containers,
             PlacementChange::Draining(host, true) => _ = self.draining.insert(host),
             PlacementChange::Draining(host, false) => _ = self.draining.remove(&host),
@@ -231,6 +237,7 @@ impl Placement {
                 self.down_since.remove(&host);
                 self.draining.remove(&host);
                 self.boots.remove(&host);
+                self.zones.remove(&host);
                 self.removed.insert(host);
             }
         }

@@ -41,6 +41,10 @@ impl Client {
 
 #[async_trait]
 impl Backend for Client {
+    fn addresses(&self) -> Vec<Address> {
+        vec![self.peer.address().clone()]
+    }
+
     async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
         self.request().call(&Get { key: key.into() }).await
     }

@@ -30,13 +30,18 @@ pub fn reserved_part(prefix: &str) -> Option<&str> {
 
 pub struct Client {
     members: Members,
+    addresses: Vec<Address>,
     prefix: String,
 }
 
 impl Client {
     pub fn new(env: &Env, members: &[Address], prefix: &str) -> Self {
         let absent_key = Range::one(format!("/{prefix}/{KEPT}/").into());
-        Self { members: Members::new(env, members, absent_key), prefix: prefix.into() }
+        Self {
+            members: Members::new(env, members, absent_key),
+            addresses: members.into(),
+            prefix: prefix.into(),
+        }
     }
 
     async fn read(&self, range: Range) -> Result<Listing<Bytes>> {
@@ -138,6 +143,10 @@ impl Backend for Client {
     async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
         let reply = self.members.run(&Txn::reading([Range::under(self.kept(prefix))])).await?;
         Ok(reply.found().map(|found| (found.value, found.version)).collect())
+    }
+
+    fn addresses(&self) -> Vec<Address> {
+        self.addresses.clone()
     }
 
     fn health(&self) -> RegistryHealth {

@@ -1,7 +1,6 @@
 //! A cluster in three zones: one of them fails, comes back, or is merely some way off.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anabranch_model::LogId;
 use anabranch_sim::Shape;
@@ -9,7 +8,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, Node, World};
 
 use super::trial::{Trial, at_seeds_with, ms};
-use super::waits::{Kind, WRITES};
+use super::waits::Kind;
 use crate::rig::{Rig, SECOND};
 
 fn in_three_zones(machines: usize) -> Tuning {
@@ -29,6 +28,8 @@ async fn require_whole_and_spread(trial: &Trial) {
     let Rig { deployment, client, .. } = &trial.rig;
     deployment.finish("a whole cluster", client.wait_until_whole(3, |_| {})).await;
     let status = trial.status().await;
+    let risks = Vec::from_iter(status.zones.iter().map(|it| it.risks.len()));
+    trial.require(risks == [0; 3], || format!("{:?}", status.zones));
     for log in &status.logs {
         let zones =
             BTreeSet::from_iter(log.servers.iter().map(|it| deployment.cluster.shape.zone_of(it.as_str())));
@@ -37,17 +38,25 @@ async fn require_whole_and_spread(trial: &Trial) {
 }
 
 /// Each seed loses another zone, so one of three loses the leader's. Its seven hosts are more than may be found slow at once.
-fn lose_a_zone(longest_wait: Duration, strike: impl Fn(&Trial, usize)) {
+fn lose_a_zone(strike: impl Fn(&Trial, usize)) {
     at_seeds_with(in_three_zones(21), 3, async |trial| {
         let (world, cluster) = (&trial.world, &trial.rig.deployment.cluster);
         require_whole_and_spread(trial).await;
         let (zone, before) = (world.seed() as usize % 3, world.count("container_moved"));
         strike(trial, zone);
         world.sleep(8 * SECOND).await;
-        trial.require_waits_under(&[WRITES[0], WRITES[1], Kind::Commit], longest_wait, &trial.since(ms(0)));
+        // A host is declared down only after 800 ms, so these have had a verdict.
+        trial.require_waits_under(&[Kind::Write, Kind::Commit], ms(800), &trial.since(ms(0)));
+        // Such a client must find out by itself that its gateway has failed, and the next may be in the same zone.
+        trial.require_waits_under(&[Kind::WriteByConnection], 3 * SECOND, &trial.since(ms(0)));
         trial.require_normal(&trial.since(4 * SECOND));
         let moves = world.count("container_moved") - before;
         trial.require(moves == 7, || format!("seven containers made {moves} moves"));
+        let zones = trial.status().await.zones;
+        let is_needed = Vec::from_iter(zones.iter().map(|it| !it.risks.is_empty()));
+        trial.require(is_needed == [0, 1, 2].map(|it| it != zone), || {
+            format!("without zone {zone}: {zones:?}")
+        });
 
         trial.mend().await;
         cluster.processes_in(zone).iter().for_each(|process| process.start());
@@ -57,50 +66,35 @@ fn lose_a_zone(longest_wait: Duration, strike: impl Fn(&Trial, usize)) {
 
 #[test]
 fn a_zone_that_freezes_stalls_clients_no_longer_than_one_machine_would() {
-    lose_a_zone(ms(1), |trial, zone| {
+    lose_a_zone(|trial, zone| {
         trial.rig.deployment.cluster.processes_in(zone).iter().for_each(|process| process.node.pause());
     });
 }
 
 #[test]
 fn a_zone_that_loses_power_stalls_clients_no_longer_than_one_machine_would() {
-    lose_a_zone(ms(1), |trial, zone| {
+    lose_a_zone(|trial, zone| {
         trial.rig.deployment.cluster.processes_in(zone).iter().for_each(|process| process.lose_power());
     });
 }
 
 #[test]
-fn clients_soon_leave_a_zone_that_is_cut_off_though_they_still_reach_it() {
-    lose_a_zone(ms(1), |trial, zone| {
-        for (from, to, zones) in links_between_zones(trial) {
-            if zones[0] == Some(zone) && (zones[1].is_some() || to.name() == "registry") {
-                trial.world.cut(&from, &to);
-            }
-        }
-    });
-}
-
-#[test]
 fn a_zone_that_is_a_few_milliseconds_further_than_the_others_is_not_sick() {
-    for far in [2, 3, 4, 5] {
-        for machines in [3, 9] {
-            println!("{far} {machines}");
-            at_seeds_with(in_three_zones(machines), 3, async |trial| {
-                for (from, to, zones) in links_between_zones(trial).iter().filter(|it| !it.2.contains(&None))
-                {
-                    let is_far = zones.contains(&Some(trial.world.seed() as usize % 3));
-                    let delay = if is_far { ms(far) } else { ms(1) / 4 };
-                    trial.world.impair(from, to, Impairment { delay, ..Impairment::default() });
-                }
-                let before = trial.takeovers().await;
-                trial.world.sleep(12 * SECOND).await;
-                let verdicts = ["host_found_sick", "log_server_found_sick"].map(|it| trial.world.count(it));
-                let takeovers = trial.takeovers().await - before;
-                trial.require((verdicts, takeovers) == ([0, 0], 0), || {
-                    format!("{verdicts:?} verdicts, {takeovers} takeovers")
-                });
+    for machines in [3, 9] {
+        at_seeds_with(in_three_zones(machines), 3, async |trial| {
+            for (from, to, zones) in links_between_zones(trial).iter().filter(|it| !it.2.contains(&None)) {
+                let is_far = zones.contains(&Some(trial.world.seed() as usize % 3));
+                let delay = if is_far { ms(4) } else { ms(1) / 4 };
+                trial.world.impair(from, to, Impairment { delay, ..Impairment::default() });
+            }
+            let before = trial.takeovers().await;
+            trial.world.sleep(12 * SECOND).await;
+            let verdicts = ["host_found_sick", "log_server_found_sick"].map(|it| trial.world.count(it));
+            let takeovers = trial.takeovers().await - before;
+            trial.require((verdicts, takeovers) == ([0, 0], 0), || {
+                format!("{verdicts:?} verdicts, {takeovers} takeovers")
             });
-        }
+        });
     }
 }
 

@@ -41,6 +41,7 @@ pub enum Cause {
     MergesOverdue,
     NodeSick,
     RegistryMember,
+    ZoneNeeded,
     CannotRead,
     CannotDelete,
     ObjectsHeld,
@@ -97,6 +98,11 @@ impl Status {
         }
         self.problems.extend(self.hosts.iter().flat_map(HostStatus::problems));
         self.problems.extend(self.log_servers.iter().filter_map(LogServerStatus::problem));
+        let needed = self.zones.iter().filter(|zone| !zone.risks.is_empty());
+        self.problems.extend(needed.map(|zone| {
+            let detail = format!("the cluster would not survive its loss: {}", zone.risks.join("; "));
+            Cause::ZoneNeeded.of(format_args!("zone {}", zone.name), detail)
+        }));
         self.problems.sort();
         self.problems.dedup();
         self

@@ -31,6 +31,8 @@ pub struct Status {
     pub hosts: Vec<HostStatus>,
     pub log_servers: Vec<LogServerStatus>,
     pub logs: Vec<LogStatus>,
+    /// Empty unless some node names a zone.
+    pub zones: Vec<ZoneStatus>,
     pub open_transactions: u64,
     /// Of all the commits that this controller has answered since it started.
     pub commits: Latencies,
@@ -77,4 +79,14 @@ pub struct LogStatus {
     pub epoch: OwnerEpoch,
     /// The members of its open ledger.
     pub servers: Vec<NodeName>,
+}
+
+/// What would happen if a zone were lost now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneStatus {
+    pub name: Zone,
+    /// Why the cluster would not go on without it. There are none if it would.
+    pub risks: Vec<String>,
+    /// The registry's members are placed by the nodes that share their addresses. If some cannot be, `risks` may lack one.
+    pub is_registry_checked: bool,
 }

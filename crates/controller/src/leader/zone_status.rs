@@ -1,0 +1,68 @@
+//! Whether the cluster would go on if one zone were lost now.
+//!
+//! Outside that zone it needs a quorum of every log, most of the registry's members, a controller and a host. A node that
+//! is down already does not count, and nor does one that names no zone, since it may be in any.
+
+use std::collections::BTreeSet;
+
+use anabranch_model::{Address, LogId, Zone};
+use anabranch_registry::records::{ControllerRecord, LogRecord};
+use anabranch_wire::calls::control::{HostStatus, LogServerStatus, ZoneStatus};
+use futures::future::{join, join_all};
+
+use super::ControllerContext;
+
+pub async fn zone_statuses(
+    context: &ControllerContext,
+    hosts: &[HostStatus],
+    log_servers: &[LogServerStatus],
+    logs: &[(LogId, LogRecord)],
+) -> Vec<ZoneStatus> {
+    let ControllerContext { name, registry, standbys, peers, .. } = context;
+    let controllers = Vec::from_iter(registry.follow::<ControllerRecord>().view().values().cloned());
+    let nodes = (hosts.iter().map(|it| (&it.address, &it.zone)))
+        .chain(log_servers.iter().map(|it| (&it.address, &it.zone)))
+        .chain(controllers.iter().map(|it| (&it.address, &it.zone)));
+    let nodes = Vec::from_iter(nodes.filter_map(|(address, zone)| Some((address.clone(), zone.clone()?))));
+    let zones = BTreeSet::from_iter(nodes.iter().map(|(_, zone)| zone.clone()));
+    if zones.is_empty() {
+        return Vec::new();
+    }
+
+    let up = log_servers.iter().filter(|it| it.room.is_some()).map(|it| it.name.clone()).collect();
+    let needs =
+        join_all(logs.iter().map(|(log, record)| context.logs.zones_needed_by(*log, record, &zones, &up)));
+    let (needs, ready) = join(needs, standbys.ready(peers)).await;
+    let (members, faults) = (registry.addresses(), registry.health().members);
+    let working = members.iter().filter(|member| faults.iter().all(|(faulty, _)| faulty != *member));
+    let working = Vec::from_iter(working.map(|member| zone_at(member, &nodes)));
+
+    let status = |zone: &Zone| {
+        let is_elsewhere = |other: &Option<Zone>| other.as_ref().is_some_and(|it| it != zone);
+        let short = needs.iter().filter(|needed| needed.contains(zone)).count();
+        let members_left = working.iter().filter(|it| **it != Some(zone)).count();
+        let mut controllers = controllers.iter().filter(|it| it.name == *name || ready.contains(&it.address));
+        let risks = [
+            (short > 0, format!("{short} of {} logs would have too few copies", logs.len())),
+            (
+                !members.is_empty() && 2 * members_left <= members.len(),
+                "the registry would have no quorum".into(),
+            ),
+            (!controllers.any(|it| is_elsewhere(&it.zone)), "no controller would be left".into()),
+            (!hosts.iter().any(|it| it.up && is_elsewhere(&it.zone)), "no host would be left".into()),
+        ];
+        ZoneStatus {
+            name: zone.clone(),
+            risks: risks.into_iter().filter_map(|(applies, risk)| applies.then_some(risk)).collect(),
+            is_registry_checked: !members.is_empty() && !working.contains(&None),
+        }
+    };
+    zones.iter().map(status).collect()
+}
+
+/// That of the nodes which have the same host name or IP address, if they agree.
+fn zone_at<'a>(member: &Address, nodes: &'a [(Address, Zone)]) -> Option<&'a Zone> {
+    let mut beside =
+        nodes.iter().filter(|(address, _)| address.host() == member.host()).map(|(_, zone)| zone);
+    beside.next().filter(|first| beside.all(|zone| zone == *first))
+}
