@@ -60,6 +60,7 @@ pub use anabranch_wire::calls::tokens::TokenDescription;
 pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use compactor::Compactor;
+pub use reader::time::parse_time;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anabranch_model::{
     Compaction, ContainerId, Error, KeyRange, Position, Result, Segment, StreamId, StreamMap, StreamName,
-    StreamSettings, WriterGeneration,
+    StreamSettings, Timestamp, WriterGeneration,
 };
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, Scale,
@@ -110,6 +110,12 @@ impl Stream {
         let mut cut = self.hosts().query_until(&request, deadline, Wait::Suspicious).await?;
         cut.positions.iter_mut().for_each(|it| position::name_cluster(it, self.hosts()));
         cut.positions.pop().ok_or_else(|| Error::Malformed("a cut without a position".into()))
+    }
+
+    /// A position before every event whose own time is `time` or later. Times need not be in order, so earlier events may
+    /// follow it too. It is no cut, and may lie inside a transaction. Like a read, it waits for hosts that are away.
+    pub async fn position_at(&self, time: Timestamp) -> Result<Position> {
+        crate::reader::time::position_at(self, time).await
     }
 
     /// Its segments in the latest epoch.

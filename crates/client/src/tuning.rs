@@ -227,6 +227,9 @@ pub const CROWDED_EVENTS: usize = 16;
 /// A setting that is longer than this stands for "never". It is cut to this, so that no sum or product of times overflows.
 pub const NEVER: Duration = Duration::from_secs(10 * 365 * 86_400);
 
+/// A search by time asks about this many segments at a time, which is one round trip for a stream at its usual widest.
+pub const SEGMENTS_SEARCHED_AT_ONCE: usize = 256;
+
 pub mod compaction {
     use std::time::Duration;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Error, Result};
 use anabranch_wire::calls::events::{
-    ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, ListSegments,
+    ChangeWriter, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, ListSegments,
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
@@ -50,6 +50,7 @@ impl Host {
                 })
             }
             EventsCall::FindOldNumbers(call) => self.env.spawn(self.clone().find_old_numbers(call)).detach(),
+            EventsCall::FindTime(call) => self.env.spawn(self.clone().find_time(call)).detach(),
             EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
                 request.client = self.believe(request.client);
                 self.answer(responder, |host| async move {
@@ -105,11 +106,24 @@ impl Host {
                 }
             }
         };
-        tokio::select! {
-            biased;
-            () = responder.left() => responder.end(),
-            found = find => responder.finish(found),
-        }
+        answer_unless_left(responder, find).await;
+    }
+
+    async fn find_time(self: Arc<Self>, Inbound { mut request, responder, .. }: Inbound<FindTime>) {
+        request.client = self.believe(request.client);
+        let find = async {
+            match self.local_or_relay(request.container, request.no_relay)? {
+                Owner::Local(container) => tokio::select! {
+                    biased;
+                    found = container.find_time(&request) => found,
+                    () = container.closed() => Err(Error::NotOwner(container.id)),
+                },
+                Owner::Remote(owner) => {
+                    owner.call_while_wanted(&FindTime { no_relay: true, ..request }).await
+                }
+            }
+        };
+        answer_unless_left(responder, find).await;
     }
 
     pub fn answer<C: Call, Work>(
@@ -121,5 +135,13 @@ impl Host {
     {
         let work = work(self.clone());
         self.env.spawn(async move { responder.finish(work.await) }).detach();
+    }
+}
+
+async fn answer_unless_left<C: Call>(responder: Responder<C>, work: impl Future<Output = Result<C::Reply>>) {
+    tokio::select! {
+        biased;
+        () = responder.left() => responder.end(),
+        outcome = work => responder.finish(outcome),
     }
 }

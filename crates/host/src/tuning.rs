@@ -311,3 +311,11 @@ pub const UNUSED_MAKERS_KEPT: usize = 1000;
 pub const KEPT_BADGES: u64 = 16;
 /// A sort of a name's old numbers waits for the log after so many pages, which are about a kilobyte each.
 pub const SORTED_PAGES_IN_FLIGHT: u64 = 64;
+
+/// A search by time reads one stretch of each segment. With so many in each, that is 20 MB of a stream of 20 GB at most, and
+/// a segment's index of times takes under 40 KB.
+pub const TIMED_STRETCHES: u64 = 1024;
+/// A container can have thousands of sealed segments.
+pub const TIMED_STRETCHES_ONCE_SEALED: u64 = 256;
+/// A shorter stretch would be read no sooner.
+pub const LEAST_TIMED_BYTES: u64 = 256 << 10;

@@ -326,6 +326,17 @@ impl Scene {
             (Request::of(GetMap { stream, after: Epoch(0) }), USERS),
             (Request::of(GetSegments { stream, through: Epoch(0) }), USERS),
             (Request::of(GetHead { stream }), READERS),
+            (
+                Request::of(FindTime {
+                    no_relay: false,
+                    container: self.segment.container,
+                    segment: self.segment.id,
+                    client: Default::default(),
+                    from: Offset(0),
+                    time: Default::default(),
+                }),
+                READERS,
+            ),
             (Request::of(GetBase { stream, keys: KeyRange::ALL }), READERS),
             (Request::of(SetCompaction { request_id, stream, compaction: None }), ADMINS),
             (Request::of(GetCompactionWork { host: "host".parse().unwrap() }), &[]),

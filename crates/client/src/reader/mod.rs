@@ -6,6 +6,7 @@ pub(crate) mod cursor;
 pub(crate) mod subscription;
 #[cfg(test)]
 mod tests;
+pub(crate) mod time;
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use anabranch_model::{
     CommitNumber, Error, Event, EventId, KeyRange, Offset, Place, Position, Result, SegmentId, StreamId,
+    Timestamp,
 };
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{Base, GetBase};
@@ -40,6 +42,8 @@ pub enum Start {
     At(Position),
     /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
     Unspecified,
+    /// See [`Stream::position_at`].
+    Time(Timestamp),
 }
 
 #[derive(Clone, Debug)]
@@ -180,6 +184,7 @@ impl Reader {
         let position = match &options.from {
             Start::Head | Start::Unspecified => stream.head().await?,
             Start::Tail => stream.tail().await?,
+            Start::Time(time) => stream.position_at(*time).await?,
             Start::At(position) => position.clone(),
         };
         for given in options.until.iter().chain([&position]) {

@@ -21,6 +21,9 @@ impl GroupStart {
             Start::Unspecified => (GroupOrigin::Head, None),
             Start::Head => (GroupOrigin::Head, Some(source.head().await?)),
             Start::Tail => (GroupOrigin::Tail, Some(source.tail().await?)),
+            Start::Time(time) => {
+                (GroupOrigin::At(Checksum::of(&codec::encode(&time))), Some(source.position_at(time).await?))
+            }
             Start::At(position) => {
                 position::require_usable(&position, source)?;
                 (GroupOrigin::At(Checksum::of(&codec::encode(&position.places))), Some(position))

@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 
 use anabranch_model::{
     CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
-    SegmentId, Sequence, ShadowId, StreamId, WriterId,
+    SegmentId, Sequence, ShadowId, StreamId, Timestamp, WriterId,
 };
 use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
 use anabranch_wire::voucher::Voucher;
@@ -27,6 +27,22 @@ pub(crate) struct AppendDecision {
     pub record: Option<Record>,
     /// True once the record, or else a barrier, is durable.
     pub outcome: Outcome,
+}
+
+impl AppendDecision {
+    fn timed(mut self, time: Option<Timestamp>) -> Self {
+        if let Some(Record::Store { latest, .. }) = &mut self.record {
+            *latest = time.unwrap_or_default();
+        }
+        self
+    }
+}
+
+/// What is kept of an append's events once they have been checked.
+#[derive(Default)]
+pub(crate) struct CheckedEvents {
+    pub keys: Vec<KeyHash>,
+    latest: Option<Timestamp>,
 }
 
 pub(crate) fn unchecked() -> Error {
@@ -70,7 +86,23 @@ impl State {
         append: &Append,
         events: &[u8],
         limits: &Limits,
-        saw: impl FnMut(KeyHash),
+        mut saw: impl FnMut(KeyHash),
+    ) -> Result<AppendDecision> {
+        let mut latest = None;
+        let decision = self.judge_untimed(append, events, limits, |header| {
+            saw(header.key_hash);
+            latest = latest.max(Some(header.time));
+        })?;
+        // Events that were lost may have had any time.
+        Ok(if events == LOSS_MARKER { decision } else { decision.timed(latest) })
+    }
+
+    fn judge_untimed(
+        &self,
+        append: &Append,
+        events: &[u8],
+        limits: &Limits,
+        saw: impl FnMut(&EventHeader),
     ) -> Result<AppendDecision> {
         let (id, (_, keys)) = (append.segment, self.destination(append)?);
         let verdict = match append.source {
@@ -109,10 +141,13 @@ impl State {
     }
 
     /// The keys of an append's events, unless it has none, or any that could not be stored.
-    pub fn keys(&self, append: &Append, events: &[u8]) -> Option<Vec<KeyHash>> {
-        let mut keys = Vec::new();
-        check_events(events, self.destination(append).ok()?.1, |key| keys.push(key)).ok()?;
-        Some(keys).filter(|keys| !keys.is_empty())
+    pub fn keys(&self, append: &Append, events: &[u8]) -> Option<CheckedEvents> {
+        let mut checked = CheckedEvents::default();
+        let note = |header: &EventHeader| {
+            checked.keys.push(header.key_hash);
+            checked.latest = checked.latest.max(Some(header.time));
+        };
+        (check_events(events, self.destination(append).ok()?.1, note).ok()? > 0).then_some(checked)
     }
 
     /// For an append whose [`State::keys`] were sound, and which lies `at` this place in an object that has been
@@ -120,7 +155,7 @@ impl State {
     pub fn judge_bypassing(
         &self,
         append: &Append,
-        event_count: u64,
+        checked: &CheckedEvents,
         (within, at): (ObjectNumber, u32),
         limits: &Limits,
     ) -> Option<AppendDecision> {
@@ -130,7 +165,7 @@ impl State {
                 (self.judge_pulled(piece, from, to), self.run_pulled_to(piece, from))
             }
             Source::Writer(sequenced) => {
-                let count_events = || Ok(event_count);
+                let count_events = || Ok(checked.keys.len() as u64);
                 (
                     self.judge_writer(append.segment, append.caller, &sequenced, limits, count_events)
                         .ok()?,
@@ -145,7 +180,7 @@ impl State {
         let Some(Record::Store { target, .. }) = decision.record else { return None };
         let extent = Extent { start: run.map_or(0, |run| run.length), bytes: append.bytes, within, at };
         let decision = AppendDecision { record: Some(target.in_object(extent)), outcome: decision.outcome };
-        run.is_none_or(|run| run.logged.is_empty()).then_some(decision)
+        run.is_none_or(|run| run.logged.is_empty()).then_some(decision.timed(checked.latest))
     }
 
     fn judge_pulled(&self, piece: PieceId, from: Offset, through: Offset) -> AppendDecision {
@@ -288,7 +323,7 @@ fn weight_once_longer(run: &Run) -> u64 {
 }
 
 /// A bad event would be met by every reader, and could hide those behind it, so none is let in. Gives their number.
-fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(KeyHash)) -> Result<u64> {
+fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(&EventHeader)) -> Result<u64> {
     let mut count = 0;
     while !events.is_empty() {
         let header = EventHeader::verify(events)?;
@@ -299,7 +334,7 @@ fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(KeyHash)
         if !range.contains(header.key_hash) {
             return Err(Error::Invalid(format!("an event's key is outside its segment's range, {range}")));
         }
-        saw(header.key_hash);
+        saw(&header);
         (events, count) = (&events[header.event_bytes()..], count + 1);
     }
     Ok(count)

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{
-    CommitNumber, ContainerId, Offset, OrderNumber, Segment, SegmentId, ShadowId, StreamId,
+    CommitNumber, ContainerId, Offset, OrderNumber, Segment, SegmentId, ShadowId, StreamId, Timestamp,
 };
 use anabranch_wire::calls::events::{PieceId, ShadowRange};
 use anabranch_wire::calls::orders::Piece;
@@ -139,8 +139,15 @@ impl State {
         run
     }
 
-    pub(super) fn store_pulled(&mut self, piece: PieceId, through: Offset, data: Data, body: BodyPlace) {
-        self.store_in_run(self.pulls[&piece].run, data, body);
+    pub(super) fn store_pulled(
+        &mut self,
+        piece: PieceId,
+        through: Offset,
+        data: Data,
+        body: BodyPlace,
+        latest: Timestamp,
+    ) {
+        self.store_in_run(self.pulls[&piece].run, data, body, latest);
         let pull = self.pulls.get_mut(&piece).expect("a pulled append was validated");
         (pull.done, pull.is_given_up) = (through, false);
         let &mut Pull { segment, length, .. } = pull;
@@ -189,6 +196,7 @@ impl State {
             Step::Measure => self.lengths.push_back((order, id, segment.length)),
             Step::Seal(successors) => {
                 segment.successors = Some(successors);
+                segment.times.seal(segment.kept());
                 self.lengths.push_back((order, id, segment.length));
                 self.stop_holding_writers(stream, id);
             }

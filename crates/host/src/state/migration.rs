@@ -8,6 +8,7 @@ use anabranch_wire::calls::events::PieceId;
 
 use super::marks::MarkUpdate;
 use super::run::{Extent, ObjectNumber};
+use super::time_index::TimeIndex;
 use super::{Record, State, Target};
 
 pub(super) const RELEASED_VERSION: u8 = 6;
@@ -16,6 +17,8 @@ pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     one_store_record(Changes::since(include_str!("../../../../formats/released/container-log-6.schema")))
         .reads::<Record>("Record")
         .reads::<State>("State")
+        .derived("Run", "times", fields!(|length: u64| TimeIndex::unknown(length)))
+        .derived("SegmentState", "times", fields!(|length: Offset| TimeIndex::unknown(length.0)))
         .added("NamedWriters", "inputs")
         .added("State", "makers")
         .build()

@@ -18,6 +18,7 @@ mod segment;
 mod shelf;
 mod store;
 mod tiering;
+mod time_index;
 
 #[cfg(test)]
 mod tests;
@@ -38,8 +39,8 @@ use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::append::AppendDecision;
 pub(crate) use self::append::unchecked;
+pub(crate) use self::append::{AppendDecision, CheckedEvents};
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
 pub(crate) use self::makers::{Acceptance, Maker, MakerNumber, Makers, NewMaker, Provenance, Series};
@@ -128,6 +129,8 @@ pub(crate) enum Record {
     Store {
         target: Target,
         data: Data,
+        /// The latest of the events' times.
+        latest: Timestamp,
     },
     /// The next order.
     Order(Order),
@@ -192,7 +195,7 @@ impl StateMachine for State {
 
     fn apply(&mut self, record: Record, body: BodyPlace) {
         match record {
-            Record::Store { target, data } => self.store(target, data, body),
+            Record::Store { target, data, latest } => self.store(target, data, body, latest),
             Record::ExpectDetours => drop(self.shelves.entry(DETOURS).or_default()),
             Record::JoinBacklog { stream, entries } => {
                 self.shelves.get_mut(&stream).expect("it has a backlog").join(&entries)

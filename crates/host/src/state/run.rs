@@ -8,12 +8,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId};
+use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::PageRef;
 use super::log_pages::{InLog, LogPage};
+use super::time_index::TimeIndex;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct RunId(u64);
@@ -74,6 +75,8 @@ pub(crate) struct Run {
     pub length: u64,
     pub tiered: VecDeque<Extent<ObjectNumber>>,
     pub logged: VecDeque<Extent<InLog>>,
+    /// Only until it is part of a segment.
+    times: TimeIndex,
 }
 
 impl Run {
@@ -174,7 +177,7 @@ impl Runs {
     pub(super) fn create(&mut self, stream: StreamId, segment: SegmentId) -> RunId {
         self.next.0 += 1;
         let (tiered, logged) = Default::default();
-        let run = Run { stream, segment, length: 0, tiered, logged };
+        let run = Run { stream, segment, length: 0, tiered, logged, times: TimeIndex::default() };
         self.runs.insert(self.next, run);
         self.next
     }
@@ -257,6 +260,14 @@ impl Runs {
                 }
             }
         });
+    }
+
+    pub(super) fn note_time(&mut self, id: RunId, latest: Timestamp) {
+        self.change(id, |run| run.times.add(latest, 0..run.length));
+    }
+
+    pub(super) fn take_times(&mut self, id: RunId) -> TimeIndex {
+        std::mem::take(&mut self.runs.get_mut(&id).expect("a merge has a run").times)
     }
 
     pub(super) fn take_tiered(&mut self, id: RunId) -> VecDeque<Extent<ObjectNumber>> {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::{Archived, Holder, locate_in};
 use super::run::{Extent, Located, ObjectNumber, RunId, Runs};
+use super::time_index::TimeIndex;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SegmentState {
@@ -21,6 +22,7 @@ pub(crate) struct SegmentState {
     /// `Some` once it is sealed.
     pub successors: Option<Vec<Segment>>,
     pub archive: Vec<Archived>,
+    pub times: TimeIndex,
     /// From the first that is not wholly tiered.
     spans: VecDeque<Span>,
 }
@@ -44,8 +46,13 @@ impl SegmentState {
             length: Offset(0),
             successors: None,
             archive: Vec::new(),
+            times: TimeIndex::default(),
             spans: VecDeque::new(),
         }
+    }
+
+    pub(super) fn kept(&self) -> Range<u64> {
+        self.head.0..self.length.0
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -93,6 +100,7 @@ impl SegmentState {
     pub(super) fn merge(&mut self, run: RunId, commit: CommitNumber, runs: &mut Runs) {
         assert!(!self.is_sealed(), "merges are ordered before the seal");
         self.add_span(run, Some(commit));
+        self.times.add_run(&runs.take_times(run), runs.get(run).length, self.kept());
         self.length += runs.get(run).length;
         self.archive_tiered(runs);
     }
@@ -120,6 +128,7 @@ impl SegmentState {
 
     pub(super) fn truncate(&mut self, offset: Offset, runs: &mut Runs) {
         self.head = self.head.max(offset.min(self.length));
+        self.times.truncate(self.head.0);
         self.archive.retain(|item| item.end() > self.head);
         for span in self.spans.iter().take_while(|span| span.start < self.head) {
             runs.drop_before(span.run, self.head - span.start);

@@ -1,12 +1,13 @@
 //! The one record that stores events. Where they go and where their bytes lie are independent of each other.
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{ClientId, KeyRange, Offset, SegmentId, ShadowId};
+use anabranch_model::{ClientId, KeyRange, Offset, SegmentId, ShadowId, Timestamp};
 use anabranch_wire::calls::events::PieceId;
 use serde::{Deserialize, Serialize};
 
 use super::marks::MarkUpdate;
 use super::run::{Extent, ObjectNumber, Run, RunId};
+use super::time_index::UNKNOWN;
 use super::{Record, State};
 
 #[derive(Serialize, Deserialize)]
@@ -43,31 +44,38 @@ pub(crate) enum Data {
 
 impl Target {
     pub fn in_log(self) -> Record {
-        Record::Store { target: self, data: Data::InLog }
+        Record::Store { target: self, data: Data::InLog, latest: UNKNOWN }
     }
 
     pub fn in_object(self, extent: Extent<ObjectNumber>) -> Record {
-        Record::Store { target: self, data: Data::InObject(extent) }
+        Record::Store { target: self, data: Data::InObject(extent), latest: UNKNOWN }
     }
 }
 
 impl State {
-    pub(super) fn store(&mut self, target: Target, data: Data, body: BodyPlace) {
+    pub(super) fn store(&mut self, target: Target, data: Data, body: BodyPlace, latest: Timestamp) {
         match target {
-            Target::Segment { segment, mark } => self.store_in_segment(segment, &mark, data, body),
+            Target::Segment { segment, mark } => self.store_in_segment(segment, &mark, data, body, latest),
             Target::Shadow { shadow, client } => {
                 let run = self.grow_shadow(shadow, client);
-                self.store_in_run(run, data, body);
+                self.store_in_run(run, data, body, latest);
             }
             Target::Detour { shadow, client, keys } => {
                 self.detour_keys.insert(shadow.into(), keys);
-                self.store(Target::Shadow { shadow, client }, data, body);
+                self.store(Target::Shadow { shadow, client }, data, body, latest);
             }
-            Target::Piece { piece, through } => self.store_pulled(piece, through, data, body),
+            Target::Piece { piece, through } => self.store_pulled(piece, through, data, body, latest),
         }
     }
 
-    fn store_in_segment(&mut self, id: SegmentId, mark: &MarkUpdate, data: Data, body: BodyPlace) {
+    fn store_in_segment(
+        &mut self,
+        id: SegmentId,
+        mark: &MarkUpdate,
+        data: Data,
+        body: BodyPlace,
+        latest: Timestamp,
+    ) {
         let segment = self.segments.get_mut(&id).expect("an append was judged");
         match data {
             Data::InLog => {
@@ -76,10 +84,11 @@ impl State {
             }
             Data::InObject(extent) => segment.append_tiered(extent, &mut self.runs),
         }
+        segment.times.add(latest, segment.kept());
         self.marks.update(segment.stream, id, segment.range, mark);
     }
 
-    pub(super) fn store_in_run(&mut self, run: RunId, data: Data, body: BodyPlace) {
+    pub(super) fn store_in_run(&mut self, run: RunId, data: Data, body: BodyPlace, latest: Timestamp) {
         match data {
             Data::InLog if body.bytes == 0 => {}
             Data::InLog => {
@@ -89,5 +98,6 @@ impl State {
             }
             Data::InObject(extent) => self.runs.append_tiered(run, extent),
         }
+        self.runs.note_time(run, latest);
     }
 }

@@ -1,4 +1,4 @@
-//! Compacted streams, in whole clusters.
+//! Compacted streams, and reading by time or key, in whole clusters.
 
 mod readers;
 #[expect(dead_code, reason = "it is shared with the pipeline's tests")]
@@ -6,3 +6,4 @@ mod readers;
 mod rig;
 mod storms;
 mod table;
+mod times;

@@ -31,6 +31,7 @@ crate::service! {
         13: FindOldNumbers -> FoundNumbers,
         14: ListSegments -> Vec<Segment>,
         15: CheckLeader -> (),
+        30: FindTime -> FoundTime,
     }
 }
 
@@ -391,6 +392,26 @@ pub struct Subscribe {
 impl Subscribe {
     /// As `until`, only in a read-only cluster: as far as the container has the segment, if it has it at all.
     pub const ALL_THAT_IS_LEFT: Offset = Offset(u64::MAX);
+}
+
+/// Finds a segment's first event, from `from` on, whose time is `time` or later. It must be sent as a stream, which has one reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTime {
+    pub no_relay: bool,
+    pub container: ContainerId,
+    pub segment: SegmentId,
+    /// As [`Append::caller`].
+    pub client: ClientId,
+    pub from: Offset,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FoundTime {
+    /// If there is no such event, the length of what was searched.
+    pub offset: Offset,
+    /// There is none, and the segment is sealed.
+    pub is_past_the_end: bool,
 }
 
 /// When a reader commits what it has made of its events. It gains nothing by having them long before.

@@ -203,8 +203,7 @@ impl Core {
         self.expect_oldest_body(lsn.next(), lsn);
         for Held { pending, keys, needs_object, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
-            let verdict =
-                self.state().judge_bypassing(&pending.append, keys.len() as u64, place, &self.limits);
+            let verdict = self.state().judge_bypassing(&pending.append, &keys, place, &self.limits);
             let has_room = if needs_object || self.avoids_log() {
                 self.machine.allowance().is_some()
             } else {
@@ -217,7 +216,7 @@ impl Core {
             self.env.count("log_bypassed");
             self.record_bulk_stored(&pending.append);
             if let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append) {
-                keys.into_iter().for_each(|key| load.note_event(key));
+                keys.keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);
             }
             let lsn = self.propose(record, SpaceClass::Data);

@@ -6,6 +6,7 @@
 pub mod cache;
 pub(super) mod failures;
 pub mod fetch;
+mod find_time;
 pub mod reader_lines;
 pub mod select;
 pub mod tails;

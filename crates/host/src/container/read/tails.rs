@@ -56,6 +56,10 @@ impl Tails {
         Self { visible, coming: VecDeque::new(), undurable_pull: None, out_of_turn_bytes: 0 }
     }
 
+    pub fn durable(&self, segment: SegmentId) -> Tail {
+        self.visible.get(&segment).map(|watched| watched.tail).unwrap_or_default()
+    }
+
     /// Notes that a reader has come to `offset`. Gives the tail, and what is notified when it changes.
     pub fn read_from(&mut self, segment: SegmentId, offset: Offset) -> (Tail, Arc<Notify>) {
         let watched = self.visible.entry(segment).or_default();

@@ -17,8 +17,8 @@ use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes,
-    GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
+    Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
+    GetRoutes, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
 };
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -193,6 +193,12 @@ impl Gate for Access {
                 let Subscribe { container, segment, .. } = call.peek()?;
                 self.require(caller, principal, Right::Read, Some(container), &[segment]).await?;
                 call.set_body(codec::encode(&caller.client).into());
+            }
+            FindTime::METHOD => {
+                let request: FindTime = call.peek()?;
+                self.require(caller, principal, Right::Read, Some(request.container), &[request.segment])
+                    .await?;
+                call.amend(&FindTime { client: caller.client, ..request });
             }
             ListSegments::METHOD => principal.require(Right::Read, &call.peek::<ListSegments>()?.name)?,
             GetMarks::METHOD => {

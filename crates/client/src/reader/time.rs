@@ -1,0 +1,144 @@
+//! Finds the position of a time.
+//!
+//! Events have their writers' times, which need not be in order. Each key goes on in the first of its segments that has an
+//! event of that time or later, at the first such event. So none is passed over, though earlier ones may follow it.
+
+use std::collections::BTreeMap;
+
+use anabranch_model::{ClientId, Error, KeyRange, Offset, Place, Position, Result, Segment, Timestamp};
+use anabranch_wire::calls::control::{Base, BasePart, GetBase};
+use anabranch_wire::calls::events::{FindTime, FoundTime};
+use futures::{StreamExt, stream};
+
+use super::base::restore_origin;
+use super::cursor::Leg;
+use super::subscription::LegReader;
+use crate::Stream;
+use crate::transport::{Need, Wait, retry_query};
+use crate::tuning::{MIN_READ_WINDOW_BYTES, SEGMENTS_SEARCHED_AT_ONCE};
+
+/// Takes RFC 3339, such as `2027-01-08T18:00:00Z`, or a span before `now`, such as `15m ago`.
+pub fn parse_time(text: &str, now: Timestamp) -> Result<Timestamp> {
+    let time = match text.strip_suffix("ago") {
+        Some(span) => humantime::parse_duration(span.trim()).ok().map(|span| now - span),
+        None => chrono::DateTime::parse_from_rfc3339(text)
+            .ok()
+            .map(|it| Timestamp(it.timestamp_micros().max(0) as u64)),
+    };
+    time.ok_or_else(|| {
+        Error::Invalid(format!("{text:?} is not a time such as 2027-01-08T18:00:00Z or \"15m ago\""))
+    })
+}
+
+pub async fn position_at(stream: &Stream, time: Timestamp) -> Result<Position> {
+    let mut head = stream.head().await?;
+    loop {
+        match search(stream, &head, time).await {
+            Err(error @ (Error::Truncated { .. } | Error::NotFound(_))) => {
+                if std::mem::replace(&mut head, stream.head().await?) == head {
+                    return Err(error);
+                }
+            }
+            found => return Ok(Position { places: found?, ..head }),
+        }
+    }
+}
+
+async fn search(stream: &Stream, head: &Position, time: Timestamp) -> Result<Vec<Place>> {
+    let (mut found, mut start) = (Found::default(), head.places.clone());
+    if head.places.iter().any(Place::is_compacted)
+        && let Some(base) =
+            &stream.hosts().query(&GetBase { stream: stream.id(), keys: KeyRange::ALL }).await?
+    {
+        let pass = head.places[0].began_after_pass();
+        let searches =
+            Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, pass, time)));
+        let mut answers = stream::iter(searches).buffered(SEGMENTS_SEARCHED_AT_ONCE);
+        while let Some(answer) = answers.next().await {
+            answer?.into_iter().for_each(|place| found.add(place));
+        }
+        start = base.parts.iter().map(|part| part.cut).collect();
+    }
+    let unread = |segment: Segment| {
+        let start = Place::overlapping(&start, segment.range).first()?;
+        (segment.id >= start.segment.id)
+            .then_some((segment, if segment == start.segment { start.offset } else { Offset(0) }))
+    };
+    let segments =
+        Vec::from_iter(stream.describe().await?.segments.iter().filter_map(|it| unread(it.segment)));
+    if let Some(gone) =
+        start.iter().find(|it| segments.binary_search_by_key(&it.segment.id, |it| it.0.id).is_err())
+    {
+        return Err(Error::NotFound(format!("segment {}", gone.segment.id)));
+    }
+    let ask = |(segment, from)| async move { (segment, find(stream, segment, from, time).await) };
+    let (mut answers, mut passed) =
+        (stream::iter(segments).map(ask).buffered(SEGMENTS_SEARCHED_AT_ONCE), Vec::new());
+    while !found.has_every_key()
+        && let Some((segment, answer)) = answers.next().await
+    {
+        let FoundTime { offset, is_past_the_end } = answer?;
+        let place = Place { range: segment.range, segment, offset };
+        if is_past_the_end { passed.push(place) } else { found.add(place) }
+    }
+    // Any that are left are in segments that have been sealed since the stream was described.
+    passed.into_iter().rev().for_each(|place| found.add(place));
+    Ok(found.places.into_values().collect())
+}
+
+async fn search_part(
+    stream: &Stream,
+    base: &Base,
+    part: &BasePart,
+    pass: u32,
+    time: Timestamp,
+) -> Result<Option<Place>> {
+    let (segment @ Segment { range, .. }, length) = (part.segment, part.contents.length);
+    let offset = find(stream, segment, Offset(0), time).await?.offset.min(length);
+    let leg = Leg { from: Place { range, segment, offset }, until: Some(length) };
+    let mut rest = LegReader::new(stream.hosts(), base.id, leg, MIN_READ_WINDOW_BYTES, None);
+    while let Some(mut verified) = rest.next().await? {
+        if let Some(event) = verified.events.front_mut() {
+            restore_origin(event)?;
+            return Ok(Some(Place::compacted(range, event.id(), pass)));
+        }
+    }
+    Ok(None)
+}
+
+async fn find(stream: &Stream, segment: Segment, from: Offset, time: Timestamp) -> Result<FoundTime> {
+    let (hosts, Segment { id: segment, container, .. }) = (stream.hosts(), segment);
+    let ask = || async move {
+        let route = hosts.route(Need::Relay(container))?;
+        let request =
+            FindTime { no_relay: route.direct, container, segment, client: ClientId::default(), from, time };
+        hosts.await_reply(&route, Wait::Suspicious, route.peer.call_while_wanted(&request)).await
+    };
+    retry_query(hosts.retries(Some(container)), None, ask).await
+}
+
+/// The first place that was given for each key.
+#[derive(Default)]
+struct Found {
+    /// By the ends of their ranges.
+    places: BTreeMap<u64, Place>,
+    keys: u64,
+}
+
+impl Found {
+    fn add(&mut self, place: Place) {
+        let (mut start, end) = (place.range.start(), place.range.end());
+        while start < end && !self.has_every_key() {
+            let taken = self.places.range(start + 1..).next().map(|(_, it)| it.range);
+            if let Some(range) = KeyRange::new(start, taken.map_or(end, |it| it.start().min(end))) {
+                self.places.insert(range.end(), Place { range, ..place });
+                self.keys += range.width();
+            }
+            start = taken.map_or(end, KeyRange::end);
+        }
+    }
+
+    fn has_every_key(&self) -> bool {
+        self.keys == KeyRange::ALL.width()
+    }
+}

@@ -1,0 +1,103 @@
+//! Reading from a time, and reading one key.
+
+use std::collections::BTreeSet;
+
+use anabranch_client::{Event, ReadOptions, Start, StoredEvent, Timestamp};
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
+use crate::table::*;
+
+/// In turn by a writer, by a transaction that is merged in place, and by one that is pulled across a scale.
+async fn fill(rig: &Rig, keys: u64, time_of: impl Fn(u64) -> u64) {
+    for (round, segments) in (0..).zip([2, 2, 5, 1, 1, 3]) {
+        let (mut writer, mut transaction) = (rig.stream.writer(), rig.client.begin(AGES).await.unwrap());
+        transaction.expect_flush_in(10 * SECOND);
+        for number in round * 500..(round + 1) * 500 {
+            let (key, time) = ((number % keys).to_string(), Timestamp(time_of(number)));
+            let event = Event::encode(&mut Default::default(), key.as_bytes(), &[0; 4000], time).unwrap();
+            match round % 3 {
+                0 => drop(writer.write_event(event).await.unwrap()),
+                _ => transaction.write_event(&rig.stream, &event).await.unwrap(),
+            }
+        }
+        writer.flush().await.unwrap();
+        rig.world.sleep(5 * SECOND).await;
+        transaction.flush().await.unwrap();
+        rig.scale(segments).await;
+        transaction.commit().await.unwrap();
+    }
+}
+
+fn times(events: &[StoredEvent]) -> BTreeSet<u64> {
+    events.iter().map(|event| event.time().0).collect()
+}
+
+async fn times_from(rig: &Rig, time: u64) -> BTreeSet<u64> {
+    let options = ReadOptions { from: Start::Time(Timestamp(time)), ..Default::default() };
+    times(&read(&rig.stream, options).await.unwrap().0)
+}
+
+#[test]
+fn a_reader_gets_exactly_the_events_from_its_time_and_little_else_is_fetched_for_that() {
+    World::run(1, async |world| {
+        let mut tuning = tiering_soon();
+        tuning.host.object_bytes = 1 << 20;
+        let rig = Rig::start(&world, tuning, 1).await;
+        fill(&rig, 100, |number| number).await;
+        rig.await_tiering().await;
+        for time in [2990, 0, 1, 499, 700, 1234, 1999, 2400, 2999, 3000] {
+            for host in rig.deployment.hosts() {
+                host.crash();
+                host.start();
+            }
+            let fetched_before = world.count("block_fetched");
+            assert_eq!(times_from(&rig, time).await, (time..3000).collect());
+            assert!(time < 3000 || world.count("block_fetched") == fetched_before);
+        }
+    });
+}
+
+#[test]
+fn no_event_is_passed_over_when_times_are_out_of_order() {
+    World::run(2, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let time_of = |number| if number % 487 == 99 { 10_000 + number } else { number ^ 0x155 };
+        fill(&rig, 100, time_of).await;
+        for time in [600, 2000, 10_000, 10_100, 10_600, 11_100, 11_600, 12_100, 12_534] {
+            let found = times_from(&rig, time).await.split_off(&time);
+            assert_eq!(found, (0..3000).map(time_of).filter(|it| *it >= time).collect());
+        }
+    });
+}
+
+#[test]
+fn a_compacted_stream_is_read_from_a_time_and_by_key() {
+    World::run(3, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        fill(&rig, 400, |number| number).await;
+        await_pass(&rig).await;
+        for time in [0, 2700, 2999, 3000] {
+            assert_eq!(times_from(&rig, time).await, (time.max(2600)..3000).collect());
+        }
+        let (events, _) =
+            read(&rig.stream, ReadOptions { key: Some("7".into()), ..Default::default() }).await.unwrap();
+        assert_eq!(times(&events), [2807].into());
+    });
+}
+
+#[test]
+fn a_key_is_told_from_another_with_the_same_hash() {
+    let mut seen = std::collections::BTreeMap::new();
+    let twin =
+        |key: String| Some((seen.insert(anabranch_client::KeyHash::of(key.as_bytes()), key.clone())?, key));
+    let (one, other) = (0..u32::MAX).map(|it| it.to_string()).find_map(twin).unwrap();
+    World::run(4, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        for key in [&one, &other] {
+            rig.stream.writer().write(key, key).await.unwrap().await.unwrap();
+        }
+        await_pass(&rig).await;
+        assert_eq!(text(rig.stream.latest(&one).await.unwrap().unwrap().payload()), one);
+    });
+}
