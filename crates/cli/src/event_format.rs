@@ -62,7 +62,7 @@ impl Format<'_> {
 
     pub fn append(&self, event: &StoredEvent, out: &mut Vec<u8>) -> Result<()> {
         if self.json {
-            out.extend(json::event(event).as_bytes());
+            json::write_event(event, out);
         } else {
             if let Some(separator) = self.key_separator {
                 out.extend(event.key().iter().chain(separator));

@@ -64,7 +64,7 @@ pub use reader::time::parse_time;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
-pub use stream::Stream;
+pub use stream::{Force, Stream};
 pub use transaction::Transaction;
 pub use worker::{
     Batch, BatchIter, CommitMode, LentState, PendingCommit, State, Step, Tick, Worker, WorkerOptions,

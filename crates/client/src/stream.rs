@@ -24,6 +24,19 @@ use crate::{
 #[derive(Clone)]
 pub struct Stream(pub(crate) Arc<StreamState>);
 
+/// Whether a change is made even if it takes events from a reader group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Force {
+    No,
+    Yes,
+}
+
+impl From<bool> for Force {
+    fn from(force: bool) -> Self {
+        if force { Self::Yes } else { Self::No }
+    }
+}
+
 pub(crate) struct StreamState {
     name: StreamName,
     pub map_cache: Arc<SegmentMapCache>,
@@ -156,23 +169,37 @@ impl Stream {
         }
     }
 
-    /// Replaces all its settings.
+    /// Replaces all its settings. A retention limit that would cost a group events is refused with [`Error::InUse`].
     pub async fn configure(&self, settings: StreamSettings) -> Result<()> {
+        self.configure_with(settings, Force::No).await
+    }
+
+    pub async fn configure_with(&self, settings: StreamSettings, force: Force) -> Result<()> {
+        let force = force == Force::Yes;
         let request =
-            |request_id| ConfigureStream { request_id, stream: self.id(), settings, replaces: None };
+            |request_id| ConfigureStream { request_id, stream: self.id(), settings, replaces: None, force };
         self.hosts().change(request).await
     }
 
     /// Changes some of its settings. If someone else changes any meanwhile, `change` is applied again, to theirs.
     pub async fn change_settings<E: From<Error>>(
         &self,
-        mut change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
+        change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
     ) -> Result<(), E> {
+        self.change_settings_with(change, Force::No).await
+    }
+
+    pub async fn change_settings_with<E: From<Error>>(
+        &self,
+        mut change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
+        force: Force,
+    ) -> Result<(), E> {
+        let force = force == Force::Yes;
         loop {
             let current = self.describe().await?.summary.settings;
             let (settings, request_id) = (change(current)?, self.hosts().query(&NewRequestId).await?);
             let request =
-                ConfigureStream { request_id, stream: self.id(), settings, replaces: Some(current) };
+                ConfigureStream { request_id, stream: self.id(), settings, replaces: Some(current), force };
             match self.hosts().change_as_given(&request).await {
                 Err(Error::Superseded) => {}
                 settled => return Ok(settled?),
@@ -211,8 +238,14 @@ impl Stream {
     }
 
     /// Deletes the stream, its events and its groups. No write that begins after this returns is acknowledged.
+    /// It is refused with [`Error::InUse`] while one of those groups has workers.
     pub async fn delete(&self) -> Result<()> {
-        self.hosts().change(|request_id| DeleteStream { request_id, stream: self.id() }).await
+        self.delete_with(Force::No).await
+    }
+
+    pub async fn delete_with(&self, force: Force) -> Result<()> {
+        let force = force == Force::Yes;
+        self.hosts().change(|request_id| DeleteStream { request_id, stream: self.id(), force }).await
     }
 
     /// One try at [`Stream::map`], which waits for no slow host.

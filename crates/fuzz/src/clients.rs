@@ -337,8 +337,14 @@ impl<'a> Scene<'a> {
                 caller.call(ChangeNode { request_id, role, name: name.parse().ok()?, change }).await;
             }
             7 => positions.push(caller.call(GetHead { stream }).await?),
-            8 if caller.dice.one_in(4) => caller.call(DeleteStream { request_id, stream }).await?,
-            8..11 => caller.call(ConfigureStream { request_id, stream, settings, replaces: None }).await?,
+            8 if caller.dice.one_in(4) => {
+                caller.call(DeleteStream { request_id, stream, force: true }).await?
+            }
+            8..11 => {
+                caller
+                    .call(ConfigureStream { request_id, stream, settings, replaces: None, force: true })
+                    .await?
+            }
             11..14 => {
                 let streams = vec![stream; caller.dice.pick(&[1, 1, 0, 2])];
                 positions.extend(caller.call(TakeCut { streams, keys: KeyRange::ALL }).await?.positions);

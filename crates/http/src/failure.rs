@@ -58,7 +58,7 @@ impl From<Error> for Failure {
             (Error::Denied(_) | Error::OverQuota { .. }, _) => StatusCode::FORBIDDEN,
             (Error::ClusterFull { .. }, _) => StatusCode::INSUFFICIENT_STORAGE,
             (Error::NotFound(_) | Error::UnknownStream(_), _) => StatusCode::NOT_FOUND,
-            (Error::StreamExists(_) | Error::Superseded, _) => StatusCode::CONFLICT,
+            (Error::StreamExists(_) | Error::InUse(_) | Error::Superseded, _) => StatusCode::CONFLICT,
             (Error::Truncated { .. } | Error::WriterForgotten, _) => StatusCode::GONE,
             (Error::TooLarge { .. }, _) => StatusCode::PAYLOAD_TOO_LARGE,
             (_, ErrorKind::Refused) => StatusCode::INTERNAL_SERVER_ERROR,

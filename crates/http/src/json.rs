@@ -1,11 +1,12 @@
 //! Events and streams as JSON, the same over HTTP as from the command line.
 
 use std::borrow::Cow;
+use std::io::Write;
 
 use anabranch_client::{SegmentDescription, StoredEvent, StreamDescription, StreamSummary};
-use anabranch_model::{Error, Result, Sequence, StreamSettings, Timestamp};
+use anabranch_model::{Error, Event, NewEvent, Result, Sequence, StreamSettings, Timestamp};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -16,8 +17,31 @@ use serde_json::{Value, json};
 pub struct Given<'a> {
     pub key: Option<Cow<'a, [u8]>>,
     pub payload: Cow<'a, [u8]>,
+    pub is_tombstone: bool,
+    pub headers: Vec<(String, Vec<u8>)>,
     pub time: Option<Timestamp>,
     pub sequence: Option<Sequence>,
+}
+
+impl Given<'_> {
+    /// With this key and this time, unless it has its own.
+    pub fn encode(&self, buffer: &mut BytesMut, key: &[u8], now: Timestamp) -> Result<Event> {
+        if self.is_tombstone && !self.payload.is_empty() {
+            return Err(invalid("a tombstone cannot have a payload"));
+        }
+        let headers = Vec::from_iter(self.headers.iter().map(|(name, value)| (&name[..], &value[..])));
+        let (key, payload) =
+            (self.key.as_deref().unwrap_or(key), (!self.is_tombstone).then_some(&*self.payload));
+        NewEvent { key, payload, headers: &headers, time: self.time.unwrap_or(now) }.encode(buffer)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = r#"a header such as {"name": "n", "value": "text"}"#)]
+struct JsonHeader {
+    name: String,
+    value: Option<String>,
+    value_base64: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -28,13 +52,17 @@ struct JsonEvent<'a> {
     #[serde(borrow)]
     data: Option<&'a RawValue>,
     data_base64: Option<String>,
+    #[serde(default)]
+    tombstone: bool,
+    #[serde(default)]
+    headers: Vec<JsonHeader>,
     time_us: Option<Timestamp>,
     sequence: Option<Sequence>,
     #[serde(default, rename = "stored")]
     _stored: IgnoredAny,
 }
 
-/// Takes what [`event`] gives, too.
+/// Takes what [`write_event`] gives, too.
 pub fn parse_event(record: &[u8]) -> Result<Given<'static>> {
     let event: JsonEvent = serde_json::from_slice(record).map_err(invalid)?;
     let text = |data: &RawValue| match data.get().starts_with('"') {
@@ -42,7 +70,13 @@ pub fn parse_event(record: &[u8]) -> Result<Given<'static>> {
         false => Ok(data.get().to_owned()),
     };
     let payload = either("data", event.data.map(text).transpose()?, event.data_base64)?;
+    let payload = payload.or(event.tombstone.then(Vec::new));
+    let header = |JsonHeader { name, value, value_base64 }| {
+        Ok((name, either("value", value, value_base64)?.ok_or_else(|| invalid("a header has no `value`"))?))
+    };
     Ok(Given {
+        is_tombstone: event.tombstone,
+        headers: event.headers.into_iter().map(header).collect::<Result<_>>()?,
         key: either("key", event.key, event.key_base64)?.map(Cow::Owned),
         payload: payload.ok_or_else(|| invalid("it has neither `data` nor `data_base64`"))?.into(),
         time: event.time_us,
@@ -65,51 +99,111 @@ pub(crate) fn invalid(reason: impl ToString) -> Error {
     Error::Invalid(reason.to_string())
 }
 
-pub fn event(event: &StoredEvent) -> String {
-    let (key, data) = (field("key", event.key()), field("data", event.payload()));
-    format!("{{{key},{data},{}", last_fields(event))
+/// Appends the event's JSON.
+pub fn write_event(event: &StoredEvent, out: &mut Vec<u8>) {
+    let is_text = write_start(event, out);
+    write_encoded(event.payload(), is_text, out);
+    write_end(event, out);
 }
 
-fn last_fields(event: &StoredEvent) -> String {
-    let stored = json!({ "segment": event.segment, "offset": event.offset, "commit": event.commit });
-    format!(r#""time_us":{},"stored":{stored}}}"#, event.time().0)
+/// Up to the payload's opening quote. Gives whether the payload is text.
+fn write_start(event: &StoredEvent, out: &mut Vec<u8>) -> bool {
+    write_field("{\"key", event.key(), out);
+    write_name(",\"data", event.payload(), out)
 }
 
+fn write_end(event: &StoredEvent, out: &mut Vec<u8>) {
+    out.push(b'"');
+    if event.is_tombstone() {
+        out.extend(b",\"tombstone\":true");
+    }
+    let mut separator = ",\"headers\":[{\"name";
+    for (name, value) in event.headers() {
+        write_field(std::mem::replace(&mut separator, "},{\"name"), name.as_bytes(), out);
+        write_field(",\"value", value, out);
+    }
+    if event.headers().next().is_some() {
+        out.extend(b"}]");
+    }
+    let StoredEvent { segment, offset, commit, .. } = event;
+    for (name, number) in [
+        (",\"time_us\":", Some(event.time().0)),
+        (",\"stored\":{\"commit\":", commit.map(|it| it.0)),
+        (",\"offset\":", Some(offset.0)),
+        (",\"segment\":", Some(segment.0)),
+    ] {
+        out.extend(name.as_bytes());
+        serde_json::to_writer(&mut *out, &number).expect(IN_MEMORY);
+    }
+    write!(out, r#","id":"{}"}}}}"#, event.id()).expect(IN_MEMORY);
+}
+
+fn write_field(start: &str, bytes: &[u8], out: &mut Vec<u8>) {
+    let is_text = write_name(start, bytes, out);
+    write_encoded(bytes, is_text, out);
+    out.push(b'"');
+}
+
+/// Finishes the name in `start` as suits these bytes, and opens their quotes. Gives whether they are text.
+fn write_name(start: &str, bytes: &[u8], out: &mut Vec<u8>) -> bool {
+    let is_text = str::from_utf8(bytes).is_ok();
+    out.extend(start.as_bytes());
+    out.extend(if is_text { &b"\":\""[..] } else { b"_base64\":\"" });
+    is_text
+}
+
+/// Without quotes.
+fn write_encoded(bytes: &[u8], is_text: bool, out: &mut Vec<u8>) {
+    // It has no early exit, so that it is vectorised. Escaping looks at one byte at a time.
+    let needs_escapes =
+        || bytes.iter().fold(false, |any, &byte| any | (byte < b' ') | (byte == b'"') | (byte == b'\\'));
+    if !is_text {
+        out.extend(BASE64_STANDARD.encode(bytes).as_bytes());
+    } else if needs_escapes() {
+        let quote = out.len();
+        serde_json::to_writer(&mut *out, str::from_utf8(bytes).expect("it is text")).expect(IN_MEMORY);
+        out.pop();
+        out.remove(quote);
+    } else {
+        out.extend(bytes);
+    }
+}
+
+const IN_MEMORY: &str = "writing to memory does not fail";
 /// A multiple of three, so that pieces of base64 can be joined.
 const PIECE_BYTES: usize = 24 << 10;
 
-pub(crate) type Pieces = Box<dyn Iterator<Item = String> + Send>;
+/// What is left of a large event, whose text is made only as it is wanted.
+pub(crate) struct Unwritten {
+    event: StoredEvent,
+    payload: Bytes,
+    is_text: bool,
+}
 
-/// The same text as [`event`], of which each piece is made only when it is wanted.
-pub(crate) fn event_in_pieces(whole: StoredEvent) -> Pieces {
-    if whole.payload().len() <= PIECE_BYTES {
-        return Box::new([event(&whole)].into_iter());
+/// Appends the first piece of what [`write_event`] would.
+pub(crate) fn write_first_piece(event: StoredEvent, out: &mut Vec<u8>) -> Option<Unwritten> {
+    if event.payload().len() <= PIECE_BYTES {
+        write_event(&event, out);
+        return None;
     }
-    let (mut rest, is_text) =
-        (whole.encoded().slice_ref(whole.payload()), str::from_utf8(whole.payload()).is_ok());
-    let first =
-        format!(r#"{{{},"{}":""#, field("key", whole.key()), if is_text { "data" } else { "data_base64" });
-    let payload = std::iter::from_fn(move || (!rest.is_empty()).then(|| take_piece(&mut rest, is_text)));
-    Box::new([first].into_iter().chain(payload).chain([format!(r#"",{}"#, last_fields(&whole))]))
+    Some(Unwritten {
+        is_text: write_start(&event, out),
+        payload: event.encoded().slice_ref(event.payload()),
+        event,
+    })
 }
 
-fn take_piece(payload: &mut Bytes, is_text: bool) -> String {
-    let piece = &payload[..payload.len().min(PIECE_BYTES)];
-    let (bytes, encoded) = match piece.utf8_chunks().next().filter(|_| is_text) {
-        Some(whole_characters) => {
-            let quoted = Value::from(whole_characters.valid()).to_string();
-            (whole_characters.valid().len(), quoted[1..quoted.len() - 1].to_owned())
+impl Unwritten {
+    pub(crate) fn write_piece(mut self, out: &mut Vec<u8>) -> Option<Self> {
+        let piece = &self.payload[..self.payload.len().min(PIECE_BYTES)];
+        let cut_short = self.is_text.then(|| str::from_utf8(piece).err()).flatten();
+        let bytes = cut_short.map_or(piece.len(), |within_a_character| within_a_character.valid_up_to());
+        write_encoded(&self.payload.split_to(bytes), self.is_text, out);
+        if self.payload.is_empty() {
+            write_end(&self.event, out);
+            return None;
         }
-        None => (piece.len(), BASE64_STANDARD.encode(piece)),
-    };
-    *payload = payload.slice(bytes..);
-    encoded
-}
-
-fn field(name: &str, bytes: &[u8]) -> String {
-    match str::from_utf8(bytes) {
-        Ok(text) => format!(r#""{name}":{}"#, Value::from(text)),
-        Err(_) => format!(r#""{name}_base64":"{}""#, BASE64_STANDARD.encode(bytes)),
+        Some(self)
     }
 }
 
@@ -125,6 +219,7 @@ pub fn summary(stream: &StreamSummary) -> Value {
         "retain_for_s": retention.age.map(|age| age.as_secs_f64()),
         "retain_bytes": retention.bytes,
         "autoscale": autoscale,
+        "compaction": stream.compaction.map(|it| json!({ "keep_tombstones_s": it.keep_tombstones.as_secs_f64() })),
     })
 }
 
@@ -160,7 +255,13 @@ mod tests {
             let encoded = Event::encode(&mut Default::default(), b"key", &payload, Timestamp(1)).unwrap();
             let stored =
                 StoredEvent { event: encoded, segment: SegmentId(1), offset: Offset(2), commit: None };
-            assert_eq!(String::from_iter(event_in_pieces(stored.clone())), event(&stored));
+            let (mut whole, mut joined) = (Vec::new(), Vec::new());
+            write_event(&stored, &mut whole);
+            let mut rest = write_first_piece(stored, &mut joined);
+            while let Some(unwritten) = rest {
+                rest = unwritten.write_piece(&mut joined);
+            }
+            assert!(joined == whole && parse_event(&whole).unwrap().payload == payload);
         }
     }
 }

@@ -110,6 +110,8 @@ pub enum Error {
          they could be merged, and have been given up"
     )]
     EventsLost { segment: SegmentId, offset: Offset },
+    #[error("{0}; force the request if you mean that")]
+    InUse(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -163,6 +165,7 @@ impl Error {
             | Self::Malformed(_)
             | Self::Damaged(_)
             | Self::Unreadable(_)
+            | Self::InUse(_)
             | Self::EventsLost { .. }
             | Self::TooLarge { .. }
             | Self::WrongVersion { .. }

@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
-use anabranch_model::{KeyShare, StreamName, Token};
+use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream, parse_time};
+use anabranch_model::{KeyRange, KeyShare, StreamName, Timestamp, Token};
 use anabranch_platform::text;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
@@ -20,9 +20,11 @@ const MAX_COUNTED_BATCH: u64 = 1024;
 #[derive(Args)]
 #[command(
     after_help = r#"Each key's events come in the order in which they were written. Different keys may come in any order.
+Only --json shows headers and ids, and tells a tombstone from an empty event.
 
 Examples:
   anabranch read payments --from tail --follow
+  anabranch read payments --from "15m ago" --key card-17
   anabranch read payments --position-file payments.position
   anabranch read payments --from "$monday" --until "$(anabranch cut payments)"
   anabranch read payments --json | anabranch write copy --json"#
@@ -31,7 +33,7 @@ pub struct Settings {
     /// The stream to read
     stream: StreamName,
 
-    /// Where to start: head (the oldest events, and the default), tail (only new ones), a cut or a position
+    /// Where to start: head (the oldest events, and the default), tail (only new ones), a cut, a position, or a time such as 2027-01-08T18:00:00Z or "15m ago"
     #[arg(long, value_parser = place, value_name = "PLACE")]
     from: Option<Place>,
 
@@ -46,6 +48,14 @@ pub struct Settings {
     /// Read only one of N equal shares of the keys, counting from 0. To change N, see `anabranch position`
     #[arg(long, default_value = "0/1", value_name = "I/N")]
     share: KeyShare,
+
+    /// Read only the events of this key
+    #[arg(long, conflicts_with = "share")]
+    key: Option<String>,
+
+    /// Print only the key's last event, or nothing if that is a tombstone
+    #[arg(long, requires = "key", conflicts_with_all = ["from", "until", "follow", "count", "position_file"])]
+    latest: bool,
 
     /// Stop after this many events
     #[arg(short = 'n', long, value_name = "EVENTS")]
@@ -67,22 +77,31 @@ enum Place {
     Head,
     Tail,
     At(Token),
+    Time(String),
 }
 
 fn place(text: &str) -> Result<Place> {
     match text {
         "head" => Ok(Place::Head),
         "tail" => Ok(Place::Tail),
-        token => token.parse().map(Place::At).map_err(|error| anyhow!("{error}, nor head or tail")),
+        time if parse_time(time, Timestamp(0)).is_ok() => Ok(Place::Time(time.into())),
+        token => token
+            .parse()
+            .map(Place::At)
+            .map_err(|error| anyhow!("{error}, nor head or tail, nor a time such as 2027-01-08T18:00:00Z")),
     }
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
-    settings.client.run(async |_, client, output| {
+    settings.client.run(async |env, client, output| {
         let stream = client.stream(settings.stream.as_str()).await?;
-        let mut reader = stream.reader(settings.options(&stream).await?).await?;
         let format = settings.format.format(output.json);
         let (mut left, mut printed) = (settings.count, Vec::new());
+        if let Some(key) = settings.key.as_ref().filter(|_| settings.latest) {
+            stream.latest(key).await?.iter().try_for_each(|event| format.append(event, &mut printed))?;
+            return print(&printed);
+        }
+        let mut reader = stream.reader(settings.options(&stream, env.wall_clock()).await?).await?;
         settings.note_position(&reader)?;
         while let Some(events) = next(&mut reader, &mut left).await? {
             printed.clear();
@@ -111,8 +130,10 @@ async fn next(reader: &mut Reader, left: &mut Option<u64>) -> Result<Option<Vec<
 }
 
 impl Settings {
-    async fn options(&self, stream: &Stream) -> Result<ReadOptions> {
-        let (keys, noted) = (self.share.keys(), self.noted_position()?);
+    async fn options(&self, stream: &Stream, now: Timestamp) -> Result<ReadOptions> {
+        let key = self.key.clone().map(String::into_bytes);
+        let (keys, noted) =
+            (key.as_deref().map_or(self.share.keys(), KeyRange::of_key), self.noted_position()?);
         if let Some(noted) = &noted {
             let places = noted.position_in(stream.id(), stream.name())?.places;
             ensure!(
@@ -127,6 +148,7 @@ impl Settings {
         let from = match noted.map(Place::At).or_else(|| self.from.clone()).unwrap_or(Place::Head) {
             Place::Head => Start::Head,
             Place::Tail => Start::At(stream.tail().await?),
+            Place::Time(text) => Start::Time(parse_time(&text, now)?),
             Place::At(token) => Start::At(token.position_in(stream.id(), stream.name())?),
         };
         let until = match &self.until {
@@ -134,7 +156,14 @@ impl Settings {
             None if self.follow => None,
             None => Some(stream.tail().await?),
         };
-        Ok(ReadOptions { from, until, keys, ..ReadOptions::default() })
+        Ok(ReadOptions {
+            from,
+            until,
+            until_or_later: self.until.is_none(),
+            keys,
+            key,
+            ..ReadOptions::default()
+        })
     }
 
     fn noted_position(&self) -> Result<Option<Token>> {

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, ScalePlan, SegmentDescription, StreamDescription, StreamSummary};
+use anabranch_client::{
+    Client, Force, ScalePlan, SegmentDescription, Stream, StreamDescription, StreamSummary,
+};
 use anabranch_http::json::{active_segments, description, summary};
-use anabranch_model::{Autoscale, Epoch, KeyRange, SegmentId, StreamName, StreamSettings};
-use anyhow::{Context, Result, bail};
+use anabranch_model::{
+    Autoscale, Compaction, Epoch, KeyRange, Retention, SegmentId, StreamName, StreamSettings,
+};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use crate::connection::ClientArgs;
-use crate::exit::after_change;
+use crate::exit::{PartlyDone, after_change};
 use crate::output::{Output, joined, size, table, time};
 use crate::units;
 
@@ -44,11 +48,14 @@ enum Action {
     Describe { stream: StreamName },
     /// Shows the scales that a stream has been through, but for those whose segments retention has emptied
     Epochs { stream: StreamName },
-    /// Changes a stream's retention or automatic scaling. What is not given stays as it is
+    /// Changes a stream's retention, compaction or automatic scaling. What is not given stays as it is
     Configure {
         stream: StreamName,
         #[command(flatten)]
         changes: Changes,
+        /// Shorten retention even if a reader group would lose events
+        #[arg(long)]
+        force: bool,
     },
     /// Splits or merges segments. Writers, readers and open transactions carry on
     Scale {
@@ -64,7 +71,12 @@ enum Action {
         into: Vec<KeyRange>,
     },
     /// Deletes a stream, its events and its reader groups, for good
-    Delete { stream: StreamName },
+    Delete {
+        stream: StreamName,
+        /// Even if workers are reading it
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(Args)]
@@ -76,6 +88,18 @@ struct Changes {
     /// Let the oldest events go beyond this size, such as 100GB, or never: off
     #[arg(long, value_parser = or_off(units::bytes), value_name = "BYTES")]
     retain_bytes: Option<OrOff<u64>>,
+
+    /// Keep only each key's latest event, in place of any retention limit. Events without a key all have the same one
+    #[arg(long, overrides_with = "no_compact")]
+    compact: bool,
+
+    /// Keep all that is written from now on
+    #[arg(long)]
+    no_compact: bool,
+
+    /// How long a compacted stream keeps a tombstone, for readers that are behind [default: 1day]
+    #[arg(long, value_parser = units::duration, value_name = "DURATION")]
+    keep_tombstones: Option<Duration>,
 
     /// Follow the load with between so many segments, such as 16..256, or do not: off
     #[arg(long, value_parser = or_off(segment_bounds), value_name = "MIN..MAX")]
@@ -108,6 +132,25 @@ fn key_range(text: &str) -> Result<KeyRange> {
 }
 
 impl Changes {
+    /// What to set, if they say anything of compaction. `settings` are those that the stream will have.
+    fn compaction(
+        &self,
+        present: Option<Compaction>,
+        settings: StreamSettings,
+    ) -> Result<Option<OrOff<Compaction>>> {
+        let wanted = present.or(self.compact.then(Compaction::default)).filter(|_| !self.no_compact);
+        ensure!(
+            wanted.is_some() || self.keep_tombstones.is_none(),
+            "--keep-tombstones is for a stream with --compact"
+        );
+        ensure!(
+            !self.compact || settings.retention == Retention::default(),
+            "a compacted stream cannot have a retention limit"
+        );
+        let wanted = self.keep_tombstones.map(|keep_tombstones| Compaction { keep_tombstones }).or(wanted);
+        Ok((wanted != present).then_some(wanted))
+    }
+
     fn apply(&self, mut settings: StreamSettings) -> Result<StreamSettings> {
         settings.retention.age = self.retain_for.unwrap_or(settings.retention.age);
         settings.retention.bytes = self.retain_bytes.unwrap_or(settings.retention.bytes);
@@ -143,19 +186,25 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
         Action::List => return output.list(&client.streams().await?, summary, HEADING, summary_row),
         Action::Describe { stream } => return describe(&open(stream).await?.describe().await?, output),
         Action::Epochs { stream } => return epochs(&open(stream).await?.describe().await?, output),
-        Action::Delete { stream } => {
-            open(stream).await?.delete().await?;
+        Action::Delete { stream, force } => {
+            open(stream).await?.delete_with((*force).into()).await?;
             return output.confirm(&json!({ "deleted": stream }), format!("deleted {stream}"));
         }
         Action::Create { stream, segments, changes } => {
             let settings = changes.apply(StreamSettings::default())?;
             let segments =
                 segments.or(settings.autoscale.map(|autoscale| autoscale.min_segments)).unwrap_or(4);
-            client.create_stream(stream.as_str(), segments, settings).await?
+            let compaction = changes.compaction(None, settings)?;
+            let stream = client.create_stream(stream.as_str(), segments, settings).await?;
+            if let Some(compaction) = compaction {
+                let advice = "the stream is created, but may not be compacted; use `anabranch stream configure --compact`";
+                stream.set_compaction(compaction).await.context(PartlyDone(advice.into()))?;
+            }
+            stream
         }
-        Action::Configure { stream, changes } => {
+        Action::Configure { stream, changes, force } => {
             let stream = open(stream).await?;
-            stream.change_settings(|settings| changes.apply(settings)).await?;
+            configure(&stream, changes, (*force).into()).await?;
             stream
         }
         Action::Scale { stream, segments, seal, into } => {
@@ -170,6 +219,19 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
     };
     let description = after_change(changed.describe().await.map_err(Into::into))?;
     after_change(output.list(&[description.summary], summary, HEADING, summary_row))
+}
+
+/// Compaction is a request of its own, and comes second, since it needs any retention limit to be gone.
+async fn configure(stream: &Stream, changes: &Changes, force: Force) -> Result<()> {
+    let present = stream.describe().await?.summary;
+    let wanted = changes.apply(present.settings)?;
+    let compaction = changes.compaction(present.compaction, wanted)?;
+    stream.change_settings_with(|settings| changes.apply(settings), force).await?;
+    let Some(compaction) = compaction else { return Ok(()) };
+    match stream.set_compaction(compaction).await {
+        set if wanted == present.settings => Ok(set?),
+        set => set.context(PartlyDone("the other settings have been changed".into())),
+    }
 }
 
 fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
@@ -217,7 +279,8 @@ fn summary_row(stream: &StreamSummary) -> String {
     let age = settings.retention.age.map(|age| humantime::format_duration(age).to_string());
     let limits: Vec<_> =
         age.into_iter().chain(settings.retention.bytes.map(|bytes| size(bytes).to_string())).collect();
-    let retains = if limits.is_empty() { "everything".into() } else { limits.join(" or ") };
+    let unlimited = if stream.compaction.is_some() { "each key's latest" } else { "everything" };
+    let retains = if limits.is_empty() { unlimited.into() } else { limits.join(" or ") };
     let autoscale = settings.autoscale.map_or(
         "off".into(),
         |Autoscale { min_segments, max_segments, events_per_s, .. }| {

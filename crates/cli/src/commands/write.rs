@@ -29,6 +29,7 @@ zero bytes and lines that end in CR alone. --zero and --raw take any bytes, and 
 
 With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
 null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
+So are `"headers": [{"name": "n", "value": "text"}]`, and `"tombstone": true` in place of `data`.
 
 Examples:
   echo hello | anabranch write greetings
@@ -42,6 +43,14 @@ pub struct Settings {
     /// The key of events that bring none. Events with the same key are read in the order written
     #[arg(long, default_value = "", hide_default_value = true)]
     key: String,
+
+    /// A header for every event. Give it once for each
+    #[arg(long, value_parser = header, value_name = "NAME=VALUE")]
+    header: Vec<(String, Vec<u8>)>,
+
+    /// Each line is a key, which gets a tombstone. A compacted stream then removes the key
+    #[arg(long, conflicts_with_all = ["key", "key_separator", "json"])]
+    tombstones: bool,
 
     #[command(flatten)]
     format: FormatArgs,
@@ -76,6 +85,11 @@ pub struct Settings {
 
     #[command(flatten)]
     client: ClientArgs,
+}
+
+fn header(text: &str) -> Result<(String, Vec<u8>)> {
+    let (name, value) = text.split_once('=').context("write a header like trace=4bf9")?;
+    Ok((name.into(), value.into()))
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
@@ -148,15 +162,17 @@ async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64)
     let (mut input, mut buffer) = (Input::stdin(&format), BytesMut::new());
     let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
     while let Some((record, line)) = sink.wait_for(input.next()).await? {
-        let given = format.parse(record).with_context(|| format!("line {line}"))?;
+        let mut given = format.parse(record).with_context(|| format!("line {line}"))?;
         ensure!(given.sequence.is_none() || settings.writer.is_some(), "`sequence` needs --writer");
         last = given
             .sequence
             .or(last.0.checked_add(1).map(Sequence))
             .context("sequence numbers have run out")?;
-        let key = given.key.as_deref().unwrap_or(settings.key.as_bytes());
-        let event =
-            Event::encode(&mut buffer, key, &given.payload, given.time.unwrap_or_else(|| env.wall_clock()))?;
+        if settings.tombstones {
+            (given.key, given.is_tombstone) = (Some(std::mem::take(&mut given.payload)), true);
+        }
+        given.headers.extend(settings.header.iter().cloned());
+        let event = given.encode(&mut buffer, settings.key.as_bytes(), env.wall_clock())?;
         sink.write(last, event).await?;
         *events += 1;
     }

@@ -19,6 +19,7 @@ mod s3;
 mod saved_text;
 mod security;
 mod shares;
+mod tables;
 mod uncounted;
 
 use anabranch_drills::Site;

@@ -98,7 +98,7 @@ fn validate(pointer: &str, content_type: &str, text: &str) {
 }
 
 /// One request for each operation, in an order in which they succeed once the true generation is put in.
-pub const TOUR: [(&str, &str); 12] = [
+pub const TOUR: [(&str, &str); 15] = [
     ("POST", r#"{"name": "s", "segments": 2, "settings": {"retain_bytes": 1000000000}}"#),
     ("POST /s/writer?writer=w", ""),
     ("POST /s/events?key_base64=%2Fw%3D%3D&writer=w&generation=0-0&sequence=1", "text"),
@@ -115,6 +115,9 @@ pub const TOUR: [(&str, &str); 12] = [
     ("GET /s/events?from=head&limit=3", ""),
     ("GET /s", ""),
     ("GET", ""),
+    ("PUT /s/settings", "{}"),
+    ("PUT /s/compaction", r#"{"keep_tombstones_s": 60}"#),
+    ("DELETE /s/compaction", ""),
     ("DELETE /s/writer?writer=w&generation=0-0", ""),
     ("DELETE /s", ""),
 ];

@@ -4,9 +4,9 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, CheckLeader, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket,
-    IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write,
-    WriterChange,
+    Append, ChangeWriter, CheckLeader, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetRoutes,
+    GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes,
+    Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
@@ -352,9 +352,12 @@ impl Scene {
             (Request::of(TakeCut { streams: vec![stream], keys: KeyRange::ALL }), READERS),
             (Request::of(ListStreams), Holder::ALL),
             (Request::of(NewRequestId), Holder::ALL),
-            (Request::of(ConfigureStream { request_id, stream, settings, replaces: None }), ADMINS),
+            (
+                Request::of(ConfigureStream { request_id, stream, settings, replaces: None, force: false }),
+                ADMINS,
+            ),
             (Request::of(Scale { request_id, stream, plan: ScalePlan::To(3) }), ADMINS),
-            (Request::of(DeleteStream { request_id, stream }), ADMINS),
+            (Request::of(DeleteStream { request_id, stream, force: false }), ADMINS),
         ]
     }
 }

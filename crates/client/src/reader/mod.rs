@@ -253,6 +253,13 @@ impl Reader {
         Ok(self.next(|| BatchLimit { events: 1, bytes: usize::MAX }).await?.and_then(|mut batch| batch.pop()))
     }
 
+    /// The next event, if it is at hand. That is far cheaper than waiting, and `None` says nothing about the end.
+    pub fn buffered_event(&mut self) -> Option<StoredEvent> {
+        let mut taken = None;
+        self.take(BatchLimit { events: 1, bytes: usize::MAX }, |event| taken = Some(event));
+        taken
+    }
+
     /// Just after all that has been returned. A reader started there gets exactly the rest.
     pub fn position(&self) -> Position {
         let mut position = self.cursor.position().clone();
@@ -272,9 +279,9 @@ impl Reader {
     /// The `limit` is asked for again after each wait.
     pub(crate) async fn next(&mut self, limit: impl Fn() -> BatchLimit) -> Result<Option<Vec<StoredEvent>>> {
         loop {
-            let batch = self.take(limit());
+            let mut batch = Vec::new();
+            self.take(limit(), |event| batch.push(event));
             if !batch.is_empty() {
-                self.head = Head::Left;
                 return Ok(Some(batch));
             }
             if let Head::Lost(error) = &self.head {
@@ -401,16 +408,16 @@ impl Reader {
     }
 
     /// Takes events off the current delivery, and moves the cursor past them.
-    fn take(&mut self, limit: BatchLimit) -> Vec<StoredEvent> {
-        let Some((tag, mut verified)) = self.current.take() else { return Vec::new() };
-        let (mut batch, mut bytes) = (Vec::new(), 0);
+    fn take(&mut self, limit: BatchLimit, mut give: impl FnMut(StoredEvent)) {
+        let Some((tag, mut verified)) = self.current.take() else { return };
+        let (mut events, mut bytes) = (0, 0);
         while bytes < limit.bytes.min(FULL_BATCH_BYTES)
-            && batch.len() < limit.events
+            && events < limit.events
             && let Some(event) = verified.events.pop_front()
         {
             if self.key.as_ref().is_none_or(|key| key == event.key()) {
-                bytes += event.encoded().len();
-                batch.push(event);
+                (events, bytes, self.head) = (events + 1, bytes + event.encoded().len(), Head::Left);
+                give(event);
             }
         }
         let from =
@@ -440,7 +447,6 @@ impl Reader {
                 self.plan();
             }
         }
-        batch
     }
 
     fn plan(&mut self) {

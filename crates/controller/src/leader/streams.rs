@@ -163,11 +163,16 @@ impl Leader {
     }
 
     pub(super) fn configure_stream(&mut self, Inbound { request, responder, .. }: Inbound<ConfigureStream>) {
-        let ConfigureStream { request_id, stream, settings, replaces } = request;
+        let ConfigureStream { request_id, stream, settings, replaces, force } = request;
         let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
             let streams = &leader.state().streams;
             streams.get(stream)?.require_settings(replaces)?;
-            streams.admit_configure(stream, settings, &leader.context.settings.limits)
+            let record = streams.admit_configure(stream, settings, &leader.context.settings.limits)?;
+            if !force {
+                let length = |segment| leader.hosts.meter.length(segment, streams);
+                leader.state().require_groups_within(stream, settings.retention, leader.uptime, length)?;
+            }
+            Ok(record)
         });
         self.journal.answer(responder, result);
     }
@@ -198,9 +203,12 @@ impl Leader {
     }
 
     pub(super) fn delete_stream(&mut self, call: Inbound<DeleteStream>) {
-        let DeleteStream { request_id, stream } = call.request;
+        let DeleteStream { request_id, stream, force } = call.request;
         let result = match self.state().streams.admit_delete(stream) {
-            Ok(Some(record)) => self.once_on_stream(request_id, stream, None, |_| Ok(Some(record))),
+            Ok(Some(record)) => self.once_on_stream(request_id, stream, None, |leader| match force {
+                true => Ok(Some(record)),
+                false => leader.state().require_no_workers(stream).map(|()| Some(record)),
+            }),
             gone => gone.map(drop),
         };
         if self.state().streams.is_deleting(stream) {

@@ -209,6 +209,12 @@ impl Groups {
         self.groups.values().filter(move |group| group.stream == stream).map(|group| &group.committed)
     }
 
+    /// Each with its committed position there, and whether it has any member.
+    pub(super) fn readers_of(&self, stream: StreamId) -> impl Iterator<Item = (&GroupName, &Spots, bool)> {
+        let readers = self.groups.iter().filter(move |(_, group)| group.stream == stream);
+        readers.map(|(name, group)| (name, &group.committed, !group.members.is_empty()))
+    }
+
     pub(super) fn note_scaled(&mut self, stream: StreamId) {
         self.unshared.extend(self.reading(stream));
     }

@@ -14,6 +14,7 @@ mod compaction;
 mod cuts;
 mod forgetting;
 mod groups;
+mod in_use;
 mod lag;
 mod merging;
 pub mod migration;

@@ -72,6 +72,12 @@ impl Retained {
         self.head.bytes
     }
 
+    /// Of all that the stream ever took, if any is known to be so old.
+    pub(super) fn bytes_older_than(&self, age: Duration, now: Uptime) -> Option<u64> {
+        let expired = self.expired(Retention { age: Some(age), bytes: None }, now);
+        Some(self.milestones[expired.checked_sub(1)?].bytes)
+    }
+
     pub(super) fn drop_milestones(&mut self) {
         self.milestones.clear();
         self.encoded_bytes = bytes_of(&self.head);

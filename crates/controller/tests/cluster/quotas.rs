@@ -216,7 +216,7 @@ fn a_flood_of_requests_does_not_make_the_controller_forget_another_clients_id_be
             join_all((0..500).map(|index| delete(500 * round + index))).await;
         }
         assert!(world.elapsed() - began < 5 * SECOND);
-        assert_eq!(root.call(&DeleteStream { request_id, stream }).await, Ok(()));
+        assert_eq!(root.call(&DeleteStream { request_id, stream, force: false }).await, Ok(()));
     });
 }
 
@@ -245,6 +245,7 @@ fn a_client_that_reshapes_a_stream_of_anothers_making_is_charged_for_it() {
                     stream,
                     settings,
                     replaces: None,
+                    force: false,
                 })
                 .await
         };

@@ -125,7 +125,13 @@ fn a_request_id_that_another_client_has_used_first_is_not_taken_for_a_repeat() {
         let retention = Retention { age: Some(MINUTE), bytes: None };
         let settings = StreamSettings { retention, autoscale: None };
         keeper
-            .call(&ConfigureStream { request_id, stream: stream.id(), settings, replaces: None })
+            .call(&ConfigureStream {
+                request_id,
+                stream: stream.id(),
+                settings,
+                replaces: None,
+                force: false,
+            })
             .await
             .unwrap();
         assert_eq!(stream.describe().await.unwrap().summary.settings, settings);

@@ -34,12 +34,16 @@ pub struct Options {
     writer: Option<String>,
     generation: Option<Generation>,
     sequence: Option<NonZeroU64>,
+    #[serde(default)]
+    tombstone: bool,
 }
 
 struct Batch {
     writer: Option<(String, Generation)>,
     /// Of events that bring none.
     key: Vec<u8>,
+    /// Every event is one.
+    tombstones: bool,
     next: Option<Sequence>,
     /// An anonymous writer numbers its events itself, so theirs are all 0 here.
     events: Vec<(Sequence, Event)>,
@@ -89,7 +93,7 @@ pub async fn batch(
 }
 
 impl Batch {
-    fn new(Options { key, key_base64, writer, generation, sequence }: Options) -> Result<Self> {
+    fn new(Options { key, key_base64, writer, generation, sequence, tombstone }: Options) -> Result<Self> {
         if writer.is_some() != generation.is_some() {
             return Err(invalid(
                 "`writer` and `generation` go together; POST to .../writer to get the generation",
@@ -100,13 +104,14 @@ impl Batch {
         Ok(Self {
             writer,
             key,
+            tombstones: tombstone,
             next: sequence.map(|first| Sequence(first.get())),
             events: Vec::new(),
             bytes: 0,
         })
     }
 
-    fn push(&mut self, gateway: &Gateway, admitted: &Admitted, given: Given) -> Result<()> {
+    fn push(&mut self, gateway: &Gateway, admitted: &Admitted, mut given: Given) -> Result<()> {
         let last = self.events.last().map_or(Sequence(0), |(sequence, _)| *sequence);
         let sequence = match (&self.writer, given.sequence.or(self.next)) {
             _ if self.events.len() == MAX_BATCH_EVENTS => {
@@ -119,9 +124,8 @@ impl Batch {
             }
             (Some(_), None) | (None, Some(_)) => return Err(invalid("`writer` and `sequence` go together")),
         };
-        let key = given.key.as_deref().unwrap_or(&self.key);
-        let time = given.time.unwrap_or_else(|| gateway.env.wall_clock());
-        let event = Event::encode(&mut BytesMut::new(), key, &given.payload, time)?;
+        given.is_tombstone |= self.tombstones;
+        let event = given.encode(&mut BytesMut::new(), &self.key, gateway.env.wall_clock())?;
         self.bytes += event.encoded().len() + EVENT_OVERHEAD_BYTES;
         Error::require_size("an encoded batch", self.bytes, MAX_BATCH_BYTES)?;
         admitted.take_up_to(Resource::HttpBodyBytes, self.bytes as u64)?;

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 
 use super::Gateway;
 use super::recent::Recent;
+use super::source::LastCut;
 use crate::admission::Admitted;
 use crate::failure::{Answer, Failure};
 use crate::json::invalid;
@@ -48,7 +49,7 @@ impl Default for Callers {
 pub struct Caller {
     pub client: Client,
     env: Env,
-    streams: Arc<Mutex<Recent<StreamName, Stream>>>,
+    streams: Arc<Mutex<Recent<StreamName, (Stream, LastCut)>>>,
     writers: Arc<Mutex<IdleWriters>>,
     listings: Arc<Semaphore>,
 }
@@ -130,18 +131,24 @@ impl Target {
 
     /// The stream that has the name now. Only a refusal makes it forget the last, so appends need no controller.
     pub async fn open(&self) -> Answer<Stream> {
+        Ok(self.open_to_read().await?.0)
+    }
+
+    pub async fn open_to_read(&self) -> Answer<(Stream, LastCut)> {
         let opened = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::from);
         if opened.as_ref().is_err_and(Failure::is_refusal) {
             self.caller.streams.lock().pop(&self.name);
         }
-        let stream = opened?;
-        self.caller.streams.lock().put(self.name.clone(), stream.clone(), 1);
-        Ok(stream)
+        let (stream, mut streams) = (opened?, self.caller.streams.lock());
+        let known = streams.pop(&self.name).filter(|(known, _)| known.id() == stream.id());
+        let opened = (stream, known.map(|(_, last_cut)| last_cut).unwrap_or_default());
+        streams.put(self.name.clone(), opened.clone(), 1);
+        Ok(opened)
     }
 
     /// The stream that had the name when it was last opened. It may have been deleted since.
     pub fn remembered(&self) -> Option<Stream> {
-        self.caller.streams.lock().get(&self.name).cloned()
+        self.caller.streams.lock().get(&self.name).map(|(stream, _)| stream.clone())
     }
 
     /// A writer that can go on from `first`. A replay gets a new life of it, which skips what is stored.

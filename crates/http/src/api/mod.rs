@@ -8,6 +8,7 @@ mod read;
 mod read_ahead;
 mod recent;
 mod request_id;
+mod source;
 mod streams;
 mod writers;
 
@@ -60,6 +61,10 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         .route("/v1/streams", get(streams::list).post(streams::create))
         .route("/v1/streams/{stream}", get(streams::describe).delete(streams::delete))
         .route("/v1/streams/{stream}/settings", put(streams::configure))
+        .route(
+            "/v1/streams/{stream}/compaction",
+            put(streams::start_compaction).delete(streams::stop_compaction),
+        )
         .route("/v1/streams/{stream}/scale", post(streams::scale))
         .route("/v1/streams/{stream}/cut", post(streams::cut))
         .route("/v1/streams/{stream}/events", get(read::page).post(append::event))

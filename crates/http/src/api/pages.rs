@@ -2,18 +2,18 @@
 //!
 //! JSON can be six times as large as an event, so neither a page nor a large event is ever held as text.
 
-use std::iter::Peekable;
 use std::time::Duration;
 
-use anabranch_client::{Reader, StoredEvent};
+use anabranch_client::{Position, StoredEvent};
 use anabranch_model::{Error, Result, Token};
 use anabranch_platform::Env;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
 use super::caller::DEADLINE;
+use super::source::Source;
 use crate::admission::Admitted;
-use crate::json::{self, Pieces};
+use crate::json::{self, Unwritten};
 
 const FULL_PAGE_BYTES: usize = 1 << 20;
 const FULL_CHUNK_BYTES: usize = 64 << 10;
@@ -21,7 +21,7 @@ const BEGINNING: &str = r#"{"events":["#;
 
 pub struct Pages {
     env: Env,
-    reader: Reader,
+    source: Source,
     limit: usize,
     /// How long a page that has an event waits for more.
     gather: Duration,
@@ -29,7 +29,7 @@ pub struct Pages {
     /// The page that has been begun.
     page: Option<Page>,
     /// What is left of its last event.
-    rest: Option<Peekable<Pieces>>,
+    rest: Option<Unwritten>,
     /// It came after some events. Their page is ended as any other, and this is given next.
     failure: Option<Error>,
 }
@@ -41,7 +41,7 @@ struct Page {
 }
 
 pub struct Chunk {
-    pub text: String,
+    pub text: Vec<u8>,
     /// `None` unless it ends a page.
     pub ending: Option<Ending>,
 }
@@ -55,14 +55,18 @@ pub enum Ending {
 }
 
 impl Pages {
-    pub fn new(env: &Env, admitted: &Admitted, reader: Reader, limit: usize, gather: Duration) -> Self {
+    pub fn new(env: &Env, admitted: &Admitted, source: Source, limit: usize, gather: Duration) -> Self {
         let (env, revoked) = (env.clone(), admitted.revoked());
-        Self { env, reader, limit, gather, revoked, page: None, rest: None, failure: None }
+        Self { env, source, limit, gather, revoked, page: None, rest: None, failure: None }
     }
 
     /// It tells where the reader starts.
-    pub fn empty_page(&self) -> String {
-        format!("{BEGINNING}{}", self.end(Ending::Empty))
+    pub fn empty_page(&self) -> Vec<u8> {
+        format!("{BEGINNING}{}", self.end(Ending::Empty)).into()
+    }
+
+    pub fn position(&self) -> Position {
+        self.source.reader.position()
     }
 
     /// Whether a page has been begun, and not ended.
@@ -76,20 +80,27 @@ impl Pages {
         if self.rest.is_some() && self.revoked.clone().now_or_never().is_some() {
             return Err(revocation());
         }
-        let mut text = String::new();
+        let mut text = Vec::new();
         while text.len() < FULL_CHUNK_BYTES {
-            if let Some((page, piece)) = self.page.as_mut().zip(self.rest.as_mut().and_then(Iterator::next)) {
-                page.bytes += piece.len();
-                text += &piece;
-                self.rest.take_if(|rest| rest.peek().is_none());
+            let before = text.len();
+            if let Some((page, rest)) = self.page.as_mut().zip(self.rest.take()) {
+                self.rest = rest.write_piece(&mut text);
+                page.bytes += text.len() - before;
                 continue;
             }
-            let ending = match (self.next_event().await, self.page.is_some()) {
+            // A chunk's first event is waited for, so that a revocation or a late page is noticed once for each chunk.
+            let at_hand = (before > 0 && self.has_room()).then(|| self.source.reader.buffered_event());
+            let next = match at_hand.flatten() {
+                Some(event) => Ok(Ok(event)),
+                None => self.next_event().await,
+            };
+            let ending = match (next, self.page.is_some()) {
                 (Ok(Ok(event)), is_begun) => {
-                    text += if is_begun { "," } else { BEGINNING };
+                    text.extend(if is_begun { "," } else { BEGINNING }.as_bytes());
+                    self.rest = json::write_first_piece(event, &mut text);
                     let begin = || Page { events: 0, bytes: 0, alarm: self.env.sleep(self.gather) };
-                    self.page.get_or_insert_with(begin).events += 1;
-                    self.rest = Some(json::event_in_pieces(event).peekable());
+                    let page = self.page.get_or_insert_with(begin);
+                    (page.events, page.bytes) = (page.events + 1, page.bytes + text.len() - before);
                     continue;
                 }
                 (Ok(Err(ending)), _) => ending,
@@ -99,31 +110,36 @@ impl Pages {
                     Ending::More
                 }
             };
-            text += if self.page.take().is_some() { "" } else { BEGINNING };
-            return Ok(Chunk { text: text + &self.end(ending), ending: Some(ending) });
+            text.extend(if self.page.take().is_some() { "" } else { BEGINNING }.as_bytes());
+            text.extend(self.end(ending).as_bytes());
+            return Ok(Chunk { text, ending: Some(ending) });
         }
         Ok(Chunk { text, ending: None })
     }
 
+    fn has_room(&self) -> bool {
+        self.page.as_ref().is_none_or(|page| page.events < self.limit && page.bytes < FULL_PAGE_BYTES)
+    }
+
     /// Or why the page ends here.
     async fn next_event(&mut self) -> Result<Result<StoredEvent, Ending>> {
+        if !self.has_room() {
+            return Ok(Err(Ending::More));
+        }
         let (alarm, if_late) = match &mut self.page {
             None => (&mut self.env.sleep(DEADLINE), Ending::Empty),
-            Some(page) if page.events < self.limit && page.bytes < FULL_PAGE_BYTES => {
-                (&mut page.alarm, Ending::More)
-            }
-            Some(_) => return Ok(Err(Ending::More)),
+            Some(page) => (&mut page.alarm, Ending::More),
         };
         tokio::select! {
             biased;
             () = self.revoked.clone() => Err(revocation()),
-            event = self.reader.next_event() => Ok(event?.ok_or(Ending::Done)),
+            event = self.source.next_event() => Ok(event?.ok_or(Ending::Done)),
             () = alarm => Ok(Err(if_late)),
         }
     }
 
     fn end(&self, ending: Ending) -> String {
-        let (position, done) = (Token::from(self.reader.position()), ending == Ending::Done);
+        let (position, done) = (Token::from(self.position()), ending == Ending::Done);
         format!("],\"position\":\"{position}\",\"done\":{done}}}\n")
     }
 }

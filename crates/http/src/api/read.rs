@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{ReadOptions, Start};
+use anabranch_client::{ReadOptions, Start, parse_time};
 use anabranch_model::{Error, KeyShare, Position, Resource, Result, Right, Token};
 use axum::body::Body;
 use axum::extract::State;
@@ -14,13 +14,16 @@ use serde::Deserialize;
 
 use super::caller::{DEADLINE, Target};
 use super::pages::{Chunk, Ending, Pages};
+use super::source::Source;
 use super::{Gateway, Parameters, read_ahead};
 use crate::failure::{Answer, Failure};
-use crate::json::invalid;
+use crate::json::{either, invalid};
 
 const DEFAULT_PAGE_EVENTS: usize = 1000;
 /// A position can be far larger than an event, so a follower's page waits this long for more.
 const GATHER: Duration = Duration::from_millis(10);
+/// For a time, or for a key's latest event. Either would wait for ever for a host that is away.
+const LONGEST_SEARCH: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +31,10 @@ pub struct Options {
     from: Option<String>,
     until: Option<String>,
     share: Option<String>,
+    key: Option<String>,
+    key_base64: Option<String>,
+    #[serde(default)]
+    latest: bool,
     limit: Option<std::num::NonZeroUsize>,
 }
 
@@ -37,10 +44,13 @@ pub async fn page(
     target: Target,
     Parameters(options): Parameters<Options>,
 ) -> Answer<Response> {
+    let is_search = options.key.is_some() || options.key_base64.is_some();
     let mut pages = open(&gateway, &target, options, false).await?;
+    let start = pages.position();
     let Chunk { text, ending } = pages.next().await.map_err(Failure::harmless)?;
     let body = match ending {
-        Some(Ending::Empty) => {
+        // A search may look through a long stream for many pages before it finds anything.
+        Some(Ending::Empty) if !is_search || pages.position() == start => {
             let reason = "no host has answered, or slower readers have all the room for large events";
             return Err(Error::Unavailable(reason.into()).into());
         }
@@ -52,7 +62,7 @@ pub async fn page(
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
-async fn rest_of_page(pages: Option<Pages>) -> Result<Option<(String, Option<Pages>)>> {
+async fn rest_of_page(pages: Option<Pages>) -> Result<Option<(Vec<u8>, Option<Pages>)>> {
     let Some(mut pages) = pages else { return Ok(None) };
     let Chunk { text, ending } = pages.next().await?;
     Ok(Some((text, ending.is_none().then_some(pages))))
@@ -70,19 +80,19 @@ pub async fn follow(
 }
 
 /// An error breaks the connection, so that half a page is not taken for the end.
-async fn further_lines(pages: Option<Pages>) -> Result<Option<(String, Option<Pages>)>> {
+async fn further_lines(pages: Option<Pages>) -> Result<Option<(Vec<u8>, Option<Pages>)>> {
     let Some(mut pages) = pages else { return Ok(None) };
     match pages.next().await {
         Ok(Chunk { text, ending }) => Ok(Some((text, (ending != Some(Ending::Done)).then_some(pages)))),
         Err(error) if pages.is_within_page() => Err(error),
-        Err(error) => Ok(Some((format!("{}\n", Failure::harmless(error).json()), None))),
+        Err(error) => Ok(Some((format!("{}\n", Failure::harmless(error).json()).into(), None))),
     }
 }
 
 async fn open(gateway: &Gateway, target: &Target, options: Options, follows: bool) -> Answer<Pages> {
     target.require(Right::Read)?;
     target.admitted.take(Resource::HttpReaders, 1)?;
-    let stream = target.open().await?;
+    let (stream, last_cut) = target.open_to_read().await?;
     // A position of another version or cluster is the request's fault, and not the server's.
     let position = |token: Token| match token.position_in(stream.id(), stream.name())? {
         Position { cluster: Some(found), .. } if found != target.caller.client.cluster() => {
@@ -94,27 +104,48 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
     let from = match options.from.as_deref() {
         None | Some("head") => Start::Head,
         Some("tail") => Start::Tail,
-        Some(text) => {
-            Start::At(position(joined(text).map_err(|error| invalid(format!("{error}, nor head or tail")))?)?)
-        }
+        Some(text) => match (joined(text), parse_time(text, gateway.env.wall_clock())) {
+            (Ok(token), _) => Start::At(position(token)?),
+            (_, Ok(time)) => Start::Time(time),
+            (Err(error), _) => {
+                return Err(invalid(format!(
+                    "{error}, nor head or tail, nor a time such as 2027-01-08T18:00:00Z"
+                ))
+                .into());
+            }
+        },
     };
-    let until = match options.until {
-        Some(text) => Some(position(joined(&text).map_err(invalid)?)?),
-        None if follows => None,
-        None => Some(stream.tail().await.map_err(Failure::harmless)?),
-    };
+    let until = options.until.map(|text| position(joined(&text).map_err(invalid)?)).transpose()?;
+    let last_cut = (until.is_none() && !follows).then_some(last_cut);
+    let key = either("key", options.key, options.key_base64)?;
+    if key.is_some() && options.share.is_some() {
+        return Err(invalid("give either `key` or `share`").into());
+    }
+    if options.latest && (key.is_none() || follows) {
+        return Err(invalid("`latest` is for a page of one `key`").into());
+    }
     let keys = options.share.as_deref().unwrap_or("0/1").parse::<KeyShare>()?.keys();
     let wanted = ReadOptions {
         from,
         until,
         keys,
+        key,
         buffer_bytes: read_ahead::OWN_BYTES as u32,
         ..ReadOptions::default()
     };
     let allowance = gateway.read_ahead.allowance(&target.admitted);
-    let reader = stream.reader_within(wanted, allowance).await.map_err(Failure::harmless)?;
+    let late = || Error::Unavailable("the search has not ended in time".into());
+    let open = async {
+        let mut source = Source::open(stream, wanted, allowance, last_cut).await?;
+        if options.latest {
+            source.skip_to_last().await?;
+        }
+        Ok(source)
+    };
+    let source =
+        gateway.env.timeout(LONGEST_SEARCH, open).await.ok_or_else(late)?.map_err(Failure::harmless)?;
     let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
-    Ok(Pages::new(&gateway.env, &target.admitted, reader, limit, if follows { GATHER } else { DEADLINE }))
+    Ok(Pages::new(&gateway.env, &target.admitted, source, limit, if follows { GATHER } else { DEADLINE }))
 }
 
 /// The positions of several shares may be given together, with commas between them.

@@ -19,10 +19,13 @@ use crate::failure::{Answer, Failure};
 #[serde(deny_unknown_fields)]
 struct Options {
     request_id: Option<String>,
+    #[serde(default)]
+    force: bool,
 }
 
-/// The id that a request has brought, if any.
+/// The id that a request has brought, if any, and whether it is forced.
 pub struct GivenId {
+    pub force: bool,
     id: Option<RequestId>,
     method_and_path: String,
 }
@@ -31,9 +34,11 @@ impl FromRequestParts<Arc<Gateway>> for GivenId {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
-        let Parameters(Options { request_id }) = Parameters::from_request_parts(parts, gateway).await?;
+        let Parameters(Options { request_id, force }) =
+            Parameters::from_request_parts(parts, gateway).await?;
         let id: Result<_> = request_id.map(|text| text.parse()).transpose();
-        Ok(Self { id: id?, method_and_path: format!("{} {}", parts.method, parts.uri.path()) })
+        let query = if force { "?force" } else { "" };
+        Ok(Self { force, id: id?, method_and_path: format!("{} {}{query}", parts.method, parts.uri.path()) })
     }
 }
 

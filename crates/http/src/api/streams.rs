@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use anabranch_client::ScalePlan;
-use anabranch_model::{Autoscale, Error, Result, Retention, Right, StreamName, StreamSettings, Token};
-use anabranch_wire::calls::control::{self, ConfigureStream, CreateStream, DeleteStream};
+use anabranch_model::{
+    Autoscale, Compaction, Error, Result, Retention, Right, StreamName, StreamSettings, Token,
+};
+use anabranch_wire::calls::control::{
+    self, ConfigureStream, CreateStream, DeleteStream, RequestId, SetCompaction,
+};
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -47,6 +51,12 @@ impl Settings {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct CompactionSettings {
+    keep_tombstones_s: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Scale {
     segments: u32,
 }
@@ -77,14 +87,37 @@ pub async fn describe(target: Target) -> Answer {
 }
 
 pub async fn configure(target: Target, id: GivenId, body: Received) -> Answer<StatusCode> {
-    let id = id.bound_to(&body.bytes);
+    let (force, id) = (id.force, id.bound_to(&body.bytes));
     let settings = body.json::<Settings>()?.get()?;
     let stream = target.open().await?.id();
     target
         .caller
         .client
-        .change(id, |request_id| ConfigureStream { request_id, stream, settings, replaces: None })
+        .change(id, |request_id| ConfigureStream { request_id, stream, settings, replaces: None, force })
         .await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn start_compaction(target: Target, id: GivenId, body: Received) -> Answer<StatusCode> {
+    let id = id.bound_to(&body.bytes);
+    let CompactionSettings { keep_tombstones_s } = body.json()?;
+    let keep_tombstones = keep_tombstones_s.map(Duration::try_from_secs_f64).transpose().map_err(invalid)?;
+    let compaction =
+        keep_tombstones.map_or_else(Compaction::default, |keep_tombstones| Compaction { keep_tombstones });
+    set_compaction(target, id, Some(compaction)).await
+}
+
+pub async fn stop_compaction(target: Target, id: GivenId) -> Answer<StatusCode> {
+    set_compaction(target, id.bound_to(&[]), None).await
+}
+
+async fn set_compaction(
+    target: Target,
+    id: Option<RequestId>,
+    compaction: Option<Compaction>,
+) -> Answer<StatusCode> {
+    let stream = target.open().await?.id();
+    target.caller.client.change(id, |request_id| SetCompaction { request_id, stream, compaction }).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -104,7 +137,11 @@ pub async fn cut(target: Target) -> Answer {
 }
 
 pub async fn delete(target: Target, id: GivenId) -> Answer<StatusCode> {
-    let stream = target.open().await?.id();
-    target.caller.client.change(id.bound_to(&[]), |request_id| DeleteStream { request_id, stream }).await?;
+    let (stream, force) = (target.open().await?.id(), id.force);
+    target
+        .caller
+        .client
+        .change(id.bound_to(&[]), |request_id| DeleteStream { request_id, stream, force })
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -89,7 +89,7 @@ async fn run(world: World) {
     judge_state(&trial, cut).await;
     // A changelog goes with its group, and that with its source.
     for stream in &trial.streams[..trial.play.workload.stages.len()] {
-        trial.deployment.finish("deleting a source", stream.delete()).await;
+        trial.deployment.finish("deleting a source", stream.delete_with(anabranch_client::Force::Yes)).await;
     }
     trial.empty_the_store(&mut rng).await;
     trial.drop_old_numbers().await;

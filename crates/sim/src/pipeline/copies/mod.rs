@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{Client, Stream};
+use anabranch_client::{Client, Force, Stream};
 use anabranch_model::{Result, Retention, StreamSettings};
 use anabranch_platform::Task;
 use anabranch_registry::records::{DeletionClaim, StorageClaim};
@@ -169,8 +169,8 @@ async fn misuse(world: &World, copy: &ClusterCopy, is_claimed: bool, mut rng: Rn
         }
         let stream = client.stream(name).await?;
         match rng.u8(..12) {
-            0 => stream.delete().await.inspect(|()| env.count("copy_deleted_a_stream")),
-            1 => stream.configure(KEEP_NOTHING).await,
+            0 => stream.delete_with(Force::Yes).await.inspect(|()| env.count("copy_deleted_a_stream")),
+            1 => stream.configure_with(KEEP_NOTHING, Force::Yes).await,
             _ => stream.writer().write(rng.u32(..8).to_le_bytes(), "the copy's").await?.await,
         }
     };
@@ -309,7 +309,7 @@ impl Original {
     async fn require_deletion_of(&self, objects: &BTreeSet<String>) {
         let deployment = &self.deployment;
         for stream in [&self.kept, &self.expiring] {
-            deployment.finish("a deletion", stream.delete()).await;
+            deployment.finish("a deletion", stream.delete_with(Force::Yes)).await;
         }
         let are_gone =
             async || deployment.objects().into_keys().find(|it| objects.contains(it)).map_or(Ok(()), Err);

@@ -108,6 +108,8 @@ pub struct ConfigureStream {
     pub settings: StreamSettings,
     /// The settings that these were made from, if any. The request is superseded if the stream now has others.
     pub replaces: Option<StreamSettings>,
+    /// Even if a group would lose events that it has not read.
+    pub force: bool,
 }
 
 /// Deletes its groups too. Deleting a deleted stream succeeds.
@@ -118,6 +120,8 @@ pub struct ConfigureStream {
 pub struct DeleteStream {
     pub request_id: RequestId,
     pub stream: StreamId,
+    /// Even if a group that reads it has workers.
+    pub force: bool,
 }
 
 /// Answered once the new epoch is published.

@@ -1,0 +1,51 @@
+//! Headers, tombstones, and reading by key or time.
+
+use serde_json::{Value, json};
+
+use crate::openapi::Api;
+use crate::site;
+
+fn data(page: &Value) -> String {
+    page["events"].as_array().unwrap().iter().map(|event| event["data"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn a_key_is_read_from_a_time_or_at_its_latest() {
+    let site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("PUT /s/compaction", "{}");
+    assert_eq!(api.succeeds("GET /s", "")["compaction"], json!({ "keep_tombstones_s": 86_400.0 }));
+    api.succeeds("DELETE /s/compaction", "");
+    let headers = json!([{ "name": "trace", "value": "7" }]);
+    let line = |second: u64| {
+        format!(
+            "{}\n",
+            json!({ "key": (second % 2).to_string(), "data": second, "time_us": second * 1_000_000, "headers": headers })
+        )
+    };
+    api.succeeds("POST /s/batch", (0..8).map(line).collect::<String>());
+    assert_eq!(data(&api.succeeds("GET /s/events?key=1&from=1970-01-01T00:00:03Z", "")), "357");
+    let latest = api.succeeds("GET /s/events?key=0&latest=true", "");
+    assert_eq!((&data(&latest)[..], &latest["events"][0]["headers"]), ("6", &headers));
+
+    api.fails("POST /s/events?key=0&tombstone=true", "a payload", 400, "refused");
+    api.succeeds("POST /s/events?key=0&tombstone=true", "");
+    assert_eq!(api.succeeds("GET /s/events?key=0&latest=true", "")["events"][0]["tombstone"], true);
+    api.fails("GET /s/events?latest=true", "", 400, "refused");
+}
+
+#[test]
+fn a_page_is_done_only_at_a_cut_of_its_own() {
+    let site = site();
+    let api = Api::at(&site, 0);
+    for _ in 0..2 {
+        api.succeeds("POST", r#"{"name": "s"}"#);
+        for wanted in ["x", "xx", "xxx"] {
+            api.succeeds("POST /s/events", "x");
+            let page = api.succeeds("GET /s/events", "");
+            assert_eq!((&data(&page)[..], &page["done"]), (wanted, &json!(true)));
+        }
+        api.succeeds("DELETE /s?force=true", "");
+    }
+}
