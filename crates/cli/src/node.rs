@@ -54,7 +54,19 @@ impl NodeArgs {
     ///
     /// Nothing is flushed on the way out: a node must survive a crash anyway, so stopping is the same thing.
     pub fn run<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
-        self.run_paced(nap::when_busy, role)
+        let runtime = match self.threads.map_or(1, NonZeroUsize::get) {
+            1 => {
+                let mut runtime = Builder::new_current_thread();
+                nap::when_busy(&mut runtime);
+                runtime
+            }
+            threads => {
+                let mut runtime = Builder::new_multi_thread();
+                runtime.worker_threads(threads);
+                runtime
+            }
+        };
+        self.run_on(runtime, NonZeroUsize::MIN, role)
     }
 
     /// For a role that has [urgent](Env::urgent) tasks. By default it gets a thread for each core, up to `most_threads`.
@@ -69,25 +81,17 @@ impl NodeArgs {
         self.run_on(runtime, self.threads.unwrap_or(cores.min(most_threads)), role)
     }
 
-    /// For a role with few and large requests, which a nap would only wake once more.
-    pub fn run_without_naps<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
-        self.run_paced(|_| {}, role)
-    }
-
-    fn run_paced<T>(&self, pace: fn(&mut Builder), role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
-        let runtime = match self.threads.map_or(1, NonZeroUsize::get) {
-            1 => {
-                let mut runtime = Builder::new_current_thread();
-                pace(&mut runtime);
-                runtime
-            }
-            threads => {
-                let mut runtime = Builder::new_multi_thread();
-                runtime.worker_threads(threads);
-                runtime
-            }
-        };
-        self.run_on(runtime, NonZeroUsize::MIN, role)
+    /// For a role whose tasks spend their time in brief writes to a disk. It takes no naps, and `role` should spawn its work.
+    pub fn run_with_standby<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
+        if self.threads > Some(NonZeroUsize::MIN) {
+            return self.run(role);
+        }
+        raise_descriptor_limit();
+        let runtime =
+            anabranch_platform::run_with_standby(Builder::new_current_thread().enable_all().build()?)?;
+        runtime.block_on(until_stopped(NonZeroUsize::MIN, async |env| {
+            role(env.with_tls(self.certs.clone())).await
+        }))
     }
 
     fn run_on<T>(
@@ -96,9 +100,7 @@ impl NodeArgs {
         threads: NonZeroUsize,
         role: impl AsyncFnOnce(Env) -> Result<T>,
     ) -> Result<()> {
-        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        raise_descriptor_limit();
         run_until_stopped(runtime, threads, async |env| role(env.with_tls(self.certs.clone())).await)
     }
 
@@ -174,20 +176,27 @@ pub(crate) fn run_until_stopped<T>(
     work: impl AsyncFnOnce(Env) -> Result<T>,
 ) -> Result<()> {
     let runtime = runtime.enable_all().build()?;
-    let outcome = runtime.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (env, express) = Env::real_with_threads(threads)?;
-        tokio::select! {
-            biased;
-            ended = work(env.clone()) => ended.map(drop),
-            () = express => unreachable!("it lasts as long as the env"),
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
-        }
-    });
+    let outcome = runtime.block_on(until_stopped(threads, work));
     runtime.shutdown_background();
     outcome
+}
+
+async fn until_stopped<T>(threads: NonZeroUsize, work: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (env, express) = Env::real_with_threads(threads)?;
+    tokio::select! {
+        biased;
+        ended = work(env.clone()) => ended.map(drop),
+        () = express => unreachable!("it lasts as long as the env"),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+fn raise_descriptor_limit() {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
 }
 
 /// Tells whoever started the node that it is serving, and where. It is the only line on stdout.

@@ -1,4 +1,5 @@
 //! A real folder. Each operation is one trip to a thread of its own, so none queues behind another.
+//! Only a small write may take the caller's thread, if that has a [standby](crate::run_with_standby).
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
@@ -13,7 +14,11 @@ use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use crate::buffer::ALIGNMENT_BYTES;
+use crate::standby_thread::block_briefly;
 use crate::{AlignedBuffer, Disk, DiskFile};
+
+/// A larger write takes long enough that the next is better received meanwhile, and has bytes enough to pay for a thread.
+const MAX_BRIEF_WRITE_BYTES: usize = 2 << 20;
 
 pub struct RealDisk(Arc<Folder>);
 
@@ -165,12 +170,13 @@ impl DiskFile for RealFile {
     }
 
     async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer> {
-        on_thread(&self.open, move |open| {
+        let (open, is_brief) = (self.open.clone(), buffer.len() <= MAX_BRIEF_WRITE_BYTES);
+        let write = move || {
             open.file.write_all_at(&buffer, offset)?;
             open.file.sync_data()?;
             Ok(buffer)
-        })
-        .await
+        };
+        if is_brief { block_briefly(write).await? } else { tokio::task::spawn_blocking(write).await? }
     }
 
     async fn settle(&self) -> io::Result<()> {

@@ -55,7 +55,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let context = || format!("cannot serve from {}", settings.data_dir.display());
     let disk = RealDisk::lock(&settings.data_dir).with_context(context)?;
     let default_budget_bytes = anabranch_log_server::Settings::default_budget_bytes(disk.available_bytes()?);
-    settings.node.run_without_naps(async |env| -> Result<Infallible> {
+    settings.node.run_with_standby(async |env| -> Result<Infallible> {
         let listener = settings.node.listen(&env).await?;
         let chosen = anabranch_log_server::Settings {
             name: settings.name.clone(),
@@ -76,6 +76,6 @@ pub fn run(settings: &Settings) -> Result<()> {
             .await
             .with_context(context)?;
         announce();
-        Err(server.serve(listener).await.into())
+        Err(env.spawn(server.serve(listener)).await.into())
     })
 }
