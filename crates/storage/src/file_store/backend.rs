@@ -13,7 +13,17 @@ use crate::{Listing, VolumeId};
 pub trait ObjectBackend: Send + Sync + 'static {
     type Draft: Draft;
 
-    async fn begin(&self, name: &str, bytes: u64) -> io::Result<Self::Draft>;
+    async fn begin(&self, name: &str, bytes: u64) -> io::Result<Self::Draft> {
+        Ok(self.begin_beside(name, bytes, None).await?.expect("it needs no witness"))
+    }
+
+    /// Gives `None` unless the object `beside` is on the very disk where this one will be published.
+    async fn begin_beside(
+        &self,
+        name: &str,
+        bytes: u64,
+        beside: Option<&Witness>,
+    ) -> io::Result<Option<Self::Draft>>;
 
     /// The range spans a block at most, and is cut short where the object ends.
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
@@ -30,9 +40,6 @@ pub trait ObjectBackend: Send + Sync + 'static {
 /// An object that is arriving. Nothing remains of one that is dropped.
 #[async_trait]
 pub trait Draft: Send + 'static {
-    /// Whether the witness is on the very disk where this one will be published.
-    async fn is_beside(&mut self, witness: &Witness) -> io::Result<bool>;
-
     fn push(&mut self, piece: &[u8]);
 
     /// Called after each whole block, and after the object's last byte.

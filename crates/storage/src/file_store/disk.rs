@@ -2,8 +2,10 @@
 //!
 //! A file is written under a draft's name, synced, renamed, and then the folder is synced. There are no
 //! subfolders to make durable: a `/` in a name is stored as `+`.
+//!
+//! A put costs less for its bytes than for each time that a thread waits, so it makes as few trips to one as it can.
 
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -44,11 +46,22 @@ struct Folder {
     _lock: RealDisk,
 }
 
+impl Folder {
+    /// Gives `None` unless the folder has the witness.
+    fn open_beside(&self, witness: Option<Witness>) -> io::Result<Option<OpenFolder>> {
+        let open = OpenFolder::open(&self.path)?;
+        match witness {
+            Some(witness) if !witness.is(open.volume_of(&file_name(&witness.name))?) => Ok(None),
+            _ => Ok(Some(open)),
+        }
+    }
+}
+
 impl DiskBackend {
     /// Takes the folder for this process, creating it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
         let lock = RealDisk::lock(path)?;
-        for draft in file_names(path, DRAFT_PREFIX)? {
+        for (draft, _) in files(path, DRAFT_PREFIX)? {
             fs::remove_file(path.join(draft))?;
         }
         let folder = Folder {
@@ -71,18 +84,25 @@ impl DiskBackend {
 impl ObjectBackend for DiskBackend {
     type Draft = DiskDraft;
 
-    async fn begin(&self, name: &str, bytes: u64) -> io::Result<DiskDraft> {
-        let (folder, target) = (self.0.clone(), file_name(name));
+    async fn begin_beside(
+        &self,
+        name: &str,
+        bytes: u64,
+        beside: Option<&Witness>,
+    ) -> io::Result<Option<DiskDraft>> {
+        let (folder, target, beside) = (self.0.clone(), file_name(name), beside.cloned());
         let name = format!("{DRAFT_PREFIX}{}", folder.drafts_begun.fetch_add(1, Relaxed));
         let create = move || {
-            let within = OpenFolder::open(&folder.path)?;
+            let Some(within) = folder.open_beside(beside)? else { return Ok(None) };
             let file = direct(within.create_new(&name)?)?;
             let unpublished = Arc::new(Unpublished { file, name, within, folder });
-            match rustix::fs::fallocate(&unpublished.file, FallocateFlags::empty(), 0, bytes.max(1)) {
-                Ok(()) | Err(Errno::OPNOTSUPP) => {}
-                Err(error) => return Err(error.into()),
+            if bytes > PAGE_BYTES as u64 {
+                match rustix::fs::fallocate(&unpublished.file, FallocateFlags::empty(), 0, bytes) {
+                    Ok(()) | Err(Errno::OPNOTSUPP) => {}
+                    Err(error) => return Err(error.into()),
+                }
             }
-            Ok(DiskDraft { unpublished, target, pushed_bytes: 0, filling: None, writing: None })
+            Ok(Some(DiskDraft { unpublished, target, bytes, pushed_bytes: 0, filling: None, writing: None }))
         };
         spawn_blocking(create).await?
     }
@@ -117,15 +137,12 @@ impl ObjectBackend for DiskBackend {
     async fn list(&self, prefix: &str, beside: Option<&Witness>) -> io::Result<Option<Listing>> {
         let (folder, prefix, beside) = (self.0.clone(), file_name(prefix), beside.cloned());
         let list = move || {
-            let open = OpenFolder::open(&folder.path)?;
-            if let Some(witness) = beside
-                && !witness.is(open.volume_of(&file_name(&witness.name))?)
+            let Some(open) = folder.open_beside(beside)? else { return Ok(None) };
+            let mut listing = Listing::new();
+            for (name, entry) in
+                files(&open.path(), &prefix)?.into_iter().filter(|(name, _)| !name.starts_with('.'))
             {
-                return Ok(None);
-            }
-            let (path, mut listing) = (open.path(), Listing::new());
-            for name in file_names(&path, &prefix)?.into_iter().filter(|name| !name.starts_with('.')) {
-                let found = unless_gone(fs::metadata(path.join(&name)))?;
+                let found = unless_gone(entry.metadata())?;
                 listing.extend(found.map(|found| (name.replace('+', "/"), found.len())));
             }
             Ok(Some(listing))
@@ -149,6 +166,7 @@ impl ObjectBackend for DiskBackend {
 pub struct DiskDraft {
     unpublished: Arc<Unpublished>,
     target: String,
+    bytes: u64,
     pushed_bytes: u64,
     filling: Option<Block>,
     writing: Option<JoinHandle<io::Result<()>>>,
@@ -165,40 +183,49 @@ impl DiskDraft {
 
 #[async_trait]
 impl Draft for DiskDraft {
-    async fn is_beside(&mut self, witness: &Witness) -> io::Result<bool> {
-        let (unpublished, name) = (self.unpublished.clone(), file_name(&witness.name));
-        Ok(witness.is(spawn_blocking(move || unpublished.within.volume_of(&name)).await??))
-    }
-
     fn push(&mut self, piece: &[u8]) {
         let block = self.filling.get_or_insert_with(|| self.unpublished.folder.blocks.take());
         block[self.pushed_bytes as usize % BLOCK_BYTES..][..piece.len()].copy_from_slice(piece);
         self.pushed_bytes += piece.len() as u64;
     }
 
+    /// The last block is left for [`Draft::publish`].
     async fn end_block(&mut self) -> io::Result<()> {
         self.written().await?;
-        let Some(block) = self.filling.take() else { return Ok(()) };
-        let offset = self.pushed_bytes.next_multiple_of(BLOCK_BYTES as u64) - BLOCK_BYTES as u64;
-        let padded_bytes = ((self.pushed_bytes - offset) as usize).next_multiple_of(PAGE_BYTES);
+        let Some(block) = self.filling.take_if(|_| self.pushed_bytes < self.bytes) else { return Ok(()) };
+        let offset = self.pushed_bytes - BLOCK_BYTES as u64;
         let (unpublished, turn) = (self.unpublished.clone(), turn(&self.unpublished.folder.writes).await);
         self.writing = Some(spawn_blocking(move || {
             let _turn = turn;
-            unpublished.file.write_all_at(&block[..padded_bytes], offset)
+            unpublished.file.write_all_at(&block[..BLOCK_BYTES], offset)
         }));
         Ok(())
     }
 
     async fn publish(mut self) -> io::Result<()> {
+        assert_eq!(self.pushed_bytes, self.bytes, "only a whole object is published");
         self.written().await?;
+        let turn = turn(&self.unpublished.folder.writes).await;
         let publish = move || {
             let Unpublished { file, name, within, .. } = &*self.unpublished;
-            file.set_len(self.pushed_bytes)?;
+            if let Some(block) = self.filling {
+                let offset = self.bytes.next_multiple_of(BLOCK_BYTES as u64) - BLOCK_BYTES as u64;
+                write_last(file, &block[..(self.bytes - offset) as usize], offset)?;
+            }
+            drop(turn);
             file.sync_data()?;
             within.rename(name, &self.target)
         };
         spawn_blocking(publish).await?
     }
+}
+
+/// Part of a page goes through the page cache. If it were padded and cut off again, the disk would have to read it back.
+fn write_last(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let (pages, rest) = bytes.split_at(bytes.len() - bytes.len() % PAGE_BYTES);
+    file.write_all_at(pages, offset)?;
+    rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+    file.write_all_at(rest, offset + pages.len() as u64)
 }
 
 /// A draft's file, which goes when the draft and its last write have both ended.
@@ -231,10 +258,12 @@ fn file_name(object: &str) -> String {
     object.replace('/', "+")
 }
 
-fn file_names(folder: &Path, prefix: &str) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
+fn files(folder: &Path, prefix: &str) -> io::Result<Vec<(String, DirEntry)>> {
+    let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
-        names.extend(entry?.file_name().into_string().ok().filter(|name| name.starts_with(prefix)));
+        let entry = entry?;
+        let name = entry.file_name().into_string().ok().filter(|name| name.starts_with(prefix));
+        files.extend(name.map(|name| (name, entry)));
     }
-    Ok(names)
+    Ok(files)
 }

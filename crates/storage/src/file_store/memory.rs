@@ -94,8 +94,15 @@ impl MemoryBackend {
 impl ObjectBackend for MemoryBackend {
     type Draft = MemoryDraft;
 
-    async fn begin(&self, name: &str, _: u64) -> io::Result<MemoryDraft> {
-        Ok(MemoryDraft { volume: self.served(), name: name.into(), bytes: Vec::new() })
+    async fn begin_beside(
+        &self,
+        name: &str,
+        _: u64,
+        beside: Option<&Witness>,
+    ) -> io::Result<Option<MemoryDraft>> {
+        let volume = self.served();
+        let has_witness = beside.is_none_or(|it| it.is(volume.id_if_it_has(&it.name)));
+        Ok(has_witness.then(|| MemoryDraft { volume, name: name.into(), bytes: Vec::new() }))
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
@@ -133,10 +140,6 @@ pub struct MemoryDraft {
 
 #[async_trait]
 impl Draft for MemoryDraft {
-    async fn is_beside(&mut self, witness: &Witness) -> io::Result<bool> {
-        Ok(witness.is(self.volume.id_if_it_has(&witness.name)))
-    }
-
     fn push(&mut self, piece: &[u8]) {
         self.bytes.extend_from_slice(piece);
     }

@@ -128,16 +128,14 @@ impl<S: ObjectBackend> Instance<S> {
 
     async fn receive(&self, put: &Put, mut upload: Upload<'_>) -> Result<S::Draft> {
         let _turn = self.upload_turns.acquire().await;
-        let mut draft = self.backend.begin(&put.name, put.bytes).await.map_err(unavailable)?;
-        if let Some(witness) = &put.beside {
-            check_name(&witness.name)?;
-            draft
-                .is_beside(witness)
-                .await
-                .map_err(unavailable)?
-                .then_some(())
-                .ok_or_else(|| missing(&witness.name))?;
-        }
+        let witness = put.beside.as_ref().map(|it| it.name.as_str());
+        witness.map_or(Ok(()), check_name)?;
+        let draft = self
+            .backend
+            .begin_beside(&put.name, put.bytes, put.beside.as_ref())
+            .await
+            .map_err(unavailable)?;
+        let mut draft = draft.ok_or_else(|| missing(witness.unwrap_or_default()))?;
         for start in (0..put.bytes.max(1)).step_by(BLOCK_BYTES) {
             let bytes = (put.bytes - start).min(BLOCK_BYTES as u64);
             self.gate.spend(bytes as usize).await?;
