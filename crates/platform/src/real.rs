@@ -162,8 +162,7 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let (reader, writer) = tuned(connect(address).await?)?.into_split();
-        Ok(Socket::new(reader, writer))
+        Ok(accepted::socket(tuned(connect(address).await?)?))
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
