@@ -22,7 +22,7 @@ pub struct SyncGroup {
     arrived: BTreeMap<LogId, Instant>,
     /// When the first entry since the last sync arrived.
     began: Option<Instant>,
-    pub awaited: BTreeSet<LogId>,
+    awaited: BTreeSet<LogId>,
 }
 
 impl SyncGroup {

@@ -59,7 +59,6 @@ async fn wait_for_sync_group(shared: &Shared) {
     if let Some(limit) = rpc_timeout() {
         let all_come = async {
             while rpc_timeout().is_some() {
-if shared.state.lock().sync_group.awaited.len() > 1 && std::env::var_os("X_NAP").is_some() { std::thread::sleep(Duration::from_micros(300)); tokio::task::yield_now().await; tokio::task::yield_now().await; continue; }
                 shared.job_queued.notified().await;
             }
         };

@@ -24,7 +24,7 @@ pub(crate) fn socket(stream: TcpStream) -> Socket {
     let shared = Shared {
         watch: Watch::Runtime(stream),
         lull: None,
-        has_more: false, lowat: 1,
+        has_more: false,
         has_just_read: false,
         is_write_waiting: false,
     };
@@ -48,7 +48,7 @@ struct Shared {
     watch: Watch,
     lull: Option<Arc<Lull>>,
     /// The last read in the lull took all that it had room for.
-    has_more: bool, lowat: i32,
+    has_more: bool,
     /// Nothing has tried to read since a read in the lull succeeded.
     has_just_read: bool,
     is_write_waiting: bool,
@@ -85,10 +85,6 @@ impl Shared {
             return Poll::Pending;
         }
         let read = Pin::new(self.in_runtime()?).poll_read(cx, buf);
-        if read.is_pending() && *LOWAT {
-            let want = if buf.remaining() > 48 << 10 { buf.remaining() as i32 - 4200 } else { 1 };
-            if std::mem::replace(&mut self.lowat, want) != want { opt(self.in_runtime()?, 1, 18, want); }
-        }
         if read.is_pending() && self.wants_lull() && !self.is_write_waiting {
             self.go_to_lull()?;
             return self.poll_read(cx, buf);
@@ -109,7 +105,6 @@ impl Shared {
         } else {
             stream.poll_write_vectored(cx, parts)
         };
-        if *ACK { opt(self.in_runtime()?, 6, 12, 0); }
         self.is_write_waiting = written.is_pending();
         written
     }
@@ -202,12 +197,4 @@ impl AsyncWrite for Writer {
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(self.0.lock().shut_down())
     }
-}
-
-static LOWAT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_LOWAT").is_some());
-static ACK: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_ACK").is_some());
-#[allow(unsafe_code)]
-fn opt(s: &TcpStream, l: i32, n: i32, v: i32) {
-    unsafe extern "C" { fn setsockopt(f: i32, l: i32, n: i32, v: *const i32, s: u32) -> i32; }
-    unsafe { setsockopt(std::os::fd::AsRawFd::as_raw_fd(s), l, n, &v, 4); }
 }

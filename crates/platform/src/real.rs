@@ -162,7 +162,8 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        Ok(accepted::socket(tuned(connect(address).await?)?))
+        let (reader, writer) = tuned(connect(address).await?)?.into_split();
+        Ok(Socket::new(reader, writer))
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {

@@ -176,7 +176,7 @@ impl DiskFile for RealFile {
             open.file.sync_data()?;
             Ok(buffer)
         };
-        if is_brief && std::env::var_os("X_POOL").is_none() { block_briefly(write).await? } else { tokio::task::spawn_blocking(write).await? }
+        if is_brief { block_briefly(write).await? } else { tokio::task::spawn_blocking(write).await? }
     }
 
     async fn settle(&self) -> io::Result<()> {
