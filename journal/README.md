@@ -78,6 +78,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [logs-per-host](logs-per-host.md): one log a host, or several.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
+- [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.

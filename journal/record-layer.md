@@ -27,6 +27,9 @@ The last row's second round is left out, since waking suddenly cost a third as m
 
 AWS-LC costs 85 s of CPU in a clean build, and needs only a C compiler. It gains nothing on 100 bytes, so datagrams and handshakes still use ring.
 
+A wrong guess: AWS-LC was taken to be faster everywhere. The next profile came from a machine without AVX-512, where it fell back to 128-bit AES, at about 0.4 µs a KB, and took 9 µs an event.
+Ring uses 256-bit vector AES on such a processor. So AWS-LC is now used only with AVX-512.
+
 ## Why it is as safe as before
 
 The protocol is unchanged: it is TLS 1.3, and the tests have rustls's own record layer at the other end. Rustls still does the handshake, checks certificates, and derives every key, through the interface that it offers to kernels that do TLS.

@@ -1,53 +1,52 @@
-# Spending less on wake-ups
+# Wake-ups in log servers and file stores, and why blocks are not sealed once
 
-## The problem
+**The problem.** After [the new record layer](record-layer.md), most of what a log server or a file store spends is not on bytes. On our virtual machines, going to sleep and being woken costs a thread 10 to 40 µs, as much as decrypting several hundred KB.
+In a profile of the pipeline, log servers took 11.6 µs an event. Decrypting, copying and checksums were 1.1 of that. They made 590 syncs a second, with six waits for each.
 
-The first run of `workloads/pipeline.toml` (commit 89b661b) was correct, and scored 15,200 with an acknowledgement p99 of 49 ms, on an
-eight-core machine. Profiles of a host showed no hot spot in our own logic, which was about a fifth of its time. The rest was:
+Figures are µs of CPU an event, from single runs of `pipeline.toml` and `ten-hosts.toml` with `--tls --registry etcd`, cut to 16 s with commits every 4 s, on a quiet machine of 32 cores.
+That machine's speed drifted by a fifth between runs, so each figure is also given as a multiple of etcd's in the same run, which no trial touched.
 
-- waking other threads and being woken: 10 to 18%;
-- first touches of new memory: up to 15%, because the cache grew to 1.2 GB though nearly all of it had been read;
-- the kernel's path for 10,000 small replies a second.
+| | `pipeline`: log servers | ÷ etcd | ack p50; p99, ms | `ten-hosts`: log servers | ÷ etcd | ack p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| each sync on another thread | 12.5 | 2.40 | 8.6; 15.6 | 53.2 | 4.75 | 6.5; 14.4 |
+| **the serving thread syncs, with a standby** | 11.1 | 2.06 | 8.6; 15.8 | 47.7 | 4.30 | 6.6; 14.7 |
+| and it naps while two logs of a sync group are missing | 9.3 | 2.16 | 8.0; 14.6 | 44.0 | 4.19 | 6.3; 14.4 |
+| or `SO_RCVLOWAT` waits for the rest of a frame | 9.9 | 2.15 | 8.3; 15.1 | 44.6 | 4.09 | 6.2; 14.1 |
 
-The slow acknowledgements came during the stages' bursts. Each pass of the host's thread served every backlogged reader 256 KB, and an
-append needs several passes.
+## Kept: the serving thread syncs
 
-## What was tried
+It saves 10% to 14% of a log server, and a tenth of all the machine's thread switches in `ten-hosts`. Blocking was [rejected earlier](one-sync-a-beat.md), since a stalled disk would silence the server.
+Now the thread first sets a timer for 2 ms, which wakes a standby thread that runs every other task until the write returns. Setting and clearing it is under 1% of the server's CPU.
+After a slow write, and for one of over 2 MiB, a pool thread writes as before, so a slow or saturated disk still overlaps with the network. io_uring was not tried again, since it mostly moves the same waits to a kernel worker.
 
-Commit 540b5b8 has every option behind a switch. These are single runs of a 25 s variant of the workload with commits every 5 s, one
-after another on an otherwise idle 32-core virtual machine. Runs of one setting differ by about 5%, so small differences mean nothing.
-All include turns for bulk work, and a client linger of 5 ms unless stated.
+## Kept: fewer waits for a put
 
-| first series: each client makes one call, through its home host | score | ack p99 ms |
+The file store now looks for the witness in the trip that creates the draft, and writes the last block in the trip that publishes it. It writes a last part of a page through the page cache, where it used to pad it and truncate,
+which waited for the disk once more. A listing looks at each file through the open folder, and no longer walks a path through `/proc`. Before, those were 0.9 µs an event for hand-overs, 0.2 for truncating and 0.7 for looking at files, of 8.2. The gain was not measured alone.
+
+## What lost
+
+Commit TRIALHASH has these trials, and the next removes them.
+
+- **Naps and low-water marks** are within the noise, as the table shows. A low-water mark would also need a timer, since bytes that trickle in are a sign of life.
+- **Turning `TCP_QUICKACK` off after each write,** so that replies carry the ACK, cut `ten-hosts` from 1,435,000 TCP segments to 1,398,000, and costs a system call for each write. Prompt replies seem to carry it already. A frame of up to 272 KiB is one write, or 112 KiB to a client.
+
+## Not built: sealing a block once
+
+An event is encrypted twelve times, but only three of those are of the same bytes. The stages' three objects bypass the log, and each reader gets a selection of its own. So the most that each design could save can be read from a profile with AVX-512,
+in which hosts spent 2.2 µs an event on encrypting, log servers 0.39 on decrypting, and the file store 0.33, of about 75 for all servers.
+
+| design | the most that it saves | what it needs |
 | --- | --- | --- |
-| as it was | 14,700 | 39.2 |
-| the allocator keeps freed memory | 15,500 | 26.9 |
-| and log servers write on their serving thread | 16,700 | 21.1 |
-| and hosts nap 0.5 ms between rounds | 19,300 | 19.5 |
-| naps of 1 ms instead | 18,400 | 21.0 |
-| log servers nap, and write on another thread | 17,800 | 21.8 |
-| linger 8 ms, gather 2 ms | 17,500 | 22.9 |
+| A key for each sender, and one ciphertext for the three log copies | two encryptions of bytes that are in the cache: 0.15 µs | a protocol beside TLS |
+| The same, and receivers store the ciphertext, with its key beside it, so that there is no key to lose | about half of seven decryptions too: 0.5 µs in all | new formats for journals and files |
+| Sealed at rest, from the log into the object | one more encryption: 0.7 µs in all | as above, and an object could no longer be sorted by segment, or read in part |
 
-| second series: naps, writes on the serving thread, read blocks dropped | score | ack p99 ms | host memory MB |
-| --- | --- | --- | --- |
-| through the home host, gather 4 ms | 18,400 | 26.4 | 551 |
-| and hosts relay and write on a common beat | 18,900 | 21.5 | 557 |
-| **the same, but busy clients go to owners directly** | **18,400** | **17.0** | **534** |
-| through the home host, clients on the beat too, 8 ms | 21,500 | 23.5 | 542 |
-| the same, 10 ms | 21,500 | 27.4 | 536 |
+Only half of a decryption is saved because a receiver must authenticate before it acknowledges. A CRC is linear, so anyone on the path could change the ciphertext of all three copies unnoticed, and an acknowledged event would be lost.
+Without AVX-512 the figures are about three times as large, which is still 3% at most. That does not pay for a protocol of our own.
 
-Five more runs of the second series are left out. Another tenant began to use the machine, and a repeat of the second row scored 12,000.
+## Not built: sending by reference, and a lazy third copy
 
-## What was kept
+In the same profile the kernel's zeroing and copying for hosts' sends was about 1 µs an event. `vmsplice` would replace that with pinning pages, and encrypting into cold memory in place of one warm buffer. It [gained 2% earlier](large-bytes.md), and cannot know on loopback when a page is free again.
 
-- **Turns, naps and the hosts' beat.** A quiet node neither naps nor waits for a beat.
-- **Dropping blocks once they are read.** It halved a host's memory. The score did not move on a machine whose pages had all been touched
-  before, which was a surprise after the profile.
-- **Going to owners directly.** The wrong guess was that fewer messages must win: a third fewer calls from clients bought nothing,
-  because each relayed event is handled twice. It cost 4 ms at the 99th percentile.
-- **Not the clients' beat.** It scored best, and missed the limit of 20 ms.
-- **Not writing on the serving thread**, though it saves about 4%. A disk that stalls for a second would silence the server's heartbeats,
-  and disks on one machine stall together.
-
-Copying payloads, which we had expected to matter, was 4 to 9% of a host's time, so the copy into the log's entry and the copy into an object
-both stay.
+Sending the third copy of a log's entries in batches would save nearly a third of all syncs and calls. But each acknowledgement would wait for the slower of two servers, and not for the second of three.

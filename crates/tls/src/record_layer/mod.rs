@@ -7,6 +7,7 @@
 //! What is on the wire is ordinary TLS, so the tests talk to rustls's own record layer. After the handshake a peer may send
 //! data, updates of its key, and alerts. Anything else ends the connection.
 
+mod aead;
 mod cipher;
 mod handshake;
 mod reader;

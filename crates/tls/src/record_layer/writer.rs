@@ -72,13 +72,11 @@ impl Writer {
         for start in (0..data_bytes).step_by(MAX_CONTENT_BYTES) {
             let content_bytes = MAX_CONTENT_BYTES.min(data_bytes - start);
             let record = &mut room[end..][..content_bytes + OVERHEAD_BYTES];
-            match source.take_whole(content_bytes) {
-                Some(content) => self.cipher.seal_from(DATA, content, record),
-                None => {
-                    source.gather(&mut record[HEADER_BYTES..][..content_bytes]);
-                    self.cipher.seal(DATA, record);
-                }
+            let whole = source.take_whole(content_bytes);
+            if whole.is_none() {
+                source.gather(&mut record[HEADER_BYTES..][..content_bytes]);
             }
+            self.cipher.seal(DATA, whole, record);
             end += record.len();
         }
         Ok(end)
@@ -86,8 +84,7 @@ impl Writer {
 
     fn seal_message(&mut self, kind: u8, message: &[u8], room: &mut [u8]) -> usize {
         let record = &mut room[..message.len() + OVERHEAD_BYTES];
-        record[HEADER_BYTES..][..message.len()].copy_from_slice(message);
-        self.cipher.seal(kind, record);
+        self.cipher.seal(kind, Some(message), record);
         record.len()
     }
 }
