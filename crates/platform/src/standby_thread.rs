@@ -118,15 +118,15 @@ mod tests {
         let stall = async || {
             let (release, released) = std::sync::mpsc::channel();
             let job = block_briefly(move || {
-                released.recv_timeout(Duration::from_secs(60)).expect("no other task has run");
+                released.recv_timeout(Duration::from_secs(20)).ok()?;
                 std::thread::sleep(2 * STANDBY_AFTER);
-                std::thread::current().name() == Some("serving")
+                Some(std::thread::current().name() == Some("serving"))
             });
             let other = async {
                 tokio::time::sleep(STANDBY_AFTER).await;
                 release.send(()).ok();
             };
-            join(job, other).await.0.unwrap()
+            join(job, other).await.0.unwrap().expect("no other task has run")
         };
         let stalls = runtime.spawn(async move {
             for _ in 0..20 {
