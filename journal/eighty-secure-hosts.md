@@ -47,3 +47,7 @@ The two runs of `fenwick-peak` differ in machines and in TLS, so only their coun
 1. Repeat this run with the present detector, and with 743b04d on the same machines as a control.
 2. Count, on a host, why each transaction's append takes the log, and what the datagrams at a slow host are: first tries, retries, enquiries or watches.
 3. Give the leader's machine and etcd's fewer segments, since they have less to spare.
+
+## What the machines' network costs
+
+The question: what does a packet cost on these machines, what does a byte cost, and at which load does a bare round trip use up the 50 ms that an acknowledgement has? That says whether to cut packets or bytes. It needs no store, and sixteen machines answer it.
