@@ -51,3 +51,19 @@ The two runs of `fenwick-peak` differ in machines and in TLS, so only their coun
 ## What the machines' network costs
 
 The question: what does a packet cost on these machines, what does a byte cost, and at which load does a bare round trip use up the 50 ms that an acknowledgement has? That says whether to cut packets or bytes. It needs no store, and sixteen machines answer it.
+
+A small program sent 1.1 KB datagrams to random peers, which answered each, and made calls by TCP beside them. Each row is the median machine over 5 s, and each machine received as much as it sent.
+
+| datagrams a second, with answers | TCP | cores busy | round trip p50, p99 |
+| --- | --- | --- | --- |
+| 200 | none | 0.11 | 2.5, 5 ms |
+| 3,750, as a host has | none | 0.71 | 1.8, 5 ms |
+| 7,500 | none | 1.06, or 0.68 if sent every 10 ms | 2.0, 6 ms |
+| 30,000 | none | 1.42 | 4.0, 23 ms |
+| 200 | 39 MB/s in 2 MB calls | 0.47 | 2.5, 11 ms |
+| 200 | 40 MB/s in 40 KB calls | 0.75 | 2.1, 15 ms |
+| 200 | 1,000 tiny calls a second | 0.56 | 1.9, 6 ms |
+| 3,750 | 40 MB/s in 40 KB calls | 1.14 | 1.8, 8 ms |
+| 7,500 | 60 MB/s in 40 KB calls | 1.45 | 2.5, 12 ms |
+
+So a call costs as much as 60 KB do, and the tunnel, which is one thread, can carry the job: it needs about 38 MB/s each way. The next question needs the full size: which calls and bytes does the store send beyond that, and is it the network or a node that makes an acknowledgement late? This run counts each kind of call in each process, and times bare round trips beside the store's.
