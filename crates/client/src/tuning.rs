@@ -155,7 +155,17 @@ pub const FIRST_SCOUT_AFTER: Duration = Duration::from_millis(250);
 /// So little is batched in this time that it can wait for the flush.
 pub const LAST_STRETCH: Duration = Duration::from_millis(300);
 /// What is sent this long before the flush still has time to go straight into an object, with others' events.
-pub const LAST_CALL_BEFORE: Duration = Duration::from_millis(1100);
+pub const CUT_OFF_BEFORE: Duration = Duration::from_millis(950);
+/// A scout goes first.
+pub const LAST_CALL_BEFORE: Duration = CUT_OFF_BEFORE.saturating_add(SCOUTING_TIME);
+/// A worker has a cut-off only if that takes no more than one part in this many of the time between its ticks.
+pub const CUT_OFFS_PER_INTERVAL: u32 = 10;
+/// Nor has it one for less output than this, which costs the log too little to be worth any wait.
+pub const MIN_CUT_OFF_BYTES: usize = 512 << 10;
+/// What is left at the cut-off goes to one part in this many of the containers at a time, so far apart. Megabytes at
+/// once would hold up the writes of all else on the machine.
+pub const CUT_OFF_STEPS: u64 = 8;
+pub const CUT_OFF_STEP_PAUSE: Duration = Duration::from_millis(20);
 /// Hosts stop deferring appends this long before the flush, which leaves time for the log.
 pub const DEFERRAL_ENDS_BEFORE: Duration = Duration::from_millis(100);
 /// Deferred appends delay no one, but are long in flight, so they may fill this many windows.

@@ -166,6 +166,10 @@ pub const SPREAD_OVER: f64 = 0.35;
 pub const LONGEST_SPREAD: Duration = Duration::from_secs(4);
 /// A burst ends at least this share of the interval before the tick, so that the worker can finish with it.
 pub const ENDS_BEFORE: f64 = 0.25;
+/// While a worker's tick is far off, its input is gathered for one part in this many of the interval, and this long at most.
+/// A delivery costs a network about as much as 60 KB in it.
+pub const LINGERS_PER_INTERVAL: u32 = 10;
+pub const LONGEST_LINGER: Duration = Duration::from_secs(1);
 /// A read that must go to long-term storage also starts fetching up to this much of what follows, to hide its latency.
 pub const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
 /// So many blocks are fetched at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
@@ -190,6 +194,8 @@ pub const LONGEST_WANTED_UPLOAD: Duration = Duration::from_secs(3);
 /// An object is small if it is within one part in this many of the usual size. So many times more of those go at once.
 pub const SMALL_OBJECT_SHARE: usize = 4;
 /// Appends that would make an object of less than this part of the usual size take the log instead, since each object has a price.
+pub const SMALLEST_BYPASS_SHARE: u64 = 32;
+/// On slow storage, objects shrink to no less than this part of the usual size.
 pub const SMALLEST_OBJECT_SHARE: u64 = 16;
 /// An upload begins this long before it is due, on top of twice what one takes, since it waits for a look and then for a record.
 pub const UPLOAD_SLACK: Duration = Duration::from_millis(100);

@@ -224,6 +224,17 @@ impl Transaction {
         self.streams.values().for_each(|append_sender| append_sender.change(Shadows::flush));
     }
 
+    /// Nothing more will be written before the flush. If that can spare the store's logs, this sends what is left now, and
+    /// says so.
+    pub(crate) fn cut_off(&self) -> bool {
+        let (senders, now) = (self.streams.values(), self.hosts.env.now());
+        let is_worthwhile = senders.clone().any(|sender| sender.look(Shadows::is_worth_deferring));
+        if is_worthwhile {
+            senders.for_each(|sender| sender.change(|shadows, _| shadows.send_rest(now)));
+        }
+        is_worthwhile
+    }
+
     pub(crate) fn expect_crowd(&mut self) {
         self.pacing.is_in_crowd = true;
     }

@@ -25,9 +25,9 @@ use crate::append::{
     is_throttled, smaller_append_bytes,
 };
 use crate::tuning::{
-    FEW_APPENDS, LATE_FLOOR, LONGEST_LATE_CHECK_PAUSE, MAX_GATHERED_BYTES, MAX_HELD_UP, MAX_UNSENT_BYTES,
-    MOST_EXTENDED_IN_CROWD_BYTES, MOST_EXTENSIONS, SCOUTING_TIME, SHORTEST_RETRY_PAUSE, SMALL_APPEND_BYTES,
-    WRITE_DETOUR_FACTOR,
+    CUT_OFF_STEP_PAUSE, CUT_OFF_STEPS, FEW_APPENDS, LATE_FLOOR, LONGEST_LATE_CHECK_PAUSE, MAX_GATHERED_BYTES,
+    MAX_HELD_UP, MAX_UNSENT_BYTES, MIN_CUT_OFF_BYTES, MOST_EXTENDED_IN_CROWD_BYTES, MOST_EXTENSIONS,
+    SCOUTING_TIME, SHORTEST_RETRY_PAUSE, SMALL_APPEND_BYTES, WRITE_DETOUR_FACTOR,
 };
 
 const LANES_STAY: &str = "a lane that has had an append stays";
@@ -65,6 +65,8 @@ pub struct Shadows {
     late_check: Option<Instant>,
     hurry_at: Option<Instant>,
     scout_at: Option<Instant>,
+    /// After the cut-off: when the next group of containers is sent what is gathered, and how many groups are left.
+    next_step: Option<(Instant, u64)>,
     halt: Option<Halt>,
 }
 
@@ -91,6 +93,7 @@ impl Shadows {
             late_check: None,
             hurry_at: None,
             scout_at: None,
+            next_step: None,
             halt: None,
         }
     }
@@ -175,6 +178,37 @@ impl Shadows {
         self.is_flushing = !self.is_flushed();
     }
 
+    /// Whether it has had enough for each container that those could store it without their logs.
+    pub fn is_worth_deferring(&self) -> bool {
+        let stored_bytes: usize = self.parts().map(|(_, part)| part.length.0 as usize).sum();
+        let containers = BTreeSet::from_iter(self.lanes.values().map(|lane| lane.part.container)).len();
+        stored_bytes + self.unacknowledged_bytes
+            >= MIN_CUT_OFF_BYTES.max(containers * self.pacing.leisurely_call_bytes)
+            && !self.pacing.longest_deferral.is_zero()
+    }
+
+    /// Sends all that has been gathered, in a few steps and without hurrying the hosts.
+    pub fn send_rest(&mut self, now: Instant) {
+        if self.gathered_bytes > 0 {
+            (self.gathering_until, self.extensions) = (None, 0);
+            self.next_step.get_or_insert((now, CUT_OFF_STEPS));
+        }
+    }
+
+    /// A transaction's streams take the containers in the same order, so their calls share packets.
+    fn take_step(&mut self, now: Instant, steps_left: u64) {
+        if steps_left == 1 {
+            return self.stop_gathering(now);
+        }
+        for (&segment, lane) in &mut self.lanes {
+            if self.who.txn.0.wrapping_add(lane.part.container.0.into()) % CUT_OFF_STEPS >= steps_left - 1 {
+                self.gathered_bytes -= lane.queue(segment, &mut self.queued);
+            }
+        }
+        self.next_step = Some((now + CUT_OFF_STEP_PAUSE, steps_left - 1));
+        self.fill_window(now);
+    }
+
     /// One append that is not deferrable ends the wait for all in its container, so each is sent one again.
     fn hurry(&mut self, now: Instant) {
         self.hurried_since = self.hurried_since.or(Some(now)).filter(|_| !self.is_flushed());
@@ -193,7 +227,7 @@ impl Shadows {
     }
 
     fn stop_gathering(&mut self, now: Instant) {
-        (self.gathering_until, self.extensions) = (None, 0);
+        (self.gathering_until, self.extensions, self.next_step) = (None, 0, None);
         self.queue_from(0);
         self.fill_window(now);
     }
@@ -213,8 +247,15 @@ impl Shadows {
 
     /// Sends what has been gathered, unless that is spread thinly and can wait.
     fn end_gathering(&mut self, now: Instant) {
-        if self.extensions >= MOST_EXTENSIONS || self.pacing.is_last_send(now) || !self.is_spread_thin() {
+        if self.pacing.is_last_send(now) || !self.is_spread_thin() {
             return self.stop_gathering(now);
+        }
+        if self.extensions >= MOST_EXTENSIONS {
+            return if self.gathered_bytes < MIN_CUT_OFF_BYTES {
+                self.stop_gathering(now)
+            } else {
+                self.send_rest(now)
+            };
         }
         if self.pacing.is_last_call(now, self.bytes_per_call()) {
             (self.gathering_until, self.extensions) = (Some(now + SCOUTING_TIME), MOST_EXTENSIONS);
@@ -322,6 +363,7 @@ impl Appender for Shadows {
             .chain(self.gathering_until)
             .chain(self.hurry_at)
             .chain(self.scout_at)
+            .chain(self.next_step.map(|(at, _)| at))
             .chain(self.late_check_at())
             .min()
     }
@@ -356,6 +398,9 @@ impl Appender for Shadows {
     fn take(&mut self, now: Instant) -> Vec<OutgoingAppend> {
         if self.gathering_until.is_some_and(|until| until <= now) {
             self.end_gathering(now);
+        }
+        if let Some((_, steps_left)) = self.next_step.take_if(|(at, _)| *at <= now) {
+            self.take_step(now, steps_left);
         }
         if self.scout_at.take_if(|at| *at <= now).is_some() {
             self.send_scout(now);

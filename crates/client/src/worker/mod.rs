@@ -6,6 +6,7 @@
 
 mod batch;
 mod batch_size;
+mod cut_off;
 mod dead_letters;
 mod keyed;
 mod member;
@@ -32,6 +33,7 @@ use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Timer, Transaction,
 use batch::Progress;
 pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
+use cut_off::CutOff;
 use dead_letters::Savepoint;
 pub use keyed::{LentState, State};
 use member::Member;
@@ -107,6 +109,7 @@ pub struct Worker {
 struct Work {
     round: u64,
     tick: Tick,
+    cut_off: CutOff,
     /// Kept, so that beginning again after a cancellation finds the same transaction.
     attempt: Attempt,
     transaction: Option<Transaction>,
@@ -255,7 +258,9 @@ impl Worker {
                 continue;
             }
             let due = self.work.as_ref().map(|work| work.tick.due);
-            let wake_at = due.unwrap_or(self.idle_commit_at);
+            let bytes = if self.is_cut_off(env.now()) { 0 } else { bytes };
+            let wake_at =
+                self.work.as_ref().and_then(|work| work.cut_off.at).or(due).unwrap_or(self.idle_commit_at);
             let limit = || {
                 let until_commit = match due {
                     Some(due) => due.saturating_duration_since(env.now()),
@@ -324,6 +329,12 @@ impl Worker {
         position::keys(&self.reader.position())
     }
 
+    fn is_cut_off(&mut self, now: Instant) -> bool {
+        self.work.as_mut().is_some_and(|Work { cut_off, transaction, .. }| {
+            cut_off.holds_input(now, || transaction.as_ref().is_some_and(Transaction::cut_off))
+        })
+    }
+
     fn is_throttled(&self) -> bool {
         self.transaction().is_some_and(Transaction::was_throttled)
     }
@@ -373,6 +384,7 @@ impl Worker {
         }
         let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
         self.busy += batch.took;
+        self.work.iter_mut().for_each(|work| work.cut_off.on_batch(batch.took));
         let taken_bytes = self.slow_start.taken_bytes();
         self.batch_size.record(batch, taken_bytes - bytes..taken_bytes);
     }
@@ -479,6 +491,7 @@ impl Worker {
             Work {
                 round,
                 tick,
+                cut_off: CutOff::new(tick.due, self.options.commit_every),
                 attempt: self.member.next_attempt(),
                 transaction: None,
                 renewal: None,

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::events::Ticks;
 
-use crate::tuning::{ENDS_BEFORE, LEAST_DIVIDED_BYTES, LONGEST_SPREAD, SPREAD_OVER};
+use crate::tuning::{
+    ENDS_BEFORE, LEAST_DIVIDED_BYTES, LINGERS_PER_INTERVAL, LONGEST_LINGER, LONGEST_SPREAD, SPREAD_OVER,
+};
 
 pub(crate) struct DeliveryPacer {
     some_tick: Instant,
@@ -35,6 +37,12 @@ impl DeliveryPacer {
         let left = self.ends_at.map(|at| at.saturating_duration_since(now)).unwrap_or_default();
         // The earliest of so many moments drawn evenly from what is left.
         left.mul_f64(1.0 - chance.powf(bytes as f64 / unread_bytes as f64))
+    }
+
+    /// How long to gather the next delivery, which is longest while the tick is far off.
+    pub fn linger(&self, now: Instant) -> Duration {
+        let longest = (self.interval / LINGERS_PER_INTERVAL).min(LONGEST_LINGER);
+        (self.until_tick(now).saturating_sub(longest) / 3).min(longest)
     }
 
     pub fn note_caught_up(&mut self) {

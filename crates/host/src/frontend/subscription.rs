@@ -150,7 +150,8 @@ impl Host {
                 break;
             }
             if request.linger_ms > 0 && next == length {
-                self.env.sleep(Duration::from_millis(request.linger_ms.into())).await;
+                let paced = burst.as_ref().map(|burst| burst.linger(self.env.now())).unwrap_or_default();
+                self.env.sleep(paced.max(Duration::from_millis(request.linger_ms.into()))).await;
             }
         }
         Ok(())

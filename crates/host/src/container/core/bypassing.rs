@@ -12,7 +12,7 @@ use crate::container::append::admission::Class;
 use crate::container::append::bypass::{Held, Party, Sender};
 use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{
-    GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_OBJECT_SHARE,
+    GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_BYPASS_SHARE,
     SMALLEST_OBJECT_SHARE_WHEN_BEHIND,
 };
 
@@ -76,7 +76,7 @@ impl Core {
 
     /// Held appends that come to less take the log.
     pub fn smallest_object_bytes(&self) -> u64 {
-        let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_OBJECT_SHARE };
+        let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_BYPASS_SHARE };
         self.settings.object_bytes / share
     }
 
