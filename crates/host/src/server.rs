@@ -2,11 +2,11 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anabranch_ledger::{LogClient, Node};
-use anabranch_model::{BootId, ClientId, Error, NodeName, Resource, Result};
-use anabranch_platform::{Env, Listener};
+use anabranch_model::{Address, BootId, ClientId, ClusterId, Error, NodeName, Resource, Result};
+use anabranch_platform::{Env, Listener, Task};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
@@ -18,6 +18,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::container::ChoosePlace;
 use crate::container::{BulkScheduler, ContainerContext};
 use crate::frontend::access::Access;
 use crate::frontend::datagrams::Datagrams;
@@ -67,6 +68,8 @@ pub async fn run(
 ) -> Result<Infallible> {
     let cluster = first_start::await_cluster(&registry, &node.name, &*storage).await?;
     let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
+    let routes = RouteTable::default();
+    let (choose_place, _finding_place) = prefer_local_place(env, &storage, &node.address, &routes);
     let storage = Arc::new(Badged::new(env, storage, cluster).looking_for_copies(settings.looks_for_copies));
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
@@ -87,7 +90,7 @@ pub async fn run(
     }
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
-    let (routes, rounds) = (RouteTable::default(), Arc::new(ReceiveBatcher::new(env, settings.gather)));
+    let rounds = Arc::new(ReceiveBatcher::new(env, settings.gather));
     let (continuity, schedule) = (watch::Sender::default(), storage.probe_schedule.clone());
     let host = Arc::new(Host {
         env: env.clone(),
@@ -98,6 +101,7 @@ pub async fn run(
             settings: settings.clone(),
             registry: registry.clone(),
             storage: storage.clone(),
+            choose_place,
             verdicts: Arc::new(StorageChecks::new(&registry, &storage)),
             claim: Arc::new(Claim::new(env, &registry, &storage, boot, continuity.subscribe())),
             cache_bytes: Arc::default(),
@@ -125,25 +129,7 @@ pub async fn run(
     env.metrics().examine_with(move || {
         examined.upgrade().map(|host| health_report(&host.host_report(), host.is_drained()))
     });
-    let [for_events, for_orders, for_control, for_health] = std::array::from_fn(|_| host.clone());
-    let server = Server::new(env, Some(cluster))
-        .with_boot(boot)
-        .with_membership(host.logs.membership())
-        .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
-    let connections = server.connection_counter();
-    let server = server
-        .serve(move |call| for_events.take_events_call(call))
-        .serve(move |call| for_orders.take_orders_call(call, &connections))
-        .serve(move |call| for_health.take_health_call(call))
-        .serve_unparsed::<ControlCall>(move |call| {
-            let host = for_control.clone();
-            host.probes.gauge.count_request();
-            for_control
-                .env
-                .spawn(async move { host.forwarder.forward(&host.env, &host.context.registry, call).await })
-                .detach();
-        });
-    let server = Access::guard(server, access);
+    let server = Access::guard(rpc_server(&host, cluster), access);
     let _timekeeper = env.urgent().spawn(async move { rounds.keep_time().await });
     let _postman = env.urgent().spawn(host.clone().serve_datagrams());
     let _answers = env.urgent().spawn(host.clone().answer_datagrams());
@@ -164,6 +150,41 @@ pub async fn run(
         never = host.context.verdicts.run(env, &storage, &host.logs) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
+}
+
+fn rpc_server(host: &Arc<Host>, cluster: ClusterId) -> Server {
+    let [for_events, for_orders, for_control, for_health] = std::array::from_fn(|_| host.clone());
+    let server = Server::new(&host.env, Some(cluster))
+        .with_boot(host.boot)
+        .with_membership(host.logs.membership())
+        .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
+    let connections = server.connection_counter();
+    server
+        .serve(move |call| for_events.take_events_call(call))
+        .serve(move |call| for_orders.take_orders_call(call, &connections))
+        .serve(move |call| for_health.take_health_call(call))
+        .serve_unparsed::<ControlCall>(move |call| {
+            let host = for_control.clone();
+            host.probes.gauge.count_request();
+            for_control
+                .env
+                .spawn(async move { host.forwarder.forward(&host.env, &host.context.registry, call).await })
+                .detach();
+        })
+}
+
+/// With far fewer hosts than places, most of the storage would stay empty, so objects are then spread.
+fn prefer_local_place(
+    env: &Env,
+    storage: &Arc<dyn LongTerm>,
+    address: &Address,
+    routes: &RouteTable,
+) -> (ChoosePlace, Task) {
+    let (place, places, routes) =
+        (Arc::new(OnceLock::new()), storage.name_in_each_place("").len(), routes.clone());
+    let (found, storage, address, resolver) = (place.clone(), storage.clone(), address.clone(), env.clone());
+    let finding = env.spawn(async move { _ = found.set(storage.local_place(&resolver, &address).await) });
+    (Arc::new(move || place.get().copied()?.filter(|_| 2 * routes.host_count() > places)), finding)
 }
 
 impl Host {

@@ -9,9 +9,11 @@ mod location;
 mod long_term;
 mod open_folder;
 mod partial_files;
+mod pin;
 mod s3;
 
 pub use anabranch_wire::calls::file_store::VolumeId;
 pub use check_budget::CheckBudget;
 pub use location::Location;
 pub use long_term::{Listing, LongTerm};
+pub use pin::Pin;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
 
-use anabranch_model::{Checksum, Error, Result};
+use anabranch_model::{Address, Checksum, Error, Result};
+use anabranch_platform::Env;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -102,6 +103,11 @@ pub trait LongTerm: Send + Sync + 'static {
     /// Which of those places an object is in, counted from 0.
     fn place_of(&self, _name: &str) -> usize {
         0
+    }
+
+    /// The place that a node at `address` reaches without the network, if there are several and exactly one is such.
+    async fn local_place(&self, _env: &Env, _address: &Address) -> Option<u16> {
+        None
     }
 }
 

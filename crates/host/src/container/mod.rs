@@ -53,6 +53,7 @@ pub(crate) use self::read::tails::Tails;
 use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
 pub(crate) use self::tiering::outside_check::{Finding, Occasion, OutsideCheck};
+pub(crate) use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
@@ -68,6 +69,7 @@ pub(crate) struct ContainerContext {
     pub settings: Arc<Settings>,
     pub registry: Registry,
     pub storage: Arc<dyn LongTerm>,
+    pub choose_place: ChoosePlace,
     pub verdicts: Arc<StorageChecks>,
     pub claim: Arc<Claim>,
     /// Each container's share, which changes with their number.
@@ -148,6 +150,7 @@ impl Container {
             settings,
             registry,
             storage,
+            choose_place,
             verdicts,
             claim,
             cache_bytes,
@@ -173,7 +176,14 @@ impl Container {
             obeyed: Mutex::new(Some(obeyed)),
             progress,
             fetches,
-            makers: OwnMakers::begin(&env, epoch, continuity.subscribe(), &mut core, is_read_only),
+            makers: OwnMakers::begin(
+                &env,
+                epoch,
+                continuity.subscribe(),
+                choose_place,
+                &mut core,
+                is_read_only,
+            ),
             foreign: ForeignObjects::default(),
             core: Mutex::new(core),
             work: Notify::new(),

@@ -16,7 +16,7 @@ const NAME: ObjectName = ObjectName {
     container: ContainerId(3),
     stream: StreamId(7),
     number: ObjectNumber(31),
-    maker: Maker { number: MakerNumber(2), nonce: Some(0xabc) },
+    maker: Maker { number: MakerNumber(2), nonce: Some(0xabc), place: None },
 };
 
 fn object_of(contents: &[u8]) -> Vec<Bytes> {

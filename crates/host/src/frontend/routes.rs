@@ -32,6 +32,10 @@ struct Table {
 }
 
 impl RouteTable {
+    pub fn host_count(&self) -> usize {
+        self.0.borrow().routes.hosts.len()
+    }
+
     pub fn publish(
         &self,
         Assign { version, hosts, new_containers, master_keys, .. }: &Assign,

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anabranch_model::{Lsn, OwnerEpoch, StreamId};
+use anabranch_storage::Pin;
 use serde::{Deserialize, Serialize};
 
 use super::ObjectNumber;
@@ -21,22 +22,26 @@ pub(crate) struct Maker {
     pub number: MakerNumber,
     /// The makers of objects in the oldest format have none, and are in no log.
     pub nonce: Option<u64>,
+    /// The place of the storage that has all its objects. With none, they are spread by their names.
+    pub place: Option<u16>,
 }
 
 impl Maker {
     pub fn parse(text: &str) -> Option<Self> {
+        let (text, place) = Pin::split_from(text);
         let (number, nonce) = match text.split_once('_') {
             Some((number, nonce)) => (number, Some(u64::from_str_radix(nonce, 16).ok()?)),
             None => (text, None),
         };
-        Some(Self { number: MakerNumber(number.parse().ok()?), nonce })
+        Some(Self { number: MakerNumber(number.parse().ok()?), nonce, place: place.map(|pin| pin.0) })
     }
 }
 
 impl fmt::Display for Maker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.number.0)?;
-        self.nonce.map_or(Ok(()), |nonce| write!(f, "_{nonce:016x}"))
+        self.nonce.map_or(Ok(()), |nonce| write!(f, "_{nonce:016x}"))?;
+        self.place.map_or(Ok(()), |place| Pin(place).fmt(f))
     }
 }
 
@@ -44,6 +49,7 @@ impl fmt::Display for Maker {
 pub(crate) struct NewMaker {
     pub owner: OwnerEpoch,
     pub nonce: u64,
+    pub place: Option<u16>,
     /// The epoch of the controller that leads.
     pub leader: OwnerEpoch,
     /// How much of the log is acknowledged. No earlier maker of this log has planned an object any later.
@@ -86,6 +92,7 @@ pub(crate) struct Makers {
 #[derive(Serialize, Deserialize)]
 struct LoggedMaker {
     nonce: u64,
+    place: Option<u16>,
     leader: OwnerEpoch,
     end: Option<Lsn>,
 }
@@ -102,12 +109,15 @@ impl Makers {
 
     /// For a number that the log has recorded with an object.
     pub fn get(&self, number: MakerNumber) -> Maker {
-        Maker { number, nonce: self.logged.get(&number).map(|it| it.nonce) }
+        let logged = self.logged.get(&number);
+        Maker { number, nonce: logged.map(|it| it.nonce), place: logged.and_then(|it| it.place) }
     }
 
-    pub fn provenance(&self, Maker { number, nonce }: Maker) -> Provenance {
+    pub fn provenance(&self, Maker { number, nonce, place }: Maker) -> Provenance {
         match self.logged.get(&number) {
-            Some(it) if Some(it.nonce) == nonce => Provenance::Known { leader: it.leader, end: it.end },
+            Some(it) if (Some(it.nonce), it.place) == (nonce, place) => {
+                Provenance::Known { leader: it.leader, end: it.end }
+            }
             None if nonce.is_none() && self.first.is_none_or(|first| number < first) => {
                 Provenance::Known { leader: OwnerEpoch(0), end: None }
             }
@@ -137,13 +147,13 @@ impl Makers {
         unused.skip(kept).map(|(&number, _)| number).collect()
     }
 
-    pub(super) fn add(&mut self, NewMaker { owner, nonce, leader, position }: NewMaker) {
+    pub(super) fn add(&mut self, NewMaker { owner, nonce, place, leader, position }: NewMaker) {
         let number = self.next_number(owner);
         if let Some(mut last) = self.logged.last_entry() {
             last.get_mut().end = Some(position);
         }
         self.first.get_or_insert(number);
-        self.logged.insert(number, LoggedMaker { nonce, leader, end: None });
+        self.logged.insert(number, LoggedMaker { nonce, place, leader, end: None });
     }
 
     pub(super) fn forget(&mut self, numbers: &[MakerNumber]) {
@@ -167,7 +177,7 @@ mod tests {
     use super::*;
 
     fn maker(number: u64, nonce: Option<u64>) -> Maker {
-        Maker { number: MakerNumber(number), nonce }
+        Maker { number: MakerNumber(number), nonce, place: None }
     }
 
     /// Each one's nonce, leader and position are its place in the list.
@@ -175,7 +185,7 @@ mod tests {
         let mut makers = Makers::default();
         for (&owner, nonce) in owners.iter().zip(0..) {
             let (owner, leader) = (OwnerEpoch(owner), OwnerEpoch(nonce));
-            makers.add(NewMaker { owner, nonce, leader, position: Lsn(nonce) });
+            makers.add(NewMaker { owner, nonce, place: None, leader, position: Lsn(nonce) });
         }
         makers
     }

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Conditions;
-use crate::{Listing, LongTerm, VolumeId};
+use crate::{Listing, LongTerm, Pin, VolumeId};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -138,7 +138,19 @@ impl LongTerm for FileStore {
     }
 
     fn place_of(&self, name: &str) -> usize {
-        (xxh3_64(name.as_bytes()) % self.instances.len() as u64) as usize
+        let number = Pin::split_from(name).1.map_or_else(|| xxh3_64(name.as_bytes()), |pin| pin.0.into());
+        (number % self.instances.len() as u64) as usize
+    }
+
+    async fn local_place(&self, env: &Env, address: &Address) -> Option<u16> {
+        if self.instances.len() == 1 {
+            return None;
+        }
+        let own = env.resolve(address).await.ok()?.ip();
+        let all = join_all(self.instances.iter().map(|it| env.resolve(it.others.address()))).await;
+        let mut local = (0..=u16::MAX).zip(all).filter(|(_, it)| it.as_ref().is_ok_and(|it| it.ip() == own));
+        let (place, _) = local.next()?;
+        local.next().is_none().then_some(place)
     }
 
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {

@@ -119,7 +119,7 @@ mod tests {
             container: ContainerId(0),
             stream: STREAM,
             number: ObjectNumber(number),
-            maker: Maker { number: OWNER, nonce: Some(7) },
+            maker: Maker { number: OWNER, nonce: Some(7), place: None },
         }
     }
 

@@ -1,7 +1,7 @@
 //! A long-term object's name and layout.
 //!
 //! ```text
-//! name:   container-C/stream-S/NUMBER-MAKER_NONCE
+//! name:   container-C/stream-S/NUMBER-MAKER_NONCE, and .atPLACE if it is pinned
 //! block:  contents | version u8 | checksum u32
 //! header: magic [u8; 4] | the object's size u32 | bytes put before u32 | log position u64 | checksum u32
 //! ```

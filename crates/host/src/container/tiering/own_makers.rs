@@ -1,9 +1,12 @@
 //! Logs the makers under which this owner names its objects (`state::makers`).
 //!
 //! An owner's first record is its maker, so the log also shows exactly where the last owner's entries end. An owner that
-//! outlives a break logs another, since whatever it made under the first is held from then on.
+//! outlives a break logs another, since whatever it made under the first is held from then on. So does one whose objects
+//! are to go to another place.
 //!
 //! A full log must last through any number of takeovers. There a maker is logged only once the storage takes puts.
+
+use std::sync::Arc;
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Lsn, OwnerEpoch, Result};
@@ -16,8 +19,12 @@ use crate::container::Container;
 use crate::container::core::Core;
 use crate::state::{Maker, MakerNumber, NewMaker, Provenance, Record, State};
 
+/// Gives the place of the storage that a host's new objects should go to, if they should not be spread.
+pub(crate) type ChoosePlace = Arc<dyn Fn() -> Option<u16> + Send + Sync>;
+
 pub(crate) struct OwnMakers {
     env: Env,
+    choose_place: ChoosePlace,
     owner: OwnerEpoch,
     continuity: watch::Receiver<Continuity>,
     /// Every earlier one is an earlier owner's.
@@ -33,12 +40,20 @@ impl OwnMakers {
         env: &Env,
         owner: OwnerEpoch,
         continuity: watch::Receiver<Continuity>,
+        choose_place: ChoosePlace,
         core: &mut Core,
         is_read_only: bool,
     ) -> Self {
         let (env, first) = (env.clone(), core.state().makers().next_number(owner));
-        let makers =
-            Self { env, owner, continuity, first, unlogged: Mutex::default(), logged_in: Mutex::default() };
+        let makers = Self {
+            env,
+            choose_place,
+            owner,
+            continuity,
+            first,
+            unlogged: Mutex::default(),
+            logged_in: Mutex::default(),
+        };
         if !is_read_only {
             makers.draw(core);
         }
@@ -51,7 +66,8 @@ impl OwnMakers {
         match (unlogged, core.state().makers().latest()) {
             (Some((maker, _)), _) => maker.number,
             (_, Some((number, leader)))
-                if continuity.covers(leader) || !continuity.covers(continuity.leader.epoch) =>
+                if (continuity.covers(leader) || !continuity.covers(continuity.leader.epoch))
+                    && core.state().makers().get(number).place == (self.choose_place)() =>
             {
                 number
             }
@@ -68,7 +84,7 @@ impl OwnMakers {
     fn draw(&self, core: &mut Core) -> MakerNumber {
         // A copy of a machine may repeat its random numbers, but not the operating system's.
         let (number, nonce) = (core.state().makers().next_number(self.owner), Some(self.env.secret()));
-        *self.unlogged.lock() = Some((Maker { number, nonce }, core.durable()));
+        *self.unlogged.lock() = Some((Maker { number, nonce, place: (self.choose_place)() }, core.durable()));
         if core.require_room_for_data().is_ok() {
             self.log(core, SpaceClass::Data);
         }
@@ -76,9 +92,16 @@ impl OwnMakers {
     }
 
     fn log(&self, core: &mut Core, class: SpaceClass) {
-        let Some((Maker { nonce: Some(nonce), .. }, position)) = self.unlogged.lock().take() else { return };
-        let maker =
-            NewMaker { owner: self.owner, nonce, leader: self.continuity.borrow().leader.epoch, position };
+        let Some((Maker { nonce: Some(nonce), place, .. }, position)) = self.unlogged.lock().take() else {
+            return;
+        };
+        let maker = NewMaker {
+            owner: self.owner,
+            nonce,
+            place,
+            leader: self.continuity.borrow().leader.epoch,
+            position,
+        };
         *self.logged_in.lock() = core.propose(Record::Maker(maker), class);
     }
 
