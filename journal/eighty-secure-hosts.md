@@ -67,3 +67,24 @@ A small program sent 1.1 KB datagrams to random peers, which answered each, and 
 | 7,500 | 60 MB/s in 40 KB calls | 1.45 | 2.5, 12 ms |
 
 So a call costs as much as 60 KB do, and the tunnel, which is one thread, can carry the job: it needs about 38 MB/s each way. The next question needs the full size: which calls and bytes does the store send beyond that, and is it the network or a node that makes an acknowledgement late? This run counts each kind of call in each process, and times bare round trips beside the store's.
+
+## Where the packets go, at 701e2a64
+
+The load rose from 20,000 to 300,000 events a second between 10 and 30 s, and stayed there until 60 s, with no fault. All 12.4 million events were verified, but the ack p99 was 16 s, and there were 34 takeovers. At the peak:
+
+| on the median machine, each second | needed | seen |
+| --- | --- | --- |
+| calls with transactions' appends, from a client machine | 300, and 165 for the audit stream | 732 |
+| watches, pings and enquiries, from the same | none | 817 |
+| detours and pulls, in appends at a host | none | 237 and 146 |
+| MB that a host sends to other log servers | 7.5 | 18 |
+| MB that it sends to other file stores | 15 | 17 |
+| cores busy or stolen: storage of 3, clients of 2 | | 2.0, 1.8 |
+| bare round trip, p50 and p99 | | 6 and 52 ms |
+
+- **The network alone missed the limit,** since the client machines were full. Over 40% of a storage machine's work was in the kernel's interrupts.
+- **A worker called every host twice,** one second before its tick and at the tick. The second round always took the log, and so did the first while its calls were under 16 KB.
+- **The leader sent 2,000 calls of orders and 1,230 to its log each second,** and etcd took 400 manifests.
+- **The first moves were needless.** A machine that lost 0.9 of a core to its hypervisor was found sick. Its container doubled another host's load, and that one gave way.
+
+The next question: with each of those mended ([one-round-commits](one-round-commits.md) and the entries that it names), does the evening pass, and how much of the gain comes from keeping objects on their host's own machine?
