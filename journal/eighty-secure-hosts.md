@@ -47,3 +47,44 @@ The two runs of `fenwick-peak` differ in machines and in TLS, so only their coun
 1. Repeat this run with the present detector, and with 743b04d on the same machines as a control.
 2. Count, on a host, why each transaction's append takes the log, and what the datagrams at a slow host are: first tries, retries, enquiries or watches.
 3. Give the leader's machine and etcd's fewer segments, since they have less to spare.
+
+## What the machines' network costs
+
+The question: what does a packet cost on these machines, what does a byte cost, and at which load does a bare round trip use up the 50 ms that an acknowledgement has? That says whether to cut packets or bytes. It needs no store, and sixteen machines answer it.
+
+A small program sent 1.1 KB datagrams to random peers, which answered each, and made calls by TCP beside them. Each row is the median machine over 5 s, and each machine received as much as it sent.
+
+| datagrams a second, with answers | TCP | cores busy | round trip p50, p99 |
+| --- | --- | --- | --- |
+| 200 | none | 0.11 | 2.5, 5 ms |
+| 3,750, as a host has | none | 0.71 | 1.8, 5 ms |
+| 7,500 | none | 1.06, or 0.68 if sent every 10 ms | 2.0, 6 ms |
+| 30,000 | none | 1.42 | 4.0, 23 ms |
+| 200 | 39 MB/s in 2 MB calls | 0.47 | 2.5, 11 ms |
+| 200 | 40 MB/s in 40 KB calls | 0.75 | 2.1, 15 ms |
+| 200 | 1,000 tiny calls a second | 0.56 | 1.9, 6 ms |
+| 3,750 | 40 MB/s in 40 KB calls | 1.14 | 1.8, 8 ms |
+| 7,500 | 60 MB/s in 40 KB calls | 1.45 | 2.5, 12 ms |
+
+So a call costs as much as 60 KB do, and the tunnel, which is one thread, can carry the job: it needs about 38 MB/s each way. The next question needs the full size: which calls and bytes does the store send beyond that, and is it the network or a node that makes an acknowledgement late? This run counts each kind of call in each process, and times bare round trips beside the store's.
+
+## Where the packets go, at 701e2a64
+
+The load rose from 20,000 to 300,000 events a second between 10 and 30 s, and stayed there until 60 s, with no fault. All 12.4 million events were verified, but the ack p99 was 16 s, and there were 34 takeovers. At the peak:
+
+| on the median machine, each second | needed | seen |
+| --- | --- | --- |
+| calls with transactions' appends, from a client machine | 300, and 165 for the audit stream | 732 |
+| watches, pings and enquiries, from the same | none | 817 |
+| detours and pulls, in appends at a host | none | 237 and 146 |
+| MB that a host sends to other log servers | 7.5 | 18 |
+| MB that it sends to other file stores | 15 | 17 |
+| cores busy or stolen: storage of 3, clients of 2 | | 2.0, 1.8 |
+| bare round trip, p50 and p99 | | 6 and 52 ms |
+
+- **The network alone missed the limit,** since the client machines were full. Over 40% of a storage machine's work was in the kernel's interrupts.
+- **A worker called every host twice,** one second before its tick and at the tick. The second round always took the log, and so did the first while its calls were under 16 KB.
+- **The leader sent 2,000 calls of orders and 1,230 to its log each second,** and etcd took 400 manifests.
+- **The first moves were needless.** A machine that lost 0.9 of a core to its hypervisor was found sick. Its container doubled another host's load, and that one gave way.
+
+The next question: with each of those mended ([one-round-commits](one-round-commits.md) and the entries that it names), does the evening pass, and how much of the gain comes from keeping objects on their host's own machine?

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anabranch_model::{
     Compaction, ContainerId, Error, KeyRange, Position, Result, Segment, StreamId, StreamMap, StreamName,
-    StreamSettings, WriterGeneration,
+    StreamSettings, Timestamp, WriterGeneration,
 };
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, Scale,
@@ -23,6 +23,19 @@ use crate::{
 /// It stays with the stream that it was opened on, even if another later takes the name.
 #[derive(Clone)]
 pub struct Stream(pub(crate) Arc<StreamState>);
+
+/// Whether a change is made even if it takes events from a reader group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Force {
+    No,
+    Yes,
+}
+
+impl From<bool> for Force {
+    fn from(force: bool) -> Self {
+        if force { Self::Yes } else { Self::No }
+    }
+}
 
 pub(crate) struct StreamState {
     name: StreamName,
@@ -112,6 +125,12 @@ impl Stream {
         cut.positions.pop().ok_or_else(|| Error::Malformed("a cut without a position".into()))
     }
 
+    /// A position before every event whose own time is `time` or later. Times need not be in order, so earlier events may
+    /// follow it too. It is no cut, and may lie inside a transaction. Like a read, it waits for hosts that are away.
+    pub async fn position_at(&self, time: Timestamp) -> Result<Position> {
+        crate::reader::time::position_at(self, time).await
+    }
+
     /// Its segments in the latest epoch.
     pub async fn map(&self) -> Result<Arc<StreamMap>> {
         let map = self.hosts().query(&OpenStream { name: self.name().clone() }).await?;
@@ -150,23 +169,37 @@ impl Stream {
         }
     }
 
-    /// Replaces all its settings.
+    /// Replaces all its settings. A retention limit that would cost a group events is refused with [`Error::InUse`].
     pub async fn configure(&self, settings: StreamSettings) -> Result<()> {
+        self.configure_with(settings, Force::No).await
+    }
+
+    pub async fn configure_with(&self, settings: StreamSettings, force: Force) -> Result<()> {
+        let force = force == Force::Yes;
         let request =
-            |request_id| ConfigureStream { request_id, stream: self.id(), settings, replaces: None };
+            |request_id| ConfigureStream { request_id, stream: self.id(), settings, replaces: None, force };
         self.hosts().change(request).await
     }
 
     /// Changes some of its settings. If someone else changes any meanwhile, `change` is applied again, to theirs.
     pub async fn change_settings<E: From<Error>>(
         &self,
-        mut change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
+        change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
     ) -> Result<(), E> {
+        self.change_settings_with(change, Force::No).await
+    }
+
+    pub async fn change_settings_with<E: From<Error>>(
+        &self,
+        mut change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
+        force: Force,
+    ) -> Result<(), E> {
+        let force = force == Force::Yes;
         loop {
             let current = self.describe().await?.summary.settings;
             let (settings, request_id) = (change(current)?, self.hosts().query(&NewRequestId).await?);
             let request =
-                ConfigureStream { request_id, stream: self.id(), settings, replaces: Some(current) };
+                ConfigureStream { request_id, stream: self.id(), settings, replaces: Some(current), force };
             match self.hosts().change_as_given(&request).await {
                 Err(Error::Superseded) => {}
                 settled => return Ok(settled?),
@@ -205,8 +238,14 @@ impl Stream {
     }
 
     /// Deletes the stream, its events and its groups. No write that begins after this returns is acknowledged.
+    /// It is refused with [`Error::InUse`] while one of those groups has workers.
     pub async fn delete(&self) -> Result<()> {
-        self.hosts().change(|request_id| DeleteStream { request_id, stream: self.id() }).await
+        self.delete_with(Force::No).await
+    }
+
+    pub async fn delete_with(&self, force: Force) -> Result<()> {
+        let force = force == Force::Yes;
+        self.hosts().change(|request_id| DeleteStream { request_id, stream: self.id(), force }).await
     }
 
     /// One try at [`Stream::map`], which waits for no slow host.

@@ -59,11 +59,13 @@ fn refuse_what_cannot_be_honoured(workload: &Workload) -> Result<()> {
     };
     let refusals = [
         (segments.len() > 1, "`segments` with several rows: it cannot split or merge partitions in order"),
+        (workload.zones > 1, "`zones`: the benchmark gives its brokers no racks"),
         (workload.autoscale.is_some(), "`autoscale`: it does not scale by itself"),
         (
             stages.rows.iter().any(|row| row.mode == Mode::Stage),
             "mode \"stage\": a transaction has one producer",
         ),
+        (stages.state, "`state`: its clients keep none, and the benchmark does not run Kafka Streams"),
         (stages.abandon_share > 0.0, "`abandon_share`: the benchmark has no hung worker for it"),
         (workload.retention.is_some(), "`retention_s`: the benchmark sets no retention for it"),
         (!workload.catchups.is_empty(), "`catchup`: the benchmark has no catch-up reader for it"),

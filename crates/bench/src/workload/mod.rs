@@ -36,6 +36,8 @@ pub struct Workload {
     pub duration: Duration,
     pub hosts: u32,
     pub client_machines: u32,
+    /// Host i is in zone i mod this.
+    pub zones: u32,
     pub log_budget_bytes: Option<u64>,
     pub memory_bytes: Option<u64>,
     pub retention: Option<Duration>,
@@ -86,6 +88,7 @@ pub struct Stages {
     pub audit: Option<Audit>,
     pub abort_share: f64,
     pub abandon_share: f64,
+    pub state: bool,
     pub txn_timeout: Duration,
 }
 

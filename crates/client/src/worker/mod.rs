@@ -6,6 +6,8 @@
 
 mod batch;
 mod batch_size;
+mod cut_off;
+mod dead_letters;
 mod keyed;
 mod member;
 mod options;
@@ -31,7 +33,9 @@ use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Timer, Transaction,
 use batch::Progress;
 pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
-pub use keyed::State;
+use cut_off::CutOff;
+use dead_letters::Savepoint;
+pub use keyed::{LentState, State};
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
@@ -105,6 +109,7 @@ pub struct Worker {
 struct Work {
     round: u64,
     tick: Tick,
+    cut_off: CutOff,
     /// Kept, so that beginning again after a cancellation finds the same transaction.
     attempt: Attempt,
     transaction: Option<Transaction>,
@@ -112,6 +117,15 @@ struct Work {
     renewal: Option<Renewal>,
     /// Whether some input may lack some of its output, so that this must not be committed.
     is_incomplete: bool,
+    /// Work that still has one at its commit is incomplete too.
+    savepoint: Option<Savepoint>,
+}
+
+impl Work {
+    /// Makes it incomplete for a reason that going back to a savepoint cannot mend.
+    fn give_up(&mut self) {
+        (self.is_incomplete, self.savepoint) = (true, None);
+    }
 }
 
 #[derive(Default)]
@@ -244,7 +258,9 @@ impl Worker {
                 continue;
             }
             let due = self.work.as_ref().map(|work| work.tick.due);
-            let wake_at = due.unwrap_or(self.idle_commit_at);
+            let bytes = if self.is_cut_off(env.now()) { 0 } else { bytes };
+            let wake_at =
+                self.work.as_ref().and_then(|work| work.cut_off.at).or(due).unwrap_or(self.idle_commit_at);
             let limit = || {
                 let until_commit = match due {
                     Some(due) => due.saturating_duration_since(env.now()),
@@ -288,11 +304,6 @@ impl Worker {
         }
     }
 
-    /// The state of the keys that it holds.
-    pub fn state(&mut self) -> State<'_> {
-        State(self)
-    }
-
     fn give(&mut self, events: Vec<StoredEvent>, timers: Vec<Timer>) -> Batch {
         let count = events.len() + timers.len();
         self.work().tick.events += count as u64;
@@ -316,6 +327,12 @@ impl Worker {
     /// The keys that it is reading.
     pub fn keys(&self) -> Vec<KeyRange> {
         position::keys(&self.reader.position())
+    }
+
+    fn is_cut_off(&mut self, now: Instant) -> bool {
+        self.work.as_mut().is_some_and(|Work { cut_off, transaction, .. }| {
+            cut_off.holds_input(now, || transaction.as_ref().is_some_and(Transaction::cut_off))
+        })
     }
 
     fn is_throttled(&self) -> bool {
@@ -367,6 +384,7 @@ impl Worker {
         }
         let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
         self.busy += batch.took;
+        self.work.iter_mut().for_each(|work| work.cut_off.on_batch(batch.took));
         let taken_bytes = self.slow_start.taken_bytes();
         self.batch_size.record(batch, taken_bytes - bytes..taken_bytes);
     }
@@ -473,9 +491,11 @@ impl Worker {
             Work {
                 round,
                 tick,
+                cut_off: CutOff::new(tick.due, self.options.commit_every),
                 attempt: self.member.next_attempt(),
                 transaction: None,
                 renewal: None,
+                savepoint: None,
                 is_incomplete: self.aborted.as_ref().is_some_and(|aborted| aborted.had_input),
             }
         })

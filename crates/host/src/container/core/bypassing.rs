@@ -12,7 +12,7 @@ use crate::container::append::admission::Class;
 use crate::container::append::bypass::{Held, Party, Sender};
 use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{
-    GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_OBJECT_SHARE,
+    GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_BYPASS_SHARE,
     SMALLEST_OBJECT_SHARE_WHEN_BEHIND,
 };
 
@@ -76,7 +76,7 @@ impl Core {
 
     /// Held appends that come to less take the log.
     pub fn smallest_object_bytes(&self) -> u64 {
-        let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_OBJECT_SHARE };
+        let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_BYPASS_SHARE };
         self.settings.object_bytes / share
     }
 
@@ -203,8 +203,7 @@ impl Core {
         self.expect_oldest_body(lsn.next(), lsn);
         for Held { pending, keys, needs_object, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
-            let verdict =
-                self.state().judge_bypassing(&pending.append, keys.len() as u64, place, &self.limits);
+            let verdict = self.state().judge_bypassing(&pending.append, &keys, place, &self.limits);
             let has_room = if needs_object || self.avoids_log() {
                 self.machine.allowance().is_some()
             } else {
@@ -217,7 +216,7 @@ impl Core {
             self.env.count("log_bypassed");
             self.record_bulk_stored(&pending.append);
             if let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append) {
-                keys.into_iter().for_each(|key| load.note_event(key));
+                keys.keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);
             }
             let lsn = self.propose(record, SpaceClass::Data);
