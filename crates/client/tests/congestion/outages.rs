@@ -15,7 +15,6 @@ const USUAL_PER_SECOND: u64 = (TERMINALS * EVENTS_PER_SECOND) as u64;
 at_10_and_80_hosts!(
     an_event_takes_two_messages_and_at_most_three_when_every_write_is_late,
     terminals_that_no_host_can_serve_send_under_two_fifths_of_their_usual_traffic,
-    #[should_panic(expected = "the backlog cleared slowly")] // Known bug 176
     terminals_that_reach_no_host_send_under_two_fifths_of_their_usual_traffic,
     a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other_routes_change,
     calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_there_is_one,
@@ -156,10 +155,7 @@ async fn calls_wait_for_a_leader_at_their_gateways_and_go_through_at_once_when_t
     };
     let (sent, elected_at) = futures::join!(outage, calls).0;
     let (each_per_s, took) = (sent.messages() as f64 / (10 * CALLERS) as f64, world.elapsed() - elected_at);
-    println!(
-        "{each_per_s:.2} messages a second from each caller, and all were answered within {took:?}; {sent:?} {:?}",
-        world.counts()
-    );
+    println!("{each_per_s:.2} messages a second from each caller, and all were answered within {took:?}");
     assert!(each_per_s < 4.0 && took < 200 * MILLISECOND, "{each_per_s}, {took:?}");
     each_per_s
 }
@@ -203,7 +199,6 @@ fn a_silent_owner_among_80_hosts_is_sent_less_than_usual() {
 }
 
 #[test]
-#[should_panic(expected = "more traffic than the aim")] // Known bug 176
 fn terminals_that_none_of_80_hosts_can_serve_send_under_a_third_of_their_usual_traffic() {
     require_under(
         1.0 / 3.0,

@@ -48,3 +48,27 @@ fn a_busy_machine_sheds_its_container_and_keeps_the_lead() {
         terminals.finish().await;
     });
 }
+
+#[test]
+fn a_host_that_stays_a_little_slow_sheds_its_segments_to_different_hosts_and_gets_no_new_ones() {
+    run_with(true, 12, 1, async |cluster| {
+        let (world, slow) = (&cluster.world, &cluster.hosts[5]);
+        let terminals = Terminals::start(&cluster, 20, 36).await;
+        let late = Impairment { delay: 4 * MILLISECOND, ..Impairment::default() };
+        world.nodes().iter().filter(|it| *it != slow).for_each(|other| world.impair(other, slow, late));
+        world.sleep(15 * SECOND).await;
+        let client = cluster.client("admin").await;
+        let routes = client.routes().await.unwrap();
+        let (_, its_own) = routes.hosts.iter().find(|(host, _)| host.host() == slow.name()).unwrap();
+        for stream in [client.stream("payments").await.unwrap(), cluster.stream("later", 36).await] {
+            let segments = &stream.map().await.unwrap().segments;
+            let share = |container| segments.iter().filter(|it| it.container == container).count();
+            assert_eq!(
+                (share(its_own[0]), segments.iter().map(|it| share(it.container)).max()),
+                (0, Some(4))
+            );
+        }
+        assert_eq!(world.count("container_moved"), 0);
+        terminals.finish().await;
+    });
+}

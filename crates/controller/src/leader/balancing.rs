@@ -2,7 +2,8 @@
 //!
 //! A container that is away from its preferred host gets no new segments, because it doubles some other host's load.
 //! Segments move at three times only: into a container that is new or was passed over, out of one that is retired, and
-//! off a host that stays hot. A container whose home is a machine that is reserved for a controller counts as retired.
+//! off a host that stays hot. A container whose home is a machine that is reserved for a controller counts as retired,
+//! and so does one whose home stays slower than the others.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +11,7 @@ use anabranch_model::topology::reserved;
 use anabranch_model::{ContainerId, StreamId};
 
 use super::Leader;
-use crate::policy::{Containers, HotHosts, Sampled};
+use crate::policy::{Containers, HotHosts, Sampled, Stragglers};
 use crate::state::{PlacementChange, Record, Site};
 
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub struct Balancing {
     /// The containers over which streams are being spread, and the streams that have been.
     evened: (Containers, BTreeSet<StreamId>),
     hot_hosts: HotHosts,
+    stragglers: Stragglers,
 }
 
 impl Leader {
@@ -30,6 +32,11 @@ impl Leader {
         let with_controllers = self.hosts.controllers.machines().unwrap_or_default();
         let reserved = reserved(in_use.iter().filter_map(home), &with_controllers);
         in_use.retain(|it| home(it).is_none_or(|machine| !reserved.contains(machine)));
+        let keeps_up =
+            |it: &ContainerId| !self.balancing.stragglers.contains(&placement.seats[it].preferred_host);
+        if in_use.iter().any(keeps_up) {
+            in_use.retain(keeps_up);
+        }
         let targets = Vec::from_iter(in_use.iter().copied().filter(|&it| placement.is_at_preferred_host(it)));
         let lacking = targets.iter().copied().filter(|it| !placement.spread_over.contains(it)).collect();
         Containers { in_use, targets, lacking }
@@ -42,6 +49,14 @@ impl Leader {
 
     pub(super) fn has_segments_to_spread(&self) -> bool {
         self.hosts.spread.is_uneven(&self.containers())
+    }
+
+    pub(super) fn find_stragglers(&mut self) {
+        let delays = self.hosts.health.host_delays(self.now);
+        for host in self.balancing.stragglers.step(&delays, self.now) {
+            tracing::warn!(%host, delay = ?delays[&host], "a host stays slower than the others, and sheds its segments");
+            self.context.env.count("straggler_found");
+        }
     }
 
     pub(super) fn even_out_load(&mut self) {

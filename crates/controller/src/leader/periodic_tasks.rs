@@ -73,6 +73,9 @@ impl Leader {
             self.begin_passes();
             self.hosts.health.zones = zones_of(&self.context.registry, self.hosts.placer.records());
             self.schedule_autoscaling();
+            if settings.max_sick_hosts > 0 {
+                self.find_stragglers();
+            }
             self.even_out_load();
             self.shed_load();
         }

@@ -45,7 +45,7 @@ impl Leader {
         let delays = placement.seats.iter().map(|(&container, seat)| {
             let host = Component::Host(seat.host.clone());
             let delay = evidence.delay(&host).max(pressed.get(&host).copied().unwrap_or_default());
-            (container, delay.max(hosts.placer.takeover_age(container, now)))
+            (container, delay.max(hosts.placer.takeover_age(container, seat, now)))
         });
         hosts.delays.record(delays, now);
 
@@ -164,10 +164,11 @@ fn assess_overload(
     let mut overload = beacons.with_pressures(|it| it.assess(placement.hosts.len(), now));
     // A load that came after a host was found slow does not explain that.
     overload.nodes.retain(|it| !matches!(placement.sick.get(it), Some(Verdict::Slow { .. })));
-    for node in overload.nodes.difference(&hosts.placer.overloaded) {
-        tracing::info!("{node} is overloaded, and keeps its containers");
-        env.count("host_found_overloaded");
+    let new = Vec::from_iter(overload.nodes.difference(&hosts.placer.overloaded));
+    if let Some((node, others)) = new.split_first() {
+        tracing::info!(others = others.len(), "{node} is overloaded, and keeps its containers");
     }
+    new.iter().for_each(|_| env.count("host_found_overloaded"));
     // Every controller has a host beside it, so a busy machine sheds its containers before it loses the lead.
     let has_busy_neighbour = hosts
         .placer

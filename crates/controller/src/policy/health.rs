@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use anabranch_model::NodeName;
 use anabranch_wire::calls::health::{
     Component, DelayCounts, LinkKind, LinkReport, TOLERATED_DELAY, USUAL_FACTOR,
 };
@@ -14,7 +15,7 @@ use super::confirmation::Tally;
 use super::evidence::{Edge, Evidence};
 use super::overload::Overload;
 use crate::Settings;
-use crate::tuning::{FASTER_PROBES_ONCE_IN, LONGEST_SHORTAGE_GRACE, SUSPICIOUS_DELAY};
+use crate::tuning::{FASTER_PROBES_ONCE_IN, LONGEST_SHORTAGE_GRACE, STRAGGLER_SPAN, SUSPICIOUS_DELAY};
 
 /// A link complains twice of this many times as much. Stalls that are long and seldom would otherwise take long to count.
 const SEVERE_FACTOR: u32 = 4;
@@ -170,6 +171,27 @@ impl Health {
         lateness.sort_unstable();
         let median = lateness.get(lateness.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE).max(self.overload.grace)
+    }
+
+    /// Each host's recent mean delay, as most of its observers find it. No verdict or overload excuses that.
+    pub fn host_delays(&self, now: Instant) -> BTreeMap<&NodeName, Duration> {
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for (observer, Observer { links, .. }) in &self.observers {
+            for Link { report: LinkReport { subject, .. }, delays, .. } in links {
+                let recent = || delays.iter().filter(|it| now < it.0 + STRAGGLER_SPAN).map(|it| it.1);
+                if let Component::Host(host) = subject
+                    && let Some(mean) = recent().sum::<Duration>().checked_div(recent().count() as u32)
+                {
+                    let distance = self.zones.excused_delay(observer, subject);
+                    by_host.entry(host).or_default().push(mean.saturating_sub(distance));
+                }
+            }
+        }
+        let median = |(host, mut means): (_, Vec<_>)| {
+            means.sort_unstable();
+            (host, means[(means.len() - 1) / 2])
+        };
+        by_host.into_iter().map(median).collect()
     }
 
     /// The lower quartile, since in a cluster of three most links have the sick node at one end.

@@ -15,6 +15,7 @@ mod overload;
 mod pace;
 mod quarantine;
 mod segment_placer;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -33,5 +34,6 @@ pub use overload::Pressures;
 pub use pace::Pace;
 pub use quarantine::Quarantine;
 pub use segment_placer::{Containers, SegmentPlacer};
+pub use stragglers::Stragglers;
 pub use timers::Timers;
 pub use zones::Zones;

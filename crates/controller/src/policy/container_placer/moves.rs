@@ -243,9 +243,10 @@ impl ContainerPlacer {
         !self.needs_a_move(placement, now) && !placement.seats.values().any(|it| self.lacks_storage(&it.host))
     }
 
-    /// For how long its present owner has been taking it over. Zero if it is served.
-    pub fn takeover_age(&self, container: ContainerId, now: Instant) -> Duration {
-        let outage = self.outages.get(&container).filter(|it| it.served_in.is_none());
+    /// For how long its present owner has been taking it over. Zero once that has ended.
+    pub fn takeover_age(&self, container: ContainerId, seat: &ContainerAssignment, now: Instant) -> Duration {
+        let is_taking_over = matches!(self.phase(container, seat), Some(Phase::TakingOver(_)));
+        let outage = self.outages.get(&container).filter(|_| is_taking_over);
         outage.map_or(Duration::ZERO, |it| now - it.tried_at)
     }
 
