@@ -74,7 +74,7 @@ impl Leader {
                 );
             } else if votes.are_in_favour()
                 && hosts.quarantine.record_well(node, now)
-                && !matches!(node, Component::Host(host) if hosts.hot_containers.is_undecided(host, now))
+                && !matches!(node, Component::Host(host) if placement.served_by(host).is_empty() && hosts.hot_containers.is_undecided(host, now))
             {
                 changes.push((node.clone(), None));
             }
