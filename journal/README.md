@@ -28,6 +28,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.
+- [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.

@@ -88,3 +88,13 @@ The load rose from 20,000 to 300,000 events a second between 10 and 30 s, and st
 - **The first moves were needless.** A machine that lost 0.9 of a core to its hypervisor was found sick. Its container doubled another host's load, and that one gave way.
 
 The next question: with each of those mended ([one-round-commits](one-round-commits.md) and the entries that it names), does the evening pass, and how much of the gain comes from keeping objects on their host's own machine?
+
+## The evening, with those mended
+
+The build had the cut-off, orders in bursts, no segments on the controllers' machines, and no move under load for a mild delay. With objects spread, it kept up until 78 s. One machine then lost half a core, was found overloaded, kept its container, and held up every commit. With objects pinned, on the same machines:
+
+| verified | ack p50, p99 | commit p99 | end to end p99 | longest stall | takeovers | log bytes for each byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| all 37.2 million | 15 ms, **120 ms** | 192 ms | 29.7 s | 2.0 s | 7, of which 6 were due to the faults | 4.7 |
+
+Only the acknowledgements missed. Of bare round trips, 1.2% took over 30 ms. That share was 1.1% from the median storage machine, and 11% from one that lost 0.7 of a core. One client machine lost 0.6 of its two cores, and has 1.25% of the events, so it probably explains the 1.1%. A single starved machine of either kind can thus decide the p99.

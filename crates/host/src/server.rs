@@ -184,7 +184,7 @@ fn prefer_local_place(
         (Arc::new(OnceLock::new()), storage.name_in_each_place("").len(), routes.clone());
     let (found, storage, address, resolver) = (place.clone(), storage.clone(), address.clone(), env.clone());
     let finding = env.spawn(async move { _ = found.set(storage.local_place(&resolver, &address).await) });
-    (Arc::new(move || place.get().copied()?.filter(|_| 2 * routes.host_count() > places)), finding)
+    (Arc::new(move || place.get().copied()?.filter(|_| 2 * routes.host_count() >= places)), finding)
 }
 
 impl Host {

@@ -24,6 +24,7 @@ pub enum CommitMode {
 pub struct WorkerOptions {
     /// A worker of the same name is replaced at once, and its open transaction aborted. `None` draws a name.
     pub name: Option<String>,
+    /// From 9.5 s up, input that comes in the last second before a tick may be left for the next commit.
     pub commit_every: Duration,
     pub mode: CommitMode,
     /// Ticks fall at this time on the wall clock, plus multiples of `commit_every`. With `None`, a worker that has a
