@@ -219,6 +219,8 @@ pub const MAX_SILENT_REDOS: u32 = 10;
 /// its timeout. So an idle worker soon holds none, and a hung one loses its transaction hardly later than it would have.
 pub const LONGEST_SHELF_LIFE: Duration = Duration::from_secs(1);
 pub const SHELF_LIVES_PER_TIMEOUT: u32 = 16;
+/// An ordinary timer rings up to 2 ms late. A worker that commits this often uses an exact one, which takes a file descriptor.
+pub const LONGEST_EXACT_INTERVAL: Duration = Duration::from_millis(50);
 /// A worker that commits this often, and is no later than this for its tick, goes on working during the commit. With
 /// longer intervals the wait is a small part of its time. A stage that is later may be blocking the commit's thread.
 pub const LONGEST_OVERLAPPED_INTERVAL: Duration = Duration::from_millis(250);

@@ -102,3 +102,5 @@ pub const SHORT_TRANSACTION: Duration = Duration::from_millis(100);
 /// A link between two zones may take this much longer than others. Zones of one region are at most a few milliseconds
 /// apart, and with the delay that any link is allowed, a round trip of 10 ms draws no complaint.
 pub const DELAY_BETWEEN_ZONES: Duration = Duration::from_millis(6);
+/// Calls with such merges may go this many times as often as others. A few hosts then get one for each entry of the log.
+pub const SHORT_CALLS_PER_CALL: u32 = 2;

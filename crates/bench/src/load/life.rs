@@ -68,6 +68,10 @@ impl Platform for Mortal {
         self.real.sleep_until(deadline)
     }
 
+    fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.real.sleep_exactly_until(deadline)
+    }
+
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.real.spawn(while_awake(self.frozen.clone(), task)).detach();
     }

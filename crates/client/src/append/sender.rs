@@ -355,7 +355,8 @@ fn call(
     {
         return Either::Left(answer);
     }
-    let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
+    let is_log_only = max_defer == Write::LOG_ONLY;
+    let is_large = !is_log_only && bytes >= hosts.settings.leisurely_call_bytes as usize;
     let max_defer_ms = if is_large { max_defer.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
     let timer = appends[0]
         .shadow()
@@ -363,6 +364,7 @@ fn call(
     let sent_at = hosts.env.now();
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
         let call = if max_defer_ms > 0 || route.is_watched { Peer::call_deferrable } else { Peer::call_with };
+        let max_defer_ms = if is_log_only { max_defer.as_millis() as u16 } else { max_defer_ms };
         let write = Write { no_relay: route.direct, from_relay: false, max_defer_ms, appends };
         (call(&route.peer, &write, body), route)
     });

@@ -72,6 +72,7 @@ impl Transaction {
                 leisurely_call_bytes,
                 window_bytes,
                 flush_at: None,
+                is_short: false,
                 is_in_crowd: false,
             },
             streams: BTreeMap::new(),
@@ -233,6 +234,10 @@ impl Transaction {
             senders.for_each(|sender| sender.change(|shadows, _| shadows.send_rest(now)));
         }
         is_worthwhile
+    }
+
+    pub(crate) fn expect_short_life(&mut self) {
+        (self.pacing.is_short, self.pacing.longest_deferral) = (true, Duration::ZERO);
     }
 
     pub(crate) fn expect_crowd(&mut self) {

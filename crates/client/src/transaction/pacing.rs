@@ -16,6 +16,8 @@ pub struct Pacing {
     pub window_bytes: usize,
     /// When the flush is expected, if that is known.
     pub flush_at: Option<Instant>,
+    /// It lasts a fraction of a second, so nothing of it may wait for an object.
+    pub is_short: bool,
     /// Many others will flush at the same moment.
     pub is_in_crowd: bool,
 }

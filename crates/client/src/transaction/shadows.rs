@@ -14,7 +14,7 @@ use anabranch_model::{
     ContainerId, Epoch, Error, Event, Offset, OrderNumber, SegmentId, ShadowPart, StreamMap,
 };
 use anabranch_wire::calls::control::{Detour, Enlisted};
-use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome};
+use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Write};
 use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
@@ -416,6 +416,9 @@ impl Appender for Shadows {
             lane.send(self.who, send_limit, max_defer, &mut outgoing_appends);
             outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum()
         });
+        if self.pacing.is_short {
+            outgoing_appends.iter_mut().for_each(|outgoing| outgoing.max_defer = Write::LOG_ONLY);
+        }
         outgoing_appends
     }
 

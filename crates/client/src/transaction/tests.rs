@@ -23,6 +23,7 @@ const PACING: Pacing = Pacing {
     leisurely_call_bytes: 16 << 10,
     window_bytes: 2 << 20,
     flush_at: None,
+    is_short: false,
     is_in_crowd: false,
 };
 

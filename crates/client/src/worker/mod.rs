@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, EventHeader, GroupName, KeyRange, MemberName, Position, Result, Timestamp};
+use anabranch_platform::Task;
 use anabranch_wire::calls::control::{Advance, Attempt, JoinGroup, Share};
 use bytes::BytesMut;
 use futures::FutureExt;
@@ -45,7 +46,7 @@ use renewal::Renewal;
 use slow_start::SlowStart;
 use spare::Spares;
 
-use crate::tuning::{NEVER, PAUSE_FOR_HEARTBEATS};
+use crate::tuning::{LONGEST_EXACT_INTERVAL, NEVER, PAUSE_FOR_HEARTBEATS};
 
 pub enum Step {
     Events(Batch),
@@ -110,6 +111,8 @@ struct Work {
     round: u64,
     tick: Tick,
     cut_off: CutOff,
+    /// Ends at the tick, if that is so near that an ordinary timer's lateness would matter.
+    alarm: Option<Task>,
     /// Kept, so that beginning again after a cancellation finds the same transaction.
     attempt: Attempt,
     transaction: Option<Transaction>,
@@ -289,6 +292,10 @@ impl Worker {
                 }
                 () = self.member.changed() => continue,
                 Some(()) = OptionFuture::from(self.in_flight.as_mut().map(InFlight::answered)) => continue,
+                Some(()) = OptionFuture::from(self.work.as_mut().and_then(|work| work.alarm.as_mut())) => {
+                    self.work().alarm = None;
+                    continue;
+                }
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
             self.state.set_clock(env.wall_clock());
@@ -492,6 +499,8 @@ impl Worker {
                 round,
                 tick,
                 cut_off: CutOff::new(tick.due, self.options.commit_every),
+                alarm: (self.options.commit_every <= LONGEST_EXACT_INTERVAL)
+                    .then(|| hosts.env.spawn(hosts.env.sleep_exactly_until(tick.due))),
                 attempt: self.member.next_attempt(),
                 transaction: None,
                 renewal: None,

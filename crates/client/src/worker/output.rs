@@ -328,6 +328,9 @@ impl Worker {
             let hosts = self.source.hosts();
             let mut transaction = Transaction::new(hosts, enlisted);
             transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));
+            if self.options.commit_every <= LONGEST_OVERLAPPED_INTERVAL {
+                transaction.expect_short_life();
+            }
             if self.options.mode != CommitMode::Worker {
                 transaction.expect_crowd();
             }

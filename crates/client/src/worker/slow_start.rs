@@ -23,6 +23,9 @@ use crate::tuning::{
 pub struct SlowStart {
     /// How long a throttled store should take over one window.
     target: Duration,
+    /// How much of the window outlasts a smaller transaction. It halves in a second at the quickest, since the sizes of
+    /// short transactions vary widely.
+    kept_share: f64,
     initial_bytes: usize,
     window_bytes: usize,
     /// The open transaction's input, and how much of that came before its last flush.
@@ -39,6 +42,7 @@ impl SlowStart {
         let initial_bytes = initial_bytes.clamp(LEAST_WINDOW_BYTES, LARGEST_INITIAL_WINDOW_BYTES);
         Self {
             target: WINDOW_TIME.min(commit_every).min(write_deadline.unwrap_or(Duration::MAX) / 2),
+            kept_share: 0.5_f64.powf(commit_every.div_duration_f64(WINDOW_TIME).min(1.0)),
             initial_bytes,
             window_bytes: initial_bytes,
             taken_bytes: 0,
@@ -79,7 +83,8 @@ impl SlowStart {
         let waited = now - self.waiting_since.take().expect("a wait has begun");
         let stored_bytes = self.taken_bytes - std::mem::replace(&mut self.flushed_bytes, self.taken_bytes);
         if !was_throttled {
-            self.window_bytes = (2 * self.taken_bytes).max(self.window_bytes / 2);
+            self.window_bytes =
+                (2 * self.taken_bytes).max((self.window_bytes as f64 * self.kept_share) as usize);
             if !self.commits_when_full {
                 self.window_bytes = self.window_bytes.max(self.initial_bytes);
             }

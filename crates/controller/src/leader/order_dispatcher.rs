@@ -28,6 +28,7 @@ use super::route::{Route, insist};
 use super::{ControllerContext, Event, Events};
 use crate::policy::Pace;
 use crate::state::{Progress, Queue, Record, State};
+use crate::tuning::SHORT_CALLS_PER_CALL;
 
 /// How often a container is asked whether it has finished pulling, if there is nothing new to send it.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -314,8 +315,9 @@ impl OrderDispatcher {
                         logged,
                         is_urgent,
                     };
+                    let is_short = order_sender.departure == Some(Departure::Pipelined);
                     order_sender.obey(&self.context, &self.events, request, queue.accepted(), now);
-                    self.pace.spend(1, now);
+                    self.pace.spend_part(if is_short { SHORT_CALLS_PER_CALL } else { 1 }, now);
                 }
                 None => {}
             }

@@ -213,10 +213,13 @@ impl ReplicatedState {
             return None;
         }
         self.urgent |= places | self.lingers_until.take_if(|until| *until <= now).is_some();
-        let wait = self.pace.wait_until(now).filter(|_| self.urgent);
+        // One entry at a time is pace enough, and a timer would add a millisecond or two to each short commit.
+        let (paced_until, is_idle) =
+            (self.pace.wait_until(now), self.durable() == self.replicated.log().next());
+        let wait = paced_until.filter(|_| self.urgent && !is_idle);
         if self.urgent && wait.is_none() {
             (self.urgent, self.lingers_until, self.flushed_at) = (false, None, now);
-            self.pace.spend(1, now);
+            self.pace.spend(paced_until.is_none().into(), now);
             if places {
                 (self.placed, self.released) = (false, false);
                 // Only a container that has an owner can free room on the log servers.

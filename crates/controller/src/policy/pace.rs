@@ -21,6 +21,11 @@ impl Pace {
         (self.paid_at > now + BURST).then(|| self.paid_at - BURST)
     }
 
+    /// For a message that counts as one part in so many.
+    pub fn spend_part(&mut self, parts: u32, now: Instant) {
+        self.paid_at = self.paid_at.max(now) + self.cost / parts;
+    }
+
     pub fn spend(&mut self, messages: u32, now: Instant) {
         self.paid_at = self.paid_at.max(now) + self.cost * messages;
     }

@@ -58,6 +58,12 @@ pub struct Write {
     pub appends: Vec<Append>,
 }
 
+impl Write {
+    /// As `max_defer_ms`, for a transaction that is far shorter than the wait for an object. Its appends take the log even
+    /// in a container that is behind, which defers all others.
+    pub const LOG_ONLY: Duration = Duration::from_millis(1);
+}
+
 /// Whole events, in the segment's key range, that are stored all together or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append {

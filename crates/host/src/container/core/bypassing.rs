@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, EventHeader, Lsn, StreamId};
-use anabranch_wire::calls::events::{Append, Source};
+use anabranch_wire::calls::events::{Append, Source, Write};
 
 use super::{Core, load_of};
 use crate::container::Pending;
@@ -21,6 +21,9 @@ impl Core {
     pub(super) fn hold(&mut self, party: Party, pending: Pending, max_defer: Duration) -> Option<Pending> {
         if let (_, Sender::Piece(_)) = party {
             return self.hold_pulled(party, pending);
+        }
+        if max_defer == Write::LOG_ONLY {
+            return Some(pending);
         }
         let avoids_log = self.avoids_log();
         let is_small = (pending.events.len() as u64) < LEAST_DIVIDED_BYTES;
