@@ -325,3 +325,5 @@ pub const TIMED_STRETCHES: u64 = 1024;
 pub const TIMED_STRETCHES_ONCE_SEALED: u64 = 256;
 /// A shorter stretch would be read no sooner.
 pub const LEAST_TIMED_BYTES: u64 = 256 << 10;
+/// A sweep of the cache looks at every run while it holds the container's lock. This keeps that to about 1% of the time.
+pub const SWEEP_PAUSE_PER_RUN: Duration = Duration::from_micros(10);

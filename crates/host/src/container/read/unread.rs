@@ -12,11 +12,13 @@ use crate::container::Container;
 use crate::container::core::Core;
 use crate::container::tiering::object::blocks_of;
 use crate::state::Holder;
-use crate::tuning::SWEEPS_PER_UPKEEP;
+use crate::tuning::{SWEEP_PAUSE_PER_RUN, SWEEPS_PER_UPKEEP};
 
 pub(crate) async fn drop_read_blocks(container: Arc<Container>) {
+    let (env, interval) = (&container.env, container.settings.log.upkeep_interval / SWEEPS_PER_UPKEEP);
     loop {
-        container.env.sleep(container.settings.log.upkeep_interval / SWEEPS_PER_UPKEEP).await;
+        let runs = container.inspect(|state| state.runs().all().size_hint().0);
+        env.sleep(interval.max(SWEEP_PAUSE_PER_RUN * runs as u32)).await;
         let is_unread = unread(&mut container.core.lock());
         container.cache.lock().sweep(container.env.now(), is_unread);
     }
