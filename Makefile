@@ -1,6 +1,7 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-s3 bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
+export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
 
 build:
 	cargo build --release --locked
@@ -121,6 +122,12 @@ bench-python: build-kafka
 bench-restart:
 	cargo bench --locked -p anabranch-cli --bench restart
 
+# One container against MinIO, 30 to 100 ms away. It fails under 200 MB/s of tiering or 100 MB/s of cold reading, over two requests
+# an object, or if retention falls behind. It takes four minutes, and 6 GB under TMPDIR. BENCH may give flags.
+bench-s3: build
+	@scripts/require minio
+	scripts/bench-s3 $(BENCH)
+
 # What a host's failure costs. PARTS may name some of: stalls history writers starved. It takes 25 GB under TMPDIR.
 bench-takeover:
 	cargo bench --locked -p anabranch-cli --bench takeover -- $(PARTS)
@@ -129,6 +136,7 @@ bench-takeover:
 tools:
 	@scripts/require rustfmt clippy nextest etcd curl jq xz prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
+	@scripts/require minio || echo "The audit will leave out the real S3 server."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
 FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls objects registry-calls values

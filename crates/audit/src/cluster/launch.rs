@@ -10,7 +10,9 @@ use anyhow::Result;
 
 use super::{BUDGET_BYTES, Clock, Cluster, Disk, Node, Role, Setup, Shape, Volume, node, succeed};
 
-const BUCKET: &str = "audit";
+/// MinIO needs eight characters.
+const S3_KEY: &str = "dummy-key";
+pub(super) const BUCKET: &str = "audit";
 
 impl Cluster {
     pub(super) fn start_node(&mut self, role: Role, index: usize) -> Result<()> {
@@ -25,7 +27,7 @@ impl Cluster {
             self.volumes.push(Volume::new(folder.clone(), 1 << 30)?);
         }
         let disk = (role == Role::LogServer).then(|| Disk::new(folder.clone(), disk_bytes)).transpose()?;
-        let is_ours = role != Role::Etcd && (role, self.shape.setup) != (Role::FileStore, Setup::S3);
+        let is_ours = role != Role::Etcd && !(role == Role::FileStore && self.has_s3());
         let library = Clock::library().filter(|_| is_ours);
         let clock = library.map(|library| Clock::new(library, folder.with_extension("clock"))).transpose()?;
         let process = self.launch(self.nodes.len(), &name, disk.as_ref(), clock.as_ref())?;
@@ -110,6 +112,7 @@ impl Cluster {
     fn launch(&self, node: usize, name: &str, disk: Option<&Disk>, clock: Option<&Clock>) -> Result<Process> {
         let mut command = match (self.shape.places()[node].0, self.shape.setup) {
             (Role::FileStore, Setup::S3) => self.moto(node),
+            (Role::FileStore, Setup::Minio) => self.minio(node),
             _ => self.command_line(node, name, disk),
         };
         if let Some(clock) = clock {
@@ -128,6 +131,18 @@ impl Cluster {
         command
     }
 
+    fn minio(&self, node: usize) -> Command {
+        let mut command = self.command(node, Path::new("minio"));
+        command.args(["server", "--quiet", "--address", self.store()]).arg(self.storage()).env("HOME", &self.folder);
+        command.envs([("MINIO_ROOT_USER", S3_KEY), ("MINIO_ROOT_PASSWORD", S3_KEY)]);
+        command.envs([("MINIO_BROWSER", "off"), ("MINIO_UPDATE", "off")]);
+        command
+    }
+
+    fn has_s3(&self) -> bool {
+        matches!(self.shape.setup, Setup::S3 | Setup::Minio)
+    }
+
     fn command_line(&self, node: usize, name: &str, disk: Option<&Disk>) -> Command {
         let (role, index) = self.shape.places()[node];
         let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
@@ -140,10 +155,10 @@ impl Cluster {
         } else if matches!(role, Role::Etcd | Role::FileStore | Role::LogServer) {
             command.arg("--data-dir").arg(disk.map_or_else(|| self.folder.join(name), Disk::data));
         }
-        if self.shape.setup == Setup::S3 {
+        if self.has_s3() {
             command.env("AWS_ENDPOINT_URL", format!("http://{}", self.store()));
             command.envs([("AWS_ALLOW_HTTP", "true"), ("AWS_REGION", "us-east-1")]);
-            command.envs([("AWS_ACCESS_KEY_ID", "audit"), ("AWS_SECRET_ACCESS_KEY", "audit")]);
+            command.envs([("AWS_ACCESS_KEY_ID", S3_KEY), ("AWS_SECRET_ACCESS_KEY", S3_KEY)]);
             command.envs(self.store().split(':').next().map(|ip| ("NO_PROXY", ip)));
         }
         command
@@ -178,7 +193,7 @@ impl Cluster {
             Role::Host => {
                 let storage = match self.shape.setup {
                     Setup::Folder | Setup::Volumes => self.storage().display().to_string(),
-                    Setup::S3 => format!("s3://{BUCKET}/events"),
+                    Setup::S3 | Setup::Minio => format!("s3://{BUCKET}/events"),
                     _ => format!("file-store://{}", self.store()),
                 };
                 let tiers = !matches!(self.shape.setup, Setup::NoTiering | Setup::AcceptsStaleRegistry);

@@ -62,6 +62,8 @@ pub enum Setup {
     AllVolumes,
     /// Long-term storage is `moto_server`, which keeps its objects in memory.
     S3,
+    /// Long-term storage is MinIO, which keeps its objects on the disk. Every node is on loopback, so no link can be cut.
+    Minio,
     /// Log servers have so many megabytes, and not the usual few.
     Budget(u64),
     /// The last log server is not started.
@@ -160,6 +162,7 @@ impl Cluster {
     pub fn start(binary: &Path, shape: Shape, folder: &Path, logs: &Path, is_isolated: bool) -> Result<Self> {
         let places = shape.places();
         let network = is_isolated.then(|| Network::build(places.len())).transpose()?;
+        let network = network.filter(|_| shape.setup != Setup::Minio);
         let ports = (0..places.len() * 2).map(|_| Port::reserve()).collect::<Result<Vec<_>>>()?;
         let address = |node: usize, which: usize| match network {
             Some(_) => format!("{}:{}", Network::ip(node), 7400 + which),
@@ -187,6 +190,10 @@ impl Cluster {
         };
         fs::create_dir_all(&cluster.logs)?;
         fs::create_dir_all(cluster.storage())?;
+        if shape.setup == Setup::Minio {
+            // It takes each folder for a bucket.
+            fs::create_dir_all(cluster.storage().join(launch::BUCKET))?;
+        }
         if shape.setup.has_volumes() {
             cluster.volumes.push(Volume::new(cluster.storage(), 4 << 30)?);
         }

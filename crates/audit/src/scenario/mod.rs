@@ -84,6 +84,7 @@ enum Scenario {
     FiveCopies,
     ManyHosts,
     S3,
+    Minio,
     CommitWithoutHosts,
     LoweredBudget,
     WideCommits,
@@ -132,6 +133,7 @@ impl Scenario {
             FiveCopies => (3, 5, Setup::Usual),
             ManyHosts => (12, 7, Setup::Usual),
             S3 => (3, 3, Setup::S3),
+            Minio => (3, 3, Setup::Minio),
             // Enough for the largest event. Its journal's files are still small enough for the usual budget.
             LoweredBudget => (3, 3, Setup::Budget(64)),
             WideCommits | ManyWriters => (3, 3, Setup::Budget(256)),
@@ -219,6 +221,7 @@ impl Scenario {
             FiveCopies => disks::five_copies(rig),
             ManyHosts => crowds::many_hosts(rig),
             S3 => storage::s3(rig),
+            Minio => storage::minio(rig),
             CommitWithoutHosts => commits::without_hosts(rig),
             LoweredBudget => commits::lowered_budget(rig),
             WideCommits => commits::wide(rig),
@@ -297,6 +300,10 @@ impl Scenarios {
         if Command::new("moto_server").arg("--help").output().is_err() {
             println!("NOT TESTED: S3. It needs moto_server.");
             waiting.retain(|&(scenario, _)| scenario != S3);
+        }
+        if Command::new("minio").arg("--version").output().is_err() {
+            println!("NOT TESTED: a real S3 server. It needs minio.");
+            waiting.retain(|&(scenario, _)| scenario != Minio);
         }
         if self.other_build.is_none() && chosen.contains(&OtherBuild) {
             println!("NOT TESTED: builds that do not match. It needs --other-build.");

@@ -112,3 +112,21 @@ pub fn s3(rig: &mut Rig) -> Result<()> {
     }
     rig.recover()
 }
+
+/// A real S3 server is frozen or killed with puts under way, while hosts die or pause.
+pub fn minio(rig: &mut Rig) -> Result<()> {
+    let store = rig.all(&[Role::FileStore]);
+    for round in 0..6 {
+        let [host, ..] = rig.three(Role::Host);
+        rig.pass_ms(3000)?;
+        if round % 2 == 0 { rig.freeze(&store) } else { rig.kill(&store) }?;
+        rig.pass_ms(2000)?;
+        if round % 3 == 0 { rig.freeze(&[host]) } else { rig.kill(&[host]) }?;
+        rig.pass_ms(3000)?;
+        rig.start(&store)?;
+        rig.pass_ms(1000)?;
+        rig.start(&[host])?;
+        rig.progress()?;
+    }
+    rig.recover()
+}
