@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
 
-use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER};
+use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER, PROMPT_UPLOADS_FACTOR};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -27,7 +27,7 @@ pub struct Settings {
     /// A stream is tiered when it has this much in the log, or has had anything there for `tier_after`.
     pub object_bytes: u64,
     pub tier_after: Duration,
-    /// How many objects a container uploads at once, unless they are small.
+    /// How many objects a container uploads at once, unless they are small or the storage is prompt.
     pub uploads: usize,
     /// A segment's index is paged out in pages of at least this many extents.
     pub page_extents: usize,
@@ -83,9 +83,15 @@ impl Settings {
         self
     }
 
+    /// How many large objects a container uploads at once to prompt storage.
+    pub(crate) fn most_uploads(&self) -> usize {
+        ((self.memory_bytes / 24 / self.object_bytes.max(1)) as usize)
+            .clamp(self.uploads, self.uploads * PROMPT_UPLOADS_FACTOR)
+    }
+
     /// For each of so many containers. Their uploads and their logs' windows come out of it, as far as they can.
     pub(crate) fn cache_bytes(&self, containers: u64) -> u64 {
-        let working_bytes = self.uploads as u64 * self.object_bytes + self.log.max_lag_bytes;
+        let working_bytes = self.most_uploads() as u64 * self.object_bytes + self.log.max_lag_bytes;
         let share_bytes = self.memory_bytes / 5 / containers.max(1);
         (2 * share_bytes).saturating_sub(working_bytes).max(share_bytes)
     }

@@ -171,8 +171,14 @@ pub const ENDS_BEFORE: f64 = 0.25;
 pub const LINGERS_PER_INTERVAL: u32 = 10;
 pub const LONGEST_LINGER: Duration = Duration::from_secs(1);
 /// A read that must go to long-term storage also starts fetching up to this much of what follows, to hide its latency.
-pub const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
-/// So many blocks are fetched at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
+pub const FIRST_READ_AHEAD_BYTES: u64 = 2 << 20;
+/// That grows to this for a fast reader. At least half of it is under way, which is 160 MB/s if a request takes 100 ms.
+pub const MAX_READ_AHEAD_BYTES: u64 = 32 << 20;
+/// A reader that takes longer over half of it is not held up by the storage, and the cache would drop what it fetched.
+pub const READ_AHEAD_LASTS: Duration = Duration::from_secs(2);
+/// Consecutive blocks share a request. S3 sends so many in about a third of the time that it takes to begin.
+pub const BLOCKS_PER_FETCH: usize = 4;
+/// So many requests for blocks are made at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
 pub const BLOCK_FETCHES: usize = 32;
 /// Whoever has waited this long gets every other read of the log, so that one backlog does not hold up readers far ahead of it.
 pub const LONG_FETCH_WAIT: Duration = Duration::from_millis(100);
@@ -191,6 +197,9 @@ pub const LOOKS_PER_WAIT: u32 = 200;
 pub const MOST_EARLINESS: f64 = 0.4;
 /// Objects shrink so that an upload takes no longer than this. A log's room comes free only as uploads end.
 pub const LONGEST_WANTED_UPLOAD: Duration = Duration::from_secs(3);
+/// While uploads take less than this, so many times more may go at once. Storage that is far away takes them side by side.
+pub const PROMPT_UPLOAD: Duration = Duration::from_secs(1);
+pub const PROMPT_UPLOADS_FACTOR: usize = 4;
 /// An object is small if it is within one part in this many of the usual size. So many times more of those go at once.
 pub const SMALL_OBJECT_SHARE: usize = 4;
 /// Appends that would make an object of less than this part of the usual size take the log instead, since each object has a price.

@@ -133,7 +133,10 @@ impl Cluster {
 
     fn minio(&self, node: usize) -> Command {
         let mut command = self.command(node, Path::new("minio"));
-        command.args(["server", "--quiet", "--address", self.store()]).arg(self.storage()).env("HOME", &self.folder);
+        command
+            .args(["server", "--quiet", "--address", self.store()])
+            .arg(self.storage())
+            .env("HOME", &self.folder);
         command.envs([("MINIO_ROOT_USER", S3_KEY), ("MINIO_ROOT_PASSWORD", S3_KEY)]);
         command.envs([("MINIO_BROWSER", "off"), ("MINIO_UPDATE", "off")]);
         command

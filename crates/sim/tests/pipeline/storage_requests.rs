@@ -64,6 +64,43 @@ fn retention_keeps_up_with_many_small_streams_on_slow_storage() {
     });
 }
 
+/// Times are simulated, and so exact. The objects are small, so that there are many.
+#[test]
+fn a_backlog_drains_in_many_objects_at_once_and_is_read_far_ahead_beside_idle_streams() {
+    const EVENTS: u32 = 1500;
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.object_bytes = 1 << 20;
+        let rig = Rig::start(&world, tuning, 1).await;
+        world.set_conditions(Default::default());
+        for number in 0..4 {
+            rig.client.create_stream(&format!("idle{number}"), 250, Default::default()).await.unwrap();
+        }
+        rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
+        rig.write(EVENTS, 64_000).await.unwrap();
+
+        set_latency(&rig, SECOND / 5).await;
+        let began = world.elapsed();
+        while world.count("object_tiered") < 60 {
+            world.sleep(SECOND / 100).await;
+        }
+        let tiering = world.elapsed() - began;
+        world.sleep(40 * SECOND).await;
+
+        let (count, began) = (world.count("block_fetched"), world.elapsed());
+        let (mut reader, mut events) = (rig.stream.reader(Default::default()).await.unwrap(), 0);
+        while events < EVENTS as usize {
+            events += reader.next_batch().await.unwrap().unwrap().len();
+        }
+        let (reading, fetched) = (world.elapsed() - began, world.count("block_fetched") - count);
+        let blocks: usize = rig.deployment.objects().values().map(|it| it.len().div_ceil(256 << 10)).sum();
+        println!("tiering took {tiering:?}, and reading {reading:?}");
+        assert!(tiering < 4 * SECOND && reading < 3 * SECOND);
+        assert_eq!(fetched, blocks as u64, "each block is fetched once");
+        assert_eq!(rig.audit().await, EVENTS as usize);
+    });
+}
+
 /// After a power cut, the first put waits ten seconds for the challenge, with its plan made.
 #[test]
 fn a_put_whose_stream_is_deleted_meanwhile_is_no_failure_and_leaves_nothing() {

@@ -7,6 +7,7 @@ pub mod cache;
 pub(super) mod failures;
 pub mod fetch;
 mod find_time;
+pub mod read_ahead;
 pub mod reader_lines;
 pub mod select;
 pub mod tails;
@@ -21,15 +22,17 @@ use anabranch_model::{
 };
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
 use tokio::sync::OwnedSemaphorePermit;
 
-use self::cache::BlockId;
+use self::cache::{Block, BlockId};
 use super::Container;
 use super::tiering::object::{BLOCK_BYTES, ObjectName, blocks_of};
 use crate::state::{DataLocation, Located, ObjectNumber, Page, PageRef, State, locate_in};
-use crate::tuning::MAX_READ_AHEAD_BYTES;
+use crate::tuning::BLOCKS_PER_FETCH;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Origin {
     /// With the client whose turns it takes.
     Segment(SegmentId, ClientId),
@@ -167,8 +170,19 @@ impl Container {
         let (lacks_entries, lacks_blocks) = self.cache.lock().lacks(*stream, &located);
         // Readers of the log must all be waiting at once, to share its reads.
         let mut turn = if lacks_blocks { Some(self.cold_turn(origin, *stream).await) } else { None };
-        if self.prefetch(*stream, &located, turn.as_ref()) && !ahead.is_empty() {
-            self.env.spawn(self.clone().read_ahead(origin, ahead)).detach();
+        let (has_missed, _) = self.prefetch(*stream, &located, turn.as_ref(), u64::MAX);
+        if !ahead.is_empty() {
+            let budget_bytes = self.cache.lock().fetched_budget_bytes() / 2;
+            let window = self.read_ahead.lock().advance(
+                (origin, ahead.start),
+                has_missed,
+                budget_bytes,
+                self.env.now(),
+            );
+            if let Some((bytes, share_bytes)) = window {
+                let range = ahead.start..ahead.end.min(ahead.start + bytes);
+                self.env.spawn(self.clone().fetch_ahead(origin, range, share_bytes)).detach();
+            }
         }
         for Located { mut offset, bytes, commit, location } in located {
             let first = offset;
@@ -205,37 +219,84 @@ impl Container {
         Arc::new(turn.expect("it is never closed"))
     }
 
-    async fn read_ahead(self: Arc<Self>, origin: Origin, range: Range<Offset>) -> Result<()> {
-        // Every segment may have a reader, and what each fetches must stay in the cache until it is used.
-        let segments =
-            self.inspect(|state| state.segments().filter(|(_, segment)| !segment.is_sealed()).count());
-        let share_bytes = self.cache.lock().fetched_budget_bytes() / 2 / (segments as u64).max(1);
-        let end = range.end.min(range.start + share_bytes.min(MAX_READ_AHEAD_BYTES));
-        let (stream, located) = self.locate(origin, &(range.start..end))?;
-        self.prefetch(stream, &self.open_pages(stream, located).await?, None);
+    async fn fetch_ahead(
+        self: Arc<Self>,
+        origin: Origin,
+        range: Range<Offset>,
+        limit_bytes: u64,
+    ) -> Result<()> {
+        let (stream, located) = self.locate(origin, &range)?;
+        if let (_, Some(end)) =
+            self.prefetch(stream, &self.open_pages(stream, located).await?, None, limit_bytes)
+        {
+            self.read_ahead.lock().cut_short((origin, range.start), end);
+        }
         Ok(())
     }
 
-    /// Starts fetching the blocks that the cache lacks, all at once. Gives whether there were any.
-    fn prefetch(self: &Arc<Self>, stream: StreamId, located: &[Located], turn: Option<&ColdTurn>) -> bool {
-        let mut missed = false;
+    /// Starts fetching the blocks that the cache lacks, all at once. Gives whether there were any, and where it stopped if
+    /// the blocks before that have `limit_bytes`.
+    fn prefetch(
+        self: &Arc<Self>,
+        stream: StreamId,
+        located: &[Located],
+        turn: Option<&ColdTurn>,
+        limit_bytes: u64,
+    ) -> (bool, Option<Offset>) {
+        let (mut spans, mut end) = (Vec::<(BlockId, Vec<Block>)>::new(), None);
+        let (mut last, mut blocks) = (None, 0);
         for located in located {
             let DataLocation::Object { object, at } = located.location else { continue };
+            if blocks * BLOCK_BYTES >= limit_bytes {
+                end = Some(located.offset);
+                break;
+            }
             for (index, _) in blocks_of(at, located.bytes) {
                 let (id, mut cache) = (BlockId { stream, object, index }, self.cache.lock());
-                if cache.block(id).is_none() {
-                    missed = true;
-                    let (block, this) = (cache.block_to_fetch(id, BLOCK_BYTES, self.env.now()), self.clone());
-                    let turn = turn.cloned();
-                    let fetch = async move {
-                        block.get_or_try_init(|| this.fetch_block(id)).await.ok();
-                        drop(turn);
-                    };
-                    self.env.spawn(fetch).detach();
+                blocks += u64::from(last.replace(id) != Some(id));
+                if cache.block(id).is_some() {
+                    continue;
+                }
+                let block = cache.block_to_fetch(id, BLOCK_BYTES, self.env.now());
+                match spans.last_mut() {
+                    Some((first, span))
+                        if span.len() < BLOCKS_PER_FETCH
+                            && id == (BlockId { index: first.index + span.len() as u64, ..*first }) =>
+                    {
+                        span.push(block)
+                    }
+                    _ => spans.push((id, vec![block])),
                 }
             }
         }
-        missed
+        let has_missed = !spans.is_empty();
+        for (first, span) in spans {
+            self.env.spawn(self.clone().fill(first, span, turn.cloned())).detach();
+        }
+        (has_missed, end)
+    }
+
+    /// Fills consecutive blocks from one request. Whoever needs one that stays empty fetches it alone.
+    ///
+    /// The blocks are reserved before this returns, or the caller would fetch the first again.
+    fn fill(
+        self: Arc<Self>,
+        first: BlockId,
+        span: Vec<Block>,
+        turn: Option<ColdTurn>,
+    ) -> impl Future<Output = ()> {
+        let mut filling = Box::pin(futures::future::maybe_done(async move {
+            let fetched = self.fetch_blocks(first, span.len() as u64).shared();
+            let fills = span.iter().enumerate();
+            let fills = fills.map(|(at, block)| {
+                let own = fetched.clone().map(move |mut all| all.swap_remove(at));
+                block.get_or_try_init(|| own)
+            });
+            join_all(Vec::from_iter(fills)).await;
+            drop(turn);
+        }));
+        tokio::task::unconstrained(filling.as_mut()).now_or_never();
+        filling
     }
 
     /// Replaces each page by what it says. It stops short at one that is damaged or missing, unless nothing comes before it.
@@ -283,17 +344,34 @@ impl Container {
         Ok(())
     }
 
-    async fn fetch_block(&self, BlockId { stream, object, index }: BlockId) -> Result<Bytes> {
+    async fn fetch_block(&self, id: BlockId) -> Result<Bytes> {
+        self.fetch_blocks(id, 1).await.swap_remove(0)
+    }
+
+    async fn fetch_blocks(
+        &self,
+        BlockId { stream, object, index: first }: BlockId,
+        count: u64,
+    ) -> Vec<Result<Bytes>> {
         let _turn = self.block_fetches.acquire().await;
-        self.env.count("block_fetched");
-        let name = self.inspect(|state| self.object_name(state, stream, object))?;
-        let block = self.storage.get(&name.to_string(), index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES).await;
-        if let Err(Error::NotFound(_)) = block {
+        let name = match self.inspect(|state| self.object_name(state, stream, object)) {
+            Ok(name) => name,
+            Err(error) => return vec![Err(error); count as usize],
+        };
+        let mut all =
+            self.storage.get(&name.to_string(), first * BLOCK_BYTES..(first + count) * BLOCK_BYTES).await;
+        if let Err(Error::NotFound(_)) = all {
             self.note_missing(vec![(stream, object)]);
         }
-        let block = block.and_then(|block| name.open(index, &block));
-        self.read_failures.record((stream, object, index), block.as_ref().err(), self.env.now());
-        block
+        let open = |index| {
+            self.env.count("block_fetched");
+            let block = all.as_mut().map_err(|error| error.clone());
+            let block =
+                block.and_then(|rest| name.open(index, &rest.split_to(rest.len().min(BLOCK_BYTES as usize))));
+            self.read_failures.record((stream, object, index), block.as_ref().err(), self.env.now());
+            block
+        };
+        (first..first + count).map(open).collect()
     }
 
     pub(super) fn object_name(

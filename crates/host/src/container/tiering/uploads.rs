@@ -4,6 +4,7 @@
 //! holds up only its own stream's.
 //!
 //! A log's room comes free only as uploads end. So on slow storage objects shrink, and less is under way at once.
+//! More large ones go at once only while the last was prompt, and none has taken twice as long as that did.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -14,11 +15,12 @@ use anabranch_platform::{Env, Task};
 use futures::FutureExt;
 
 use crate::Settings;
-use crate::tuning::{LONGEST_WANTED_UPLOAD, SMALL_OBJECT_SHARE, SMALLEST_OBJECT_SHARE};
+use crate::tuning::{LONGEST_WANTED_UPLOAD, PROMPT_UPLOAD, SMALL_OBJECT_SHARE, SMALLEST_OBJECT_SHARE};
 
 pub(crate) struct Uploads<T> {
     env: Env,
     most_large: usize,
+    most_large_if_prompt: usize,
     usual_object_bytes: u64,
     object_bytes: u64,
     last_took: Duration,
@@ -34,10 +36,11 @@ struct Upload<T> {
 }
 
 impl<T: Send + 'static> Uploads<T> {
-    pub fn new(env: &Env, &Settings { uploads, object_bytes, .. }: &Settings) -> Self {
+    pub fn new(env: &Env, settings @ &Settings { uploads, object_bytes, .. }: &Settings) -> Self {
         Self {
             env: env.clone(),
             most_large: uploads,
+            most_large_if_prompt: settings.most_uploads(),
             usual_object_bytes: object_bytes,
             object_bytes,
             last_took: Duration::ZERO,
@@ -48,8 +51,10 @@ impl<T: Send + 'static> Uploads<T> {
     pub fn has_room(&self) -> bool {
         let bytes: u64 = self.all.iter().map(|upload| upload.bytes).sum();
         let object_bytes = self.object_bytes();
-        let large_would_fit = bytes + object_bytes <= self.most_large as u64 * object_bytes;
-        self.all.len() < self.most_large * if large_would_fit { SMALL_OBJECT_SHARE } else { 1 }
+        let is_prompt = self.last_took < PROMPT_UPLOAD && self.stalled_for() < 2 * self.last_took;
+        let most_large = if is_prompt { self.most_large_if_prompt } else { self.most_large };
+        let large_would_fit = bytes + object_bytes <= most_large as u64 * object_bytes;
+        self.all.len() < most_large * if large_would_fit { SMALL_OBJECT_SHARE } else { 1 }
     }
 
     /// How long the oldest upload has taken so far.
