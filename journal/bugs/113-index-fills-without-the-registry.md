@@ -74,7 +74,7 @@ Other hosts must be able to learn of every object that counts. The first fix too
 - The manifest follows up to 10 s later, or at once if a quarter of the log's room is used. It names the position that it covers, and the log is not truncated past a listing that it lacks. Deletions still wait for it.
 - A host that checks another container reads the manifest, and then the heads of the log from that position (`tiering/outside_check.rs`).
 
-Tiering therefore empties the index without the registry, and nothing writes pages to the log any more. Both tests that were expected to fail pass unchanged. [Four others changed](../changed-tests/listings.md).
+Tiering therefore empties the index without the registry, and nothing writes pages to the log any more. Both tests that were expected to fail pass unchanged. [Five others changed](../changed-tests/listings.md).
 
 | option | outcome |
 | --- | --- |

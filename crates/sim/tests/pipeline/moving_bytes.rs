@@ -88,15 +88,14 @@ fn a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_los
 
         // Its object is stored, but the record of that gets nowhere.
         rig.write(50, 100).await.unwrap();
+        while world.count("object_tiered") == 0 {
+            world.next_count().await;
+        }
         for process in rig.deployment.cluster.processes() {
             if ["log", "controller"].iter().any(|role| process.node.name().starts_with(role)) {
                 world.cut(&owner.node, &process.node);
             }
         }
-        while world.count("object_tiered") == 0 {
-            world.sleep(SECOND / 1000).await;
-        }
-        // It has needed that to list the object in its manifest.
         world.cut(&owner.node, &world.node("registry"));
         owner.node.pause();
         until(&rig, "the orphan's deletion", || world.count("object_deleted") > 0).await;
