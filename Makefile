@@ -40,6 +40,7 @@ test-real:
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
 test-python: lint-python
+	@scripts/require postgresql
 	cargo build --locked
 	cd python && $(VENV)/pytest $(PYTEST)
 
@@ -134,7 +135,7 @@ bench-takeover:
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
-	@scripts/require rustfmt clippy nextest etcd curl jq xz prometheus chromium chromedriver
+	@scripts/require rustfmt clippy nextest etcd curl jq xz postgresql prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
 	@scripts/require minio || echo "The audit will leave out the real S3 server."
 

@@ -12,7 +12,7 @@ import os
 
 from . import _native
 from ._native import Event, Tombstone
-from .blocking import Ack, Batch, Client, NamedWriter, Reader, Stage, Transaction, Writer, connect
+from .blocking import Ack, Batch, Client, NamedWriter, Reader, Sink, SinkBatch, Stage, Transaction, Writer, connect
 from .errors import (
     AbortedError,
     AnabranchError,
@@ -54,6 +54,8 @@ __all__ = [
     "Reader",
     "RefusedError",
     "ReplacedError",
+    "Sink",
+    "SinkBatch",
     "Stage",
     "State",
     "StreamExistsError",

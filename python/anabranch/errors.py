@@ -30,7 +30,7 @@ class ForkedError(RefusedError):
 
 
 class ReplacedError(RefusedError):
-    """The worker was silent for too long, or another has taken its name."""
+    """Another has taken the worker's name, or its group has been deleted."""
 
 
 class StreamExistsError(RefusedError):

@@ -1,6 +1,6 @@
 """Plain descriptions of what is in the store."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
 Outcome = Literal["open", "preparing", "committing", "committed", "aborted", "forgotten"]
@@ -71,12 +71,20 @@ class StreamInfo:
 
 @dataclass(frozen=True)
 class GroupInfo:
-    """A stage's reader group. `lag_bytes` estimates what lies past its committed position."""
+    """A stage's reader group. `lag_bytes` estimates what lies past its committed position.
+
+    `lag_events` is the same in events, or None if their size is not known yet. The oldest of them has waited
+    for at least `lag_seconds`. `sources` has every stream that it reads, of which `stream` is the first.
+    """
 
     name: str
     stream: str
     lag_bytes: int
     members: tuple[str, ...]
+    lag_events: int | None = field(default=None, compare=False)
+    lag_seconds: int = field(default=0, compare=False)
+    sources: tuple[str, ...] = field(default=(), compare=False)
+    has_state: bool = False
 
 
 def _stream_info(summary: dict[str, Any]) -> StreamInfo:
@@ -84,7 +92,7 @@ def _stream_info(summary: dict[str, Any]) -> StreamInfo:
     age = retention["age"]
     fields = ("name", "segments", "epoch", "bytes", "stored_bytes", "events_per_s")
     return StreamInfo(
-        **{field: summary[field] for field in fields},
+        **{name: summary[name] for name in fields},
         retain_seconds=age and age["secs"] + age["nanos"] / 1e9,
         retain_bytes=retention["bytes"],
         autoscale=autoscale and Autoscale(**autoscale),
@@ -93,4 +101,6 @@ def _stream_info(summary: dict[str, Any]) -> StreamInfo:
 
 def _group_info(group: dict[str, Any]) -> GroupInfo:
     members = tuple(member["name"] for member in group["members"])
-    return GroupInfo(group["name"], group["stream"], group["lag_bytes"], members)
+    sources = tuple(source["stream"] for source in [group, *group["other_sources"]])
+    plain = {name: group[name] for name in ("name", "stream", "lag_bytes", "lag_events", "lag_seconds")}
+    return GroupInfo(**plain, members=members, sources=sources, has_state=group["changelog"] is not None)

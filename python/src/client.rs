@@ -2,14 +2,17 @@
 
 use std::path::PathBuf;
 
-use anabranch_client::{Address, Credentials, KeyState, Result, Settings, TxnId, TxnStatus};
+use anabranch_client::{
+    Address, Credentials, KeyState, ResetOptions, ResetTo, Result, Settings, StateReset, TxnId, TxnStatus,
+};
 use anabranch_model::Token;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::Serialize;
 
 use crate::call::{Call, seconds};
 use crate::error::exception;
-use crate::event::{bytes, since_1970};
+use crate::event::{bytes, since_1970, timestamp};
 use crate::process::{Local, Process};
 use crate::stream::{Stream, StreamOptions};
 use crate::transaction::Transaction;
@@ -53,6 +56,12 @@ pub fn connect(py: Python<'_>, addresses: &str, options: ConnectOptions) -> PyRe
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Client(Local<anabranch_client::Client>);
 
+impl Client {
+    pub fn get(&self) -> PyResult<anabranch_client::Client> {
+        self.0.get().cloned()
+    }
+}
+
 #[pymethods]
 impl Client {
     fn create_stream(&self, name: String, segments: u32, options: StreamOptions) -> PyResult<Call> {
@@ -89,6 +98,31 @@ impl Client {
     fn delete_group(&self, name: String) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move { client.delete_group(&name).await }))
+    }
+
+    fn reset_group(
+        &self,
+        name: String,
+        to: &Bound<'_, PyAny>,
+        state: Option<&str>,
+        dry_run: bool,
+    ) -> PyResult<Call> {
+        let to = match to.extract::<&str>() {
+            Ok("head") => ResetTo::Head,
+            Ok("tail") => ResetTo::Tail,
+            Ok(token) => ResetTo::Cut(token.parse::<Token>().map_err(exception)?.0),
+            Err(_) => ResetTo::Time(timestamp(to.extract()?)?),
+        };
+        let state = match state {
+            None => None,
+            Some("keep") => Some(StateReset::Keep),
+            Some("clear") => Some(StateReset::Clear),
+            Some(other) => return Err(PyValueError::new_err(format!("state is keep or clear, not {other}"))),
+        };
+        let client = self.get()?;
+        Ok(Call::new(async move {
+            client.reset_group(&name, ResetOptions { to, state, dry_run }).await.map(json)
+        }))
     }
 
     fn state_of(&self, group: String, key: &Bound<'_, PyAny>) -> PyResult<Call> {

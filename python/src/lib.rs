@@ -10,6 +10,7 @@ mod log;
 mod position;
 mod process;
 mod reader;
+mod sink;
 mod state;
 mod stream;
 mod transaction;
@@ -32,6 +33,7 @@ mod _native {
         position::{divide_position, join_positions},
         process::forked,
         reader::Reader,
+        sink::Sink,
         state::State,
         stream::Stream,
         transaction::Transaction,

@@ -1,18 +1,19 @@
 //! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
 
 use anabranch_client::{
-    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, Start, StreamSettings,
-    WorkerOptions,
+    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, SinkOptions, Start,
+    StreamSettings, WorkerOptions,
 };
 use anabranch_model::Token;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::call::{Call, seconds};
-use crate::client::json;
+use crate::client::{Client, json};
 use crate::error::exception;
 use crate::process::Local;
 use crate::reader::Reader;
+use crate::sink::{Sink, SinkArguments};
 use crate::worker::Worker;
 use crate::writer::{NamedWriter, Writer};
 
@@ -132,7 +133,22 @@ impl Stream {
         }))
     }
 
-    fn worker(&self, group: String, options: StageOptions) -> PyResult<Call> {
+    fn sink(&self, group: String, options: SinkArguments) -> PyResult<Call> {
+        let SinkArguments { slots, start, name, max_batch_events, member_timeout } = options;
+        let start = start.map_or(Ok(Start::Unspecified), |start| self.start(&start))?;
+        let options =
+            SinkOptions { slots, start, name, max_batch_events, member_timeout: seconds(member_timeout)? };
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.sink(&group, options).await.map(Sink::new) }))
+    }
+
+    fn worker(
+        &self,
+        client: &Client,
+        others: Vec<PyRef<'_, Self>>,
+        group: String,
+        options: StageOptions,
+    ) -> PyResult<Call> {
         let mode = match options.mode.as_str() {
             "worker" => CommitMode::Worker,
             "aligned" => CommitMode::Aligned,
@@ -155,7 +171,10 @@ impl Stream {
             explicit_finish: true,
             ..WorkerOptions::default()
         };
-        let stream = self.get()?;
-        Ok(Call::new(async move { stream.worker(&group, options).await.map(Worker::new) }))
+        let sources = [self].into_iter().chain(others.iter().map(|other| &**other)).map(Self::get);
+        let (client, sources) = (client.get()?, sources.collect::<PyResult<Vec<_>>>()?);
+        Ok(Call::new(async move {
+            client.worker(&group, &Vec::from_iter(&sources), options).await.map(Worker::new)
+        }))
     }
 }

@@ -57,8 +57,9 @@ impl Worker {
             lender.loan = Loan::new(lender.worker.lend_state());
             let timers =
                 Vec::from_iter(batch.timers().map(|timer| (timer.key.clone(), since_1970(timer.time))));
+            let source = batch.source().map(ToString::to_string);
             let events = Vec::from_iter(batch.into_iter().map(Event::new));
-            Ok(Some((events, timers, State::new(lender.loan.clone()))))
+            Ok(Some((source, events, timers, State::new(lender.loan.clone()))))
         })
         .reading_from(&self.worker)
     }

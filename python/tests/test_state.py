@@ -148,3 +148,28 @@ def test_a_tombstone_differs_from_an_empty_event(client: anabranch.Client, strea
         (b"", False),
         (b"", True),
     ]
+
+
+def test_two_sources_are_joined_by_key_and_read_again_after_a_reset(
+    client: anabranch.Client, stream: str, output: str
+) -> None:
+    def join() -> set[str | None]:
+        stage, sources = client.stage(stream, source=[stream, other]), set()
+        for batch in stage:
+            sources.add(batch.source)
+            for event in batch:
+                if event.key in batch.state:
+                    batch.write(output, event.key, str(int(batch.state[event.key]) * int(event.data)))
+                    stage.stop()
+                batch.state[event.key] = event.data
+        return sources
+
+    other = new_stream(client)
+    fill(client, stream, range(6, 7))
+    fill(client, other, range(7, 8))
+    assert join() == {stream, other}
+    with pytest.raises(anabranch.RefusedError, match="keyed state"):
+        client.reset_group(stream, "head")
+    after = client.reset_group(stream, 0.0, state="clear")
+    assert (after.sources, after.has_state, join()) == ((stream, other), False, {stream, other})
+    assert numbers(client, output) == [42, 42]

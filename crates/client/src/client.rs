@@ -229,7 +229,7 @@ impl Client {
 
     async fn list_groups(&self, only: Option<GroupName>) -> Result<Vec<GroupDescription>> {
         let mut groups = self.hosts.query(&ListGroups { only }).await?;
-        groups.iter_mut().for_each(|group| position::name_cluster(&mut group.position, &self.hosts));
+        groups.iter_mut().for_each(|group| position::name_cluster_in_group(group, &self.hosts));
         Ok(groups)
     }
 

@@ -29,6 +29,7 @@ mod client;
 mod clients;
 mod compactor;
 mod doubt;
+mod groups;
 mod nodes;
 mod position;
 mod reader;
@@ -52,8 +53,8 @@ pub use anabranch_model::{
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
-    Cause, ClusterUsage, GroupDescription, NodeRole, Problem, ScalePlan, SegmentDescription, Status,
-    StreamDescription, StreamSummary, TxnStatus, TxnSummary,
+    Cause, ClusterUsage, GroupDescription, NodeRole, Problem, ScalePlan, SegmentDescription,
+    SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;
@@ -61,12 +62,14 @@ pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use compactor::Compactor;
 pub use reader::time::parse_time;
+pub use groups::{ResetOptions, ResetTo};
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::{Force, Stream};
 pub use transaction::Transaction;
 pub use worker::{
-    Batch, BatchIter, CommitMode, LentState, PendingCommit, State, Step, Tick, Worker, WorkerOptions,
+    Batch, BatchIter, CommitMode, LentState, PendingCommit, Sink, SinkBatch, SinkOptions, State, Step, Tick,
+    Worker, WorkerOptions,
 };
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

@@ -2,12 +2,17 @@
 
 use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
 
-use crate::Stream;
 use crate::transport::Hosts;
+use crate::{GroupDescription, Stream};
 
 /// For a position that is given out, and so may be kept and brought to another cluster.
 pub fn name_cluster(position: &mut Position, hosts: &Hosts) {
     position.cluster = Some(hosts.cluster());
+}
+
+pub fn name_cluster_in_group(group: &mut GroupDescription, hosts: &Hosts) {
+    name_cluster(&mut group.position, hosts);
+    group.other_sources.iter_mut().for_each(|source| name_cluster(&mut source.position, hosts));
 }
 
 /// Checks a position that came from outside.

@@ -17,7 +17,8 @@ use crate::append::{Name, SegmentMapCache};
 use crate::transport::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{
-    Allowance, NamedWriter, ReadOptions, Reader, StoredEvent, Worker, WorkerOptions, Writer, position,
+    Allowance, NamedWriter, ReadOptions, Reader, Sink, SinkOptions, StoredEvent, Worker, WorkerOptions,
+    Writer, position,
 };
 
 /// It stays with the stream that it was opened on, even if another later takes the name.
@@ -97,7 +98,12 @@ impl Stream {
 
     /// Joins a reader group, making it if need be, as one worker of a stage that reads this stream.
     pub async fn worker(&self, group: &str, options: WorkerOptions) -> Result<Worker> {
-        Worker::join(self, group.parse()?, options).await
+        Worker::join(&[self], group.parse()?, options).await
+    }
+
+    /// Joins a reader group as one worker of a sink, which keeps its positions in the database that it writes to.
+    pub async fn sink(&self, group: &str, options: SinkOptions) -> Result<Sink> {
+        Sink::join(self, group.parse()?, options).await
     }
 
     /// Where its oldest events are.

@@ -279,3 +279,10 @@ pub const SPILLS_PER_SWEEP: usize = 64;
 pub const SCHEDULE_ITEMS_PER_STEP: usize = 4096;
 /// A dead letter's header says this much of why it failed.
 pub const DEAD_LETTER_REASON_BYTES: usize = 1000;
+
+// Sinks.
+
+/// An idle sink looks at its database this often, which bounds the wait for events whose transaction was rolled back.
+pub const SINK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A lone worker rewrites every slot's row in each transaction.
+pub const MAX_SINK_SLOTS: u32 = 4096;

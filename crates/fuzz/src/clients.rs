@@ -84,7 +84,13 @@ impl<'a> Scene<'a> {
             map: StreamMap::clone(&map),
             positions: vec![position.clone()],
             member: Membership { group: name("group"), member: name("a"), generation: Generation(1) },
-            share: Share { version: 0, position, wanted: Vec::new(), has_state: false },
+            share: Share {
+                version: 0,
+                position,
+                wanted: Vec::new(),
+                has_state: false,
+                other_positions: Vec::new(),
+            },
             txn: TxnId(0),
             receipt: Receipt {
                 participant: Participant(0),
@@ -306,7 +312,17 @@ impl<'a> Scene<'a> {
                 let start = (!caller.dice.one_in(2)).then(|| caller.dice.pick(&self.positions));
                 let member = name(caller.dice.pick(&["a", "a", "b"]));
                 self.member = caller
-                    .call(JoinGroup { request_id, group, stream, member, start, timeout, origin: None })
+                    .call(JoinGroup {
+                        request_id,
+                        group,
+                        stream,
+                        member,
+                        start,
+                        timeout,
+                        origin: None,
+                        other_sources: Vec::new(),
+                        rejoin_of: None,
+                    })
                     .await?;
                 *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;
             }

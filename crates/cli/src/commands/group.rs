@@ -1,15 +1,18 @@
 //! `anabranch group`.
 
-use anabranch_client::GroupDescription;
-use anabranch_model::{GroupName, KeyRange, Token};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetTo, StateReset};
+use anabranch_model::{Cut, Error, GroupName, KeyRange, Timestamp, Token};
 use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
 
-const HEADING: &str = "GROUP\tSTREAM\tMEMBERS\tLAG";
+const HEADING: &str = "GROUP\tSTREAM\tMEMBERS\tLAG\tEVENTS\tSECONDS";
 
 #[derive(Args)]
 pub struct Settings {
@@ -26,8 +29,29 @@ enum Action {
     List,
     /// Shows which member has which keys, and the committed position, which `anabranch read --from` takes
     Describe { group: GroupName },
-    /// Forgets a group that has no members, and its position
+    /// Forgets a group that has no members, with its position and its keyed state
     Delete { group: GroupName },
+    /// Moves a group that has no members, so that it reads events again or skips them
+    Reset(Reset),
+    /// Shows what a group has committed in its keyed state for one key
+    State { group: GroupName, key: String },
+}
+
+#[derive(Args)]
+struct Reset {
+    group: GroupName,
+    /// `head`, `tail`, a time as for `anabranch read --from`, or a cut or a position
+    #[arg(long, value_parser = parse_target)]
+    to: ResetTo,
+    /// Keeps the group's keyed state, in which events that are read again then count twice
+    #[arg(long, conflicts_with = "clear_state")]
+    keep_state: bool,
+    /// Deletes all of the group's keyed state
+    #[arg(long)]
+    clear_state: bool,
+    /// Says what would happen, and changes nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
@@ -36,6 +60,23 @@ pub fn run(settings: &Settings) -> Result<()> {
         Action::Describe { group } => {
             let group = client.group(group.as_str()).await?;
             output.show(&json(&group), describe(&group))
+        }
+        Action::Reset(reset) => {
+            let state = reset
+                .keep_state
+                .then_some(StateReset::Keep)
+                .or(reset.clear_state.then_some(StateReset::Clear));
+            let (name, options) =
+                (reset.group.as_str(), ResetOptions { to: reset.to.clone(), state, dry_run: reset.dry_run });
+            let (before, after) = (client.group(name).await?, client.reset_group(name, options).await?);
+            let both = json!({ "dry_run": reset.dry_run, "before": json(&before), "after": json(&after) });
+            output.confirm(&both, describe_reset(&before, &after, reset.dry_run))
+        }
+        Action::State { group, key } => {
+            let missing = || Error::NotFound(format!("state for the key {key:?} in group {group}"));
+            let (json, text) =
+                describe_state(&client.state_of(group.as_str(), key).await?.ok_or_else(missing)?);
+            output.show(&json, text)
         }
         Action::Delete { group } => {
             // The store takes a missing group for a repeat. Here it is more likely a typo.
@@ -47,7 +88,49 @@ pub fn run(settings: &Settings) -> Result<()> {
 }
 
 fn row(group: &GroupDescription) -> String {
-    format!("{}\t{}\t{}\t{}", group.name, group.stream, group.members.len(), size(group.lag_bytes))
+    let sources = joined(&Vec::from_iter(group.sources().into_iter().map(|source| source.stream)), ",");
+    let (name, members, bytes) = (&group.name, group.members.len(), size(group.lag_bytes));
+    let events = group.lag_events.map_or("?".into(), |events| events.to_string());
+    format!("{name}\t{sources}\t{members}\t{bytes}\t{events}\t{}", group.lag_seconds)
+}
+
+fn parse_target(text: &str) -> Result<ResetTo> {
+    Ok(match text {
+        "head" => ResetTo::Head,
+        "tail" => ResetTo::Tail,
+        text => ResetTo::Cut(text.parse::<Token>()?.0),
+    })
+}
+
+fn describe_reset(before: &GroupDescription, after: &GroupDescription, is_dry_run: bool) -> String {
+    let rows = [("before", before), ("after", after)].map(|(when, group)| format!("{when}\t{}", row(group)));
+    let state = match (&before.changelog, &after.changelog) {
+        (None, _) => "none",
+        (_, None) => "cleared, so every key starts with no value and no timer",
+        _ => "kept, so events that are read again count in it twice, and those that are skipped never do",
+    };
+    let ending =
+        if is_dry_run { "This was a dry run, and nothing has changed." } else { "The group has been reset." };
+    let rows = table(&format!("\t{HEADING}"), rows);
+    format!("{rows}\n\nkeyed state: {state}\nposition before: {}\n{ending}", position(before))
+}
+
+fn describe_state(KeyState { value, expires_at, timers }: &KeyState) -> (Value, String) {
+    // RFC 3339 ends with the year 9999.
+    let time =
+        |at: &Timestamp| UNIX_EPOCH + Duration::from_micros(at.0).min(Duration::from_secs(253_402_300_799));
+    let date = |at| humantime::format_rfc3339_micros(time(at)).to_string();
+    let (expires_at, timers) = (expires_at.as_ref().map(date), Vec::from_iter(timers.iter().map(date)));
+    let mut json = json!({ "expires_at": expires_at, "timers": timers });
+    match value.as_deref().map(|value| str::from_utf8(value).map_err(|_| value)).transpose() {
+        Ok(text) => json["value"] = json!(text),
+        Err(bytes) => json["value_base64"] = json!(BASE64_STANDARD.encode(bytes)),
+    }
+    let lines = value
+        .iter()
+        .map(|value| format!("value: {}", value.escape_ascii().to_string().replace("\\\"", "\"")));
+    let lines = lines.chain(expires_at.map(|at| format!("expires: {at}")));
+    (json, Vec::from_iter(lines.chain(timers.iter().map(|at| format!("timer: {at}")))).join("\n"))
 }
 
 fn describe(group: &GroupDescription) -> String {
@@ -69,9 +152,10 @@ fn describe(group: &GroupDescription) -> String {
 fn json(group: &GroupDescription) -> Value {
     let mut json = json!(group);
     json["position"] = json!(position(group).to_string());
+    json["other_sources"] = group.other_sources.iter().map(|source| json!(source.stream)).collect();
     json
 }
 
 fn position(group: &GroupDescription) -> Token {
-    group.position.clone().into()
+    Token(Cut { positions: group.sources().into_iter().map(|source| source.position).collect() })
 }

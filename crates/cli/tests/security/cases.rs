@@ -261,6 +261,8 @@ impl Scene {
                 member: member().member,
                 start: None,
                 origin: None,
+                other_sources: Vec::new(),
+                rejoin_of: None,
                 timeout: AN_HOUR,
             })
         };
@@ -268,6 +270,16 @@ impl Scene {
             (Request::of(Poll { member: member(), seen: None }), OF_GROUP),
             (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
             (Request::of(OpenChangelog { member: member() }), OF_GROUP),
+            (
+                Request::of(ResetGroup {
+                    request_id: self.request_id,
+                    group: member().group,
+                    to: Vec::new(),
+                    state: None,
+                    is_dry_run: true,
+                }),
+                OF_GROUP,
+            ),
             (Request::of(LeaveGroup { member: member() }), OF_GROUP),
             (join(member().group), &[Reader]),
             (Request::of(DeleteGroup { request_id: self.request_id, group: member().group }), OF_GROUP),

@@ -244,8 +244,8 @@ impl Transaction {
         self.pacing.is_in_crowd = true;
     }
 
-    pub(crate) fn set_advance(&mut self, advance: Option<Advance>) {
-        self.advances = Vec::from_iter(advance);
+    pub(crate) fn set_advances(&mut self, advances: Vec<Advance>) {
+        self.advances = advances;
     }
 
     /// Whether nothing more can be written, because it is being committed or cannot be.

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use crate::{StoredEvent, Timer};
+use crate::{StoredEvent, StreamName, Timer};
 
 /// At least one event, all from one segment, or else at least one [timer](Batch::timers) and no events.
 ///
@@ -22,6 +22,7 @@ use crate::{StoredEvent, Timer};
 /// [`WorkerOptions::explicit_finish`](crate::WorkerOptions::explicit_finish).
 #[derive(Debug)]
 pub struct Batch {
+    source: Option<StreamName>,
     events: Vec<StoredEvent>,
     timers: Vec<Timer>,
     progress: Arc<Progress>,
@@ -65,8 +66,18 @@ pub struct BatchIter<I> {
 }
 
 impl Batch {
-    pub(super) fn new(events: Vec<StoredEvent>, timers: Vec<Timer>, progress: Arc<Progress>) -> Self {
-        Self { events, timers, progress }
+    pub(super) fn new(
+        source: Option<StreamName>,
+        events: Vec<StoredEvent>,
+        timers: Vec<Timer>,
+        progress: Arc<Progress>,
+    ) -> Self {
+        Self { source, events, timers, progress }
+    }
+
+    /// The stream that its events are from. `None` if it has timers instead.
+    pub fn source(&self) -> Option<&StreamName> {
+        self.source.as_ref()
     }
 
     /// The timers that have fired, in the order of their times. A stage that sets any must loop over these in every

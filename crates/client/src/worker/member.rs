@@ -1,16 +1,19 @@
 //! Membership of a reader group, kept alive in the background for as long as this is held.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anabranch_model::{Error, KeyRange, Position, Result};
+use anabranch_model::{Error, GroupName, KeyRange, Position, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{
     Attempt, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
 };
 use tokio::sync::watch;
 
+use super::start::GroupStart;
 use crate::transport::{Hosts, Wait};
 use crate::tuning::NEVER;
+use crate::{Start, Stream};
 
 pub struct Member {
     hosts: Arc<Hosts>,
@@ -18,15 +21,79 @@ pub struct Member {
     shares: watch::Receiver<Result<Share>>,
     last_attempt: Attempt,
     reserved_attempt: Option<Attempt>,
+    /// How to join again. `None` once that has been refused.
+    rejoin: Option<Box<JoinGroup>>,
     _polling: Task,
 }
 
 impl Member {
-    pub async fn join(hosts: &Arc<Hosts>, request: impl Fn(RequestId) -> JoinGroup) -> Result<(Self, Share)> {
+    /// Without a name, it draws one.
+    pub async fn join(
+        sources: &[&Stream],
+        group: GroupName,
+        name: Option<String>,
+        start: Start,
+        timeout: Duration,
+    ) -> Result<(Self, Share)> {
+        let (hosts, mut other_sources) = (sources[0].hosts(), Vec::new());
+        for source in &sources[1..] {
+            hosts.require_cluster("that stream", source.hosts().cluster())?;
+            if let Start::At(_) = start {
+                return Err(Error::Invalid(
+                    "a group with several sources cannot start at a position; start it at the tail, stop it, and reset it \
+                     to a cut"
+                        .into(),
+                ));
+            }
+            other_sources.push((source.id(), GroupStart::resolve(source, start.clone()).await?.position()));
+        }
+        let start = GroupStart::resolve(sources[0], start).await?;
+        let request = JoinGroup {
+            request_id: RequestId::default(),
+            group,
+            stream: sources[0].id(),
+            member: name.unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?,
+            start: start.position(),
+            origin: Some(start.origin),
+            timeout,
+            other_sources,
+            rejoin_of: None,
+        };
+        Self::join_with(hosts, request)
+            .await
+            .inspect(|(member, _)| start.warn_unless_applied(&hosts.env, member))
+    }
+
+    /// For a member that is gone. It stays so if it was replaced, and not only timed out. Safe to cancel.
+    pub async fn rejoin(&mut self) -> Result<()> {
+        let Membership { group, member, .. } = self.membership.clone();
+        if let Some(request) = &self.rejoin {
+            match Self::join_with(&self.hosts, (**request).clone()).await {
+                Ok((joined, _)) => {
+                    tracing::warn!(
+                        "{member} was silent past its timeout, and has joined group {group} again"
+                    );
+                    self.hosts.env.count("member_rejoined");
+                    // Work that is still open has one of the old attempts.
+                    *self = Self { last_attempt: self.last_attempt, ..joined };
+                    return Ok(());
+                }
+                Err(Error::Replaced { .. } | Error::NotFound(_) | Error::Superseded | Error::Denied(_)) => {
+                    self.rejoin = None
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::Replaced { group, member })
+    }
+
+    async fn join_with(hosts: &Arc<Hosts>, request: JoinGroup) -> Result<(Self, Share)> {
         // The controller answers a poll after this long, if it has no news sooner.
-        let wait = Wait::Expected(request(RequestId::default()).timeout.min(NEVER) / 3);
-        let membership =
-            hosts.change_until(hosts.settings.write_deadline, request).await.map_err(cut_short)?;
+        let wait = Wait::Expected(request.timeout.min(NEVER) / 3);
+        let numbered = |request_id| JoinGroup { request_id, ..request.clone() };
+        let membership: Membership =
+            hosts.change_until(hosts.settings.write_deadline, numbered).await.map_err(cut_short)?;
+        let rejoin_of = request.rejoin_of.or(Some(membership.generation));
         let share = share_now(hosts, &membership).await.map_err(|error| cut_short(error.in_doubt()))?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
         let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, wait, sender));
@@ -38,6 +105,7 @@ impl Member {
                 shares,
                 last_attempt,
                 reserved_attempt: None,
+                rejoin: Some(JoinGroup { rejoin_of, ..request }.into()),
                 _polling: polling,
             },
             share,
@@ -106,7 +174,7 @@ fn cut_short(error: Error) -> Error {
     ))
 }
 
-async fn share_now(hosts: &Arc<Hosts>, member: &Membership) -> Result<Share> {
+pub async fn share_now(hosts: &Arc<Hosts>, member: &Membership) -> Result<Share> {
     let request = Poll { member: member.clone(), seen: None };
     hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await
 }

@@ -8,12 +8,14 @@ mod batch;
 mod batch_size;
 mod cut_off;
 mod dead_letters;
+mod inputs;
 mod keyed;
 mod member;
 mod options;
 mod output;
 mod overlap;
 mod renewal;
+mod sink;
 mod slow_start;
 mod spare;
 mod start;
@@ -21,21 +23,22 @@ mod start;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, EventHeader, GroupName, KeyRange, MemberName, Position, Result, Timestamp};
+use anabranch_model::{Error, EventHeader, GroupName, KeyRange, Result, StreamName, Timestamp};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Advance, Attempt, JoinGroup, Share};
+use anabranch_wire::calls::control::{Advance, Attempt, Share};
 use bytes::BytesMut;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 
 use crate::reader::BatchLimit;
 use crate::state::StateStore;
-use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Timer, Transaction, position};
+use crate::{StoredEvent, Stream, Timer, Transaction, position};
 use batch::Progress;
 pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
 use cut_off::CutOff;
 use dead_letters::Savepoint;
+use inputs::{Inputs, Positions};
 pub use keyed::{LentState, State};
 use member::Member;
 pub(crate) use options::TickClock;
@@ -43,6 +46,7 @@ pub use options::{CommitMode, WorkerOptions};
 use overlap::InFlight;
 pub use overlap::PendingCommit;
 use renewal::Renewal;
+pub use sink::{Sink, SinkBatch, SinkOptions};
 use slow_start::SlowStart;
 use spare::Spares;
 
@@ -66,7 +70,8 @@ pub struct Tick {
 /// One worker of a stage. Whatever fails, each event that the stage reads has its output committed exactly once.
 ///
 /// After a failure the worker gets uncommitted events again, so their only effect should be what it writes. Dropping
-/// it is like a crash: others take over its keys after its timeout. [`Error::Replaced`] is final.
+/// it is like a crash: others take over its keys after its timeout. One that was only paused for so long
+/// rejoins by itself, unless another has taken its name. [`Error::Replaced`] is final.
 ///
 /// Its position never moves past an input that may lack some of its output. If a write fails or is cancelled, or a loop
 /// over a [`Batch`] ends early or is never begun, the next commit is an abort, and all since the last commit comes again.
@@ -79,9 +84,11 @@ pub struct Worker {
     wanted: Vec<KeyRange>,
     /// Until a release has been answered, a late copy of it could still take keys away.
     is_releasing: bool,
-    reader: Reader,
+    /// It has rejoined its group, and its position and state are still those from before.
+    is_stale: bool,
+    reader: Inputs,
     /// As it will be after any commit in flight, for the reader's keys. `None` while only the controller knows it.
-    committed: Option<Position>,
+    committed: Option<Positions>,
     state: StateStore,
     /// Timers and events take turns, so that neither can starve the other.
     is_timers_turn: bool,
@@ -141,7 +148,7 @@ struct Aborted {
 
 struct Owed {
     error: Error,
-    read_to: Position,
+    read_to: Positions,
 }
 
 struct Given {
@@ -152,7 +159,13 @@ struct Given {
 }
 
 impl Worker {
-    pub(crate) async fn join(source: &Stream, group: GroupName, mut options: WorkerOptions) -> Result<Self> {
+    pub(crate) async fn join(
+        sources: &[&Stream],
+        group: GroupName,
+        mut options: WorkerOptions,
+    ) -> Result<Self> {
+        let &source =
+            sources.first().ok_or_else(|| Error::Invalid("a worker needs a stream to read".into()))?;
         let hosts = source.hosts();
         if options.commit_every.is_zero() || options.idle_commit_every.is_zero() {
             return Err(Error::Invalid("a worker's intervals between commits must be more than 0".into()));
@@ -166,35 +179,19 @@ impl Worker {
         if options.mode == CommitMode::Worker {
             options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
         }
-        let start = start::GroupStart::resolve(source, std::mem::take(&mut options.start)).await?;
-        let member: MemberName =
-            options.name.take().unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?;
-        let request = |request_id| JoinGroup {
-            request_id,
-            group: group.clone(),
-            stream: source.id(),
-            member: member.clone(),
-            start: start.position(),
-            origin: Some(start.origin),
-            timeout: options.member_timeout,
-        };
-        let (member, Share { version, position, wanted, has_state }) = Member::join(hosts, request).await?;
+        let (name, start) = (options.name.take(), std::mem::take(&mut options.start));
+        let (member, share) = Member::join(sources, group, name, start, options.member_timeout).await?;
+        let (position, Share { version, wanted, .. }) = (Positions::of(&share), share.clone());
         let mut state = StateStore::new(hosts, &member.membership, &options);
-        state.grant(&position::keys(&position), has_state);
-        start.warn_unless_applied(&hosts.env, &member);
-        let reading = ReadOptions {
-            from: Start::At(position.clone()),
-            linger: options.read_linger(),
-            buffer_bytes: options.buffer_bytes,
-            ..ReadOptions::default()
-        };
+        state.grant(&position::keys(&share.position), share.has_state);
         Ok(Self {
             source: source.clone(),
             member,
             version,
             wanted,
             is_releasing: false,
-            reader: Reader::new(source, position.clone(), reading, Some(options.clock())),
+            is_stale: false,
+            reader: Inputs::new(sources, &position, &options),
             committed: Some(position),
             state,
             is_timers_turn: false,
@@ -247,7 +244,8 @@ impl Worker {
             if let Some(tick) = self.tick_due(env.now()) {
                 return Ok(Step::Tick(tick));
             }
-            if self.follow_share().await? {
+            let followed = self.follow_share().await;
+            if self.rejoin_if_dismissed(followed).await?.is_none_or(|has_acted| has_acted) {
                 continue;
             }
             let bytes =
@@ -280,14 +278,14 @@ impl Worker {
                 self.state.next_due().filter(|_| takes_input).map(|due| due.since(env.wall_clock()));
             let is_timer_due = until_timer.is_some_and(|wait| wait.is_zero());
             let wake_at = until_timer.map_or(wake_at, |wait| wake_at.min(env.now() + wait.min(NEVER)));
-            let events = tokio::select! {
+            let read = tokio::select! {
                 biased;
                 events = self.reader.next(limit), if takes_input && !(is_timer_due && self.is_timers_turn) => {
-                    events?.expect("a worker reads for ever")
+                    Some(events?)
                 }
-                () = async {}, if is_timer_due => Vec::new(),
+                () = async {}, if is_timer_due => None,
                 restored = self.state.restore_some(), if is_restoring => {
-                    restored?;
+                    self.rejoin_if_dismissed(restored).await?;
                     continue;
                 }
                 () = self.member.changed() => continue,
@@ -299,10 +297,10 @@ impl Worker {
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
             self.state.set_clock(env.wall_clock());
-            self.is_timers_turn = !events.is_empty();
-            let timers = if events.is_empty() { self.state.take_due(limit().events)? } else { Vec::new() };
-            if !(events.is_empty() && timers.is_empty()) {
-                return Ok(Step::Events(self.give(events, timers)));
+            self.is_timers_turn = read.is_some();
+            let timers = if read.is_none() { self.state.take_due(limit().events)? } else { Vec::new() };
+            if read.is_some() || !timers.is_empty() {
+                return Ok(Step::Events(self.give(read, timers)));
             }
             if self.state.has_changes() {
                 self.work();
@@ -311,7 +309,8 @@ impl Worker {
         }
     }
 
-    fn give(&mut self, events: Vec<StoredEvent>, timers: Vec<Timer>) -> Batch {
+    fn give(&mut self, read: Option<(StreamName, Vec<StoredEvent>)>, timers: Vec<Timer>) -> Batch {
+        let (source, events) = read.map_or((None, Vec::new()), |(source, events)| (Some(source), events));
         let count = events.len() + timers.len();
         self.work().tick.events += count as u64;
         let timers_bytes = timers.iter().map(|timer| EventHeader::BYTES + timer.key.len());
@@ -319,7 +318,7 @@ impl Worker {
         let (progress, given_at) = (Arc::<Progress>::default(), self.source.hosts().env.now());
         self.batch = Some(Given { progress: progress.clone(), events: count, bytes, given_at });
         self.slow_start.take(bytes);
-        Batch::new(events, timers, progress)
+        Batch::new(source, events, timers, progress)
     }
 
     pub fn transaction(&self) -> Option<&Transaction> {
@@ -333,7 +332,7 @@ impl Worker {
 
     /// The keys that it is reading.
     pub fn keys(&self) -> Vec<KeyRange> {
-        position::keys(&self.reader.position())
+        self.reader.keys()
     }
 
     fn is_cut_off(&mut self, now: Instant) -> bool {
@@ -399,13 +398,13 @@ impl Worker {
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
         if self.work.is_none() && now >= self.idle_commit_at {
             self.idle_commit_at = now + self.options.idle_commit_every;
-            if self.advance().is_some() {
+            if !self.advances().is_empty() {
                 self.source.hosts().env.count("worker_committed_idle_position");
                 self.work().tick.due = now;
             }
         }
-        if self.state.has_failed() {
-            self.work().is_incomplete = true;
+        if self.state.has_failed() || (self.is_stale && self.work.is_some()) {
+            self.work().give_up();
         }
         let Work { tick, transaction, is_incomplete, .. } = self.work.as_mut()?;
         let is_done = !self.wanted.is_empty() || self.slow_start.wants_commit() || self.state.is_full();
@@ -420,9 +419,15 @@ impl Worker {
 
     /// Takes one step towards reading exactly the keys that the controller wants read. Tells whether it took one.
     async fn follow_share(&mut self) -> Result<bool> {
-        let must_ask = self.committed.is_none() || (!self.wanted.is_empty() && self.work.is_none());
+        let must_ask =
+            self.is_stale || self.committed.is_none() || (!self.wanted.is_empty() && self.work.is_none());
         if must_ask && self.in_flight.is_some() {
             return self.settle_in_flight().await.map(|()| true);
+        }
+        if std::mem::take(&mut self.is_stale) {
+            self.spares.discard();
+            self.state = StateStore::new(self.source.hosts(), &self.member.membership, &self.options);
+            (self.committed, self.is_releasing) = (None, false);
         }
         let Some(committed) = &self.committed else {
             self.state.settle().await?;
@@ -434,11 +439,12 @@ impl Worker {
             self.restart_at(share);
             return Ok(true);
         };
-        if let Some(Share { version, position, wanted, has_state }) = self.member.share_after(self.version)? {
-            self.state.grant(&position::keys(&position), has_state);
-            self.committed = Some(position::extended(committed, &position));
-            self.reader.seek(&position::extended(&self.reader.position(), &position));
-            (self.version, self.wanted) = (version, wanted);
+        if let Some(share) = self.member.share_after(self.version)? {
+            let position = Positions::of(&share);
+            self.state.grant(&position::keys(&share.position), share.has_state);
+            self.committed = Some(committed.extended(&position));
+            self.reader.seek(&self.reader.position().extended(&position));
+            (self.version, self.wanted) = (share.version, share.wanted);
             return Ok(true);
         }
         if self.wanted.is_empty() || self.work.is_some() {
@@ -451,11 +457,20 @@ impl Worker {
         Ok(true)
     }
 
+    /// Gives `None` if the worker had timed out, and has joined again. Its open work will then be given up.
+    async fn rejoin_if_dismissed<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        let Err(Error::Replaced { .. }) = result else { return result.map(Some) };
+        Box::pin(self.member.rejoin()).await?;
+        self.is_stale = true;
+        Ok(None)
+    }
+
     fn restart_at(&mut self, share: Share) {
-        self.reader.seek(&share.position);
+        let position = Positions::of(&share);
+        self.reader.seek(&position);
         self.state.grant(&position::keys(&share.position), share.has_state);
-        self.owed.retain(|owed| position::is_behind(&share.position, &owed.read_to));
-        (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(share.position));
+        self.owed.retain(|owed| position.is_behind(&owed.read_to));
+        (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(position));
     }
 
     fn has_input(&self) -> bool {
@@ -483,11 +498,9 @@ impl Worker {
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
     }
 
-    fn advance(&self) -> Option<Advance> {
-        let (from, to) = (self.committed.clone()?, self.reader.position());
-        // Receipts are kept in the controller's log, which has no use for the cluster's id.
-        let (from, to) = (Position { cluster: None, ..from }, Position { cluster: None, ..to });
-        position::differ(&from, &to).then(|| Advance { member: self.member.membership.clone(), from, to })
+    fn advances(&self) -> Vec<Advance> {
+        let advances = |from: &Positions| from.advances(&self.reader.position(), &self.member.membership);
+        self.committed.as_ref().map(advances).unwrap_or_default()
     }
 
     fn work(&mut self) -> &mut Work {

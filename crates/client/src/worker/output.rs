@@ -3,16 +3,16 @@
 //! A position is committed only with all the output of the input before it. Work that may lack any is marked as
 //! incomplete, and [`Worker::prepare`], which every commit goes through, aborts it.
 
-use anabranch_model::{AbortReason, CommitNumber, Error, Event, Position, Result, TxnId};
+use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result, TxnId};
 use anabranch_wire::calls::control::{Begin, Enlisted};
 
 use super::batch_size::{Overrun, Timed};
 use super::overlap::{InFlight, PendingCommit, Request, Settled, is_lost};
 use super::renewal::Renewal;
-use super::{CommitMode, Owed, Work, Worker};
+use super::{CommitMode, Owed, Positions, Work, Worker};
 use crate::transport::Probe;
 use crate::tuning::{LONGEST_OVERLAPPED_INTERVAL, MAX_SILENT_REDOS};
-use crate::{Stream, Transaction, position};
+use crate::{Stream, Transaction};
 
 impl Worker {
     /// Adds an event to the worker's transaction, which this begins if need be. If that has been aborted the event is
@@ -180,16 +180,16 @@ impl Worker {
         }
     }
 
-    fn note_committed(&mut self, txn: TxnId, position: Option<&Position>, was_throttled: bool) {
+    fn note_committed(&mut self, txn: TxnId, position: Option<&Positions>, was_throttled: bool) {
         self.state.on_commit(txn);
         (self.silent_redos, self.may_overlap) = (0, !was_throttled);
         if let Some(position) = position {
-            self.owed.retain(|owed| position::is_behind(position, &owed.read_to));
+            self.owed.retain(|owed| position.is_behind(&owed.read_to));
         }
     }
 
     /// For work that has been committed as far as `position`, or whose commit is in flight.
-    fn move_on(&mut self, position: Position, was_full: bool) {
+    fn move_on(&mut self, position: Positions, was_full: bool) {
         self.batch_size.on_commit(self.slow_start.taken_bytes());
         self.slow_start.on_commit(was_full);
         self.committed = self.committed.take().map(|_| position);
@@ -298,8 +298,8 @@ impl Worker {
     }
 
     /// The reader can still tell `read_to` after a rewind, since it goes back only once the controller has said where to.
-    fn owe(&mut self, error: &Error, read_to: Position) {
-        self.owed.retain(|owed| position::is_behind(&read_to, &owed.read_to));
+    fn owe(&mut self, error: &Error, read_to: Positions) {
+        self.owed.retain(|owed| read_to.is_behind(&owed.read_to));
         self.owed.push(Owed { error: error.clone(), read_to });
     }
 
@@ -341,7 +341,18 @@ impl Worker {
         Ok(transaction.as_mut().zip(renewal.as_mut()).expect("it has just been begun"))
     }
 
-    async fn begin(&mut self, request: Begin) -> Result<Enlisted> {
+    async fn begin(&mut self, mut request: Begin) -> Result<Enlisted> {
+        loop {
+            let begun = self.try_to_begin(request.clone()).await;
+            match self.rejoin_if_dismissed(begun).await? {
+                Some(enlisted) => return Ok(enlisted),
+                // This transaction will be aborted, so it must not be one that others share.
+                None => (request.member, request.round) = (Some(self.member.membership.clone()), None),
+            }
+        }
+    }
+
+    async fn try_to_begin(&mut self, request: Begin) -> Result<Enlisted> {
         let probe = if self.options.mode == CommitMode::Worker { Probe::Controller } else { Probe::Gateway };
         match self.source.hosts().insist_promptly(&request, probe).await {
             // An earlier try began a transaction that has been forgotten, or the commit in flight has begun a later one.
@@ -358,22 +369,17 @@ impl Worker {
     /// that others share. Once a receipt has been made, no later write belongs to its input.
     async fn prepare(&mut self) -> Result<(&mut Transaction, &mut Renewal)> {
         self.finish_batch();
-        let (advance, is_incomplete) = (
-            self.advance(),
-            self.work().is_incomplete || self.work().savepoint.is_some() || self.state.has_failed(),
-        );
-        let env = self.source.hosts().env.clone();
         self.open().await?;
-        let Some(Work {
-            transaction: Some(transaction),
-            renewal: Some(renewal),
-            is_incomplete: must_abort,
-            ..
-        }) = &mut self.work
+        if self.is_stale || self.state.has_failed() || self.work().savepoint.is_some() {
+            self.work().give_up();
+        }
+        let (advances, env) = (self.advances(), self.source.hosts().env.clone());
+        let Some(Work { transaction: Some(transaction), renewal: Some(renewal), is_incomplete, .. }) =
+            &mut self.work
         else {
             unreachable!("it has just been opened");
         };
-        if is_incomplete && transaction.is_writing() {
+        if *is_incomplete && transaction.is_writing() {
             env.count("worker_aborted_incomplete_work");
             tracing::warn!(
                 "a write or the last commit failed, a write was cancelled, or a batch was not finished, so its work is given up"
@@ -384,14 +390,14 @@ impl Worker {
         if transaction.is_writing() {
             match renewal.during(self.state.write_changes(transaction)).await {
                 // The commit will tell.
-                Ok(()) | Err(Error::Aborted { .. } | Error::GivenUp { .. }) => {}
+                Ok(()) | Err(Error::Aborted { .. } | Error::GivenUp { .. } | Error::Replaced { .. }) => {}
                 Err(error) => {
-                    *must_abort |= error.is_refusal();
+                    *is_incomplete |= error.is_refusal();
                     return Err(error);
                 }
             }
         }
-        transaction.set_advance(advance);
+        transaction.set_advances(advances);
         Ok((transaction, renewal))
     }
 }

@@ -9,12 +9,13 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use anabranch_model::{CommitNumber, Error, Position, Result, TxnId};
+use anabranch_model::{CommitNumber, Error, Result, TxnId};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::control::{Begin, Enlisted};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 
+use super::inputs::Positions;
 use super::renewal::Renewal;
 use crate::Transaction;
 
@@ -53,7 +54,7 @@ type Outcome = Result<(CommitNumber, Option<Enlisted>)>;
 pub struct InFlight {
     pub txn: TxnId,
     /// The position that it commits, if it has had any input.
-    pub read_to: Option<Position>,
+    pub read_to: Option<Positions>,
     progress: Progress,
 }
 
@@ -71,7 +72,7 @@ pub struct Settled {
 }
 
 impl InFlight {
-    pub fn start(env: &Env, request: Request, read_to: Option<Position>) -> (Self, PendingCommit) {
+    pub fn start(env: &Env, request: Request, read_to: Option<Positions>) -> (Self, PendingCommit) {
         let ((sender, receiver), txn) = (oneshot::channel(), request.transaction.id());
         let task = env.spawn(try_once(Box::new(request)).inspect(|(_, outcome)| {
             _ = sender.send(outcome.clone().map(|(commit, _)| Some(commit)));

@@ -44,7 +44,7 @@ impl GroupStart {
             if first_position.await.is_some_and(|found| position::differ(&found, &asked)) {
                 tracing::warn!(
                     "group {group} goes on from its last commit, and not from the start that was given, which counts only \
-                     for a new group; to start there, stop its workers and delete the group"
+                     for a new group; to start there, stop its workers and reset or delete the group"
                 );
             }
         };

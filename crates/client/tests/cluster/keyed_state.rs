@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{
-    AbortReason, Client, CommitMode, Error, KeyHash, MAX_STATE_VALUE_BYTES, Result, Retention, ScalePlan,
-    Step, Stream, StreamSettings, Timer, Worker, WorkerOptions,
+    AbortReason, Batch, Client, CommitMode, Error, KeyHash, MAX_STATE_VALUE_BYTES, Result, Retention,
+    ScalePlan, Step, Stream, StreamSettings, Timer, Worker, WorkerOptions,
 };
 
 use crate::cluster::{Cluster, run, run_with};
@@ -21,21 +21,31 @@ pub struct Counter {
 
 impl Counter {
     pub async fn join(cluster: &Cluster, options: WorkerOptions) -> Self {
+        Self::join_all(cluster, &["in"], options).await
+    }
+
+    pub async fn join_all(cluster: &Cluster, sources: &[&str], options: WorkerOptions) -> Self {
         let client = cluster.client(options.name.as_ref().unwrap()).await;
-        let worker = client.stream("in").await.unwrap().worker("counts", options).await.unwrap();
+        let sources =
+            futures::future::try_join_all(sources.iter().map(|name| client.stream(name))).await.unwrap();
+        let worker = client.worker("counts", &Vec::from_iter(&sources), options).await.unwrap();
         Self { worker, output: client.stream("out").await.unwrap(), client, fired: Vec::new() }
     }
 
     /// Tells whether it is time to commit.
     pub async fn step(&mut self) -> Result<bool> {
         let Step::Events(batch) = self.worker.step().await? else { return Ok(true) };
+        self.process(&batch).await.map(|()| false)
+    }
+
+    pub async fn process(&mut self, batch: &Batch) -> Result<()> {
         self.fired.extend(batch.timers().cloned());
-        for event in &batch {
+        for event in batch {
             let count = decode(self.worker.state().get(event.key())?) + 1;
             self.worker.state().put(event.key(), count.to_le_bytes())?;
             self.worker.write(&self.output, event.key(), count.to_le_bytes()).await?;
         }
-        Ok(false)
+        Ok(())
     }
 
     pub async fn until_tick(&mut self) {

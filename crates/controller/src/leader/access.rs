@@ -144,9 +144,13 @@ impl Rules<'_> {
 
             C::JoinGroup(call) => {
                 self.stream(Right::Read, call.request.stream)?;
+                call.request
+                    .other_sources
+                    .iter()
+                    .try_for_each(|source| self.stream(Right::Read, source.0))?;
                 let (groups, group) = (&self.state.groups, &call.request.group);
-                match groups.stream_of(group).filter(|_| groups.owner(group) == Some(&None)) {
-                    Some(stream_of_unowned) => self.stream(Right::Read, stream_of_unowned),
+                match groups.sources_of(group).filter(|_| groups.owner(group) == Some(&None)) {
+                    Some(sources_of_unowned) => self.streams(Right::Read, &sources_of_unowned),
                     None => (self.group(group))
                         .and_then(|()| require_trusted_group(self.state, group, Some(&principal.client))),
                 }
@@ -155,6 +159,7 @@ impl Rules<'_> {
             C::Release(call) => self.group(&call.request.member.group),
             C::LeaveGroup(call) => self.group(&call.request.member.group),
             C::OpenChangelog(call) => self.group(&call.request.member.group),
+            C::ResetGroup(call) => self.group(&call.request.group),
             C::DeleteGroup(call) => self.group(&call.request.group),
 
             // Each shows only what is the caller's to see.
@@ -187,6 +192,10 @@ impl Rules<'_> {
         )
     }
 
+    fn streams(&self, right: Right, ids: &[StreamId]) -> Result<()> {
+        ids.iter().try_for_each(|&id| self.stream(right, id))
+    }
+
     fn sight(&self, id: StreamId) -> Result<()> {
         self.state.streams.get(id).map_or(Ok(()), |stream| self.principal.require_sight(&stream.name))
     }
@@ -199,10 +208,10 @@ impl Rules<'_> {
 
     /// A group is its owner's, and its stream's administrators'. One without an owner becomes the next joiner's.
     pub fn group(&self, name: &GroupName) -> Result<()> {
-        let Some(stream) = self.state.groups.stream_of(name) else { return Ok(()) };
-        self.stream(Right::Read, stream)?;
+        let Some(sources) = self.state.groups.sources_of(name) else { return Ok(()) };
+        self.streams(Right::Read, &sources)?;
         let allowed = self.state.groups.owner(name).and_then(Option::as_ref) == Some(&self.principal.client)
-            || self.stream(Right::Admin, stream).is_ok();
+            || self.streams(Right::Admin, &sources).is_ok();
         self.principal.require_that(allowed, "may not use another client's group")
     }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{Generation, GroupName, Result, StreamId};
+use anabranch_model::{Error, Generation, GroupName, Result, StreamId};
 use anabranch_wire::calls::control::{
     ChangelogMap, ControlCall, DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, OpenChangelog,
-    Poll, Release,
+    Poll, Release, ResetGroup,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -160,8 +160,30 @@ impl Leader {
             request.only.as_ref().is_none_or(|only| only == name)
                 && self.shows(|rules| rules.group(name).is_ok())
         };
-        let groups = self.state().describe_groups(is_wanted, length);
+        let mut groups = self.state().describe_groups(is_wanted, length);
+        self.hosts.meter.lag.estimate(&mut groups, &self.state().streams);
         self.journal.answer_freshly(responder, Ok(groups));
+    }
+
+    pub(super) fn reset_group(&mut self, Inbound { request, responder, .. }: Inbound<ResetGroup>) {
+        let admit = |leader: &mut Self| leader.state().admit_reset(&request, &leader.bounds()).map(Some);
+        let not_applied = match request.is_dry_run {
+            true => admit(self),
+            false => self
+                .once(request.request_id, Subject::Group(request.group.clone(), None), admit)
+                .map(|()| None),
+        };
+        let (state, meter) = (self.state(), &self.hosts.meter);
+        let length = |segment| meter.length(segment, &state.streams);
+        let described = not_applied.and_then(|reset| {
+            let mut groups = match reset {
+                Some(reset) => vec![state.describe_reset(&reset, length)],
+                None => state.describe_groups(|name| *name == request.group, length),
+            };
+            meter.lag.estimate(&mut groups, &state.streams);
+            groups.pop().ok_or_else(|| Error::Overtaken(format!("the reset of group {}", request.group)))
+        });
+        self.journal.answer_freshly(responder, described);
     }
 
     pub(super) fn delete_group(&mut self, Inbound { request, responder, .. }: Inbound<DeleteGroup>) {

@@ -39,7 +39,7 @@ pub fn adds_to_state(call: &ControlCall) -> bool {
     matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
         || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_))
         || matches!(call, C::Commit(_) | C::CommitAndBegin(_))
-        || matches!(call, C::FinishPart(_) | C::OpenChangelog(_))
+        || matches!(call, C::FinishPart(_) | C::OpenChangelog(_) | C::ResetGroup(_))
 }
 
 /// The calls that wait for room, by the class that they need, oldest first.

@@ -439,6 +439,7 @@ impl Leader {
             ControlCall::LeaveGroup(call) => self.leave_group(call),
             ControlCall::ListGroups(call) => self.list_groups(call),
             ControlCall::DeleteGroup(call) => self.delete_group(call),
+            ControlCall::ResetGroup(call) => self.reset_group(call),
             ControlCall::OpenChangelog(call) => self.open_changelog(call),
 
             ControlCall::GetStatus(call) => self.get_status(call),

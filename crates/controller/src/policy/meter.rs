@@ -6,6 +6,7 @@ use std::time::Duration;
 use anabranch_model::{ContainerId, Offset, OwnerEpoch, SegmentId, StreamId};
 use anabranch_wire::calls::orders::{ContainerReport, SegmentReport};
 
+use super::lag_meter::LagMeter;
 use crate::state::Streams;
 
 /// The part of a smoothed rate that the latest sample makes up.
@@ -22,6 +23,7 @@ pub struct Meter {
     /// Whether any container has said so since the last sample, and in it.
     is_throttled: bool,
     was_throttled: bool,
+    pub lag: LagMeter,
 }
 
 struct Gauge {
@@ -58,6 +60,7 @@ impl Meter {
             stored: BTreeMap::new(),
             is_throttled: false,
             was_throttled: false,
+            lag: LagMeter::default(),
         }
     }
 
@@ -95,6 +98,13 @@ impl Meter {
     /// Ends a sample that lasted for `span`.
     pub fn sample(&mut self, span: Duration, streams: &Streams) {
         self.was_throttled = std::mem::take(&mut self.is_throttled);
+        self.lag.begin_sample(span, streams);
+        for (&segment, gauge) in &self.gauges {
+            if let Some(life) = streams.segment(segment) {
+                let length = life.final_length().unwrap_or(gauge.latest.length);
+                self.lag.note(life.stream, segment, length, (gauge.events, gauge.bytes));
+            }
+        }
         self.gauges
             .retain(|&segment, _| streams.segment(segment).is_some_and(|life| life.final_length().is_none()));
         for Gauge { latest, events, bytes, grown_bytes, samples, reading, .. } in self.gauges.values_mut() {

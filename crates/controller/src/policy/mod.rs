@@ -10,6 +10,7 @@ mod flap_damping;
 mod health;
 mod hot_containers;
 mod hot_hosts;
+mod lag_meter;
 mod meter;
 mod overload;
 mod pace;

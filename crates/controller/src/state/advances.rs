@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anabranch_model::Resource::MetadataBytes;
 use anabranch_model::{AbortReason, Position, Result, StreamId};
-use anabranch_wire::calls::control::{Advance, Membership};
+use anabranch_wire::calls::control::Advance;
 use rangemap::RangeSet;
 
 use super::accounts::Purpose;
@@ -31,20 +31,21 @@ impl State {
         for Advance { member, from, to } in advances {
             let holder =
                 self.groups.member(member).map_err(|_| Conflict::Certain(AbortReason::MemberReplaced))?;
-            let group = &self.groups.groups[&member.group];
-            let renewed = |position| self.renewed_for(member, position).map_err(|_| CONFLICT);
+            let stream = from.stream;
+            let committed = self.groups.groups[&member.group].committed_in(stream).ok_or(CONFLICT)?;
+            let renewed = |position| self.renewed(position).map_err(|_| CONFLICT);
             let (from, to) = (&*renewed(from)?, &*renewed(to)?);
             for position in [from, to] {
-                self.streams.require_position(group.stream, position).map_err(|_| CONFLICT)?;
+                self.streams.require_position(stream, position).map_err(|_| CONFLICT)?;
             }
-            let moved = moved.entry(&member.group).or_default();
+            let moved = moved.entry((&member.group, stream)).or_default();
             for place in &from.places {
                 if !holder.holds(place.range) || moved.overlaps(&span(place.range)) {
                     return Err(CONFLICT);
                 }
                 moved.insert(span(place.range));
             }
-            let committed = from.places.iter().flat_map(|place| spots_within(&group.committed, place.range));
+            let committed = from.places.iter().flat_map(|place| spots_within(committed, place.range));
             let (committed, from, to) =
                 (to_spots(committed), to_spots(spots_of(from)), to_spots(spots_of(to)));
             if follows(&committed, &from, &to) {
@@ -52,8 +53,8 @@ impl State {
             }
             let mut meaning = |spots| self.streams.meaning(spots, &mut steps_left).ok_or(TOO_LONG);
             if !follows(&meaning(&committed)?, &meaning(&from)?, &meaning(&to)?) {
-                let published = self.streams.get(group.stream).is_ok_and(|stream| stream.is_published());
-                return Err(if published { CONFLICT } else { Conflict::UntilPublished(group.stream) });
+                let published = self.streams.get(stream).is_ok_and(|stream| stream.is_published());
+                return Err(if published { CONFLICT } else { Conflict::UntilPublished(stream) });
             }
         }
         Ok(())
@@ -68,15 +69,19 @@ impl State {
     ) -> Result<()> {
         let mut moved = BTreeMap::<_, Spots>::new();
         for Advance { member, to, .. } in advances {
-            let to = self.renewed_for(member, to)?;
-            moved.entry(&member.group).or_default().extend(spots_of(&to).map(|it| (span(it.0), it.1)));
+            let to = self.renewed(to)?;
+            moved
+                .entry((&member.group, to.stream))
+                .or_default()
+                .extend(spots_of(&to).map(|it| (span(it.0), it.1)));
         }
         let mut added = BTreeMap::<_, u64>::new();
-        for (group, spots) in moved.iter().filter_map(|(name, it)| Some((self.groups.groups.get(*name)?, it)))
-        {
+        for (&(name, stream), spots) in &moved {
+            let group = &self.groups.groups[name];
+            let committed = group.committed_in(stream).expect("the advances have been checked");
             let (mut before, mut after) = (0, spots.len());
             for keys in spots.iter().map(|(keys, _)| keys.clone()).collect::<RangeSet<_>>() {
-                for (old, _) in group.committed.overlapping(&keys) {
+                for (old, _) in committed.overlapping(&keys) {
                     before += 1;
                     after += usize::from(old.start < keys.start) + usize::from(old.end > keys.end);
                 }
@@ -90,17 +95,16 @@ impl State {
     }
 
     pub(super) fn advance(&mut self, advance: &Advance) {
-        let to =
-            self.renewed_for(&advance.member, &advance.to).expect("a commit's advances have been checked");
-        let committed = &mut self.groups.group_mut(&advance.member.group).committed;
+        let to = self.renewed(&advance.to).expect("a commit's advances have been checked");
+        let committed = self.groups.group_mut(&advance.member.group).committed_mut(to.stream);
         committed.extend(spots_of(&to).map(|(range, spot)| (span(range), spot)));
         self.charge_group(&advance.member.group);
     }
 
     /// A worker may commit while some of its keys are on their way through forgotten segments. To refuse that would send
     /// it back to where it must pass them again.
-    fn renewed_for<'a>(&self, member: &Membership, position: &'a Position) -> Result<Cow<'a, Position>> {
-        self.streams.renewed(self.streams.get(self.groups.groups[&member.group].stream)?, position)
+    fn renewed<'a>(&self, position: &'a Position) -> Result<Cow<'a, Position>> {
+        self.streams.renewed(self.streams.get(position.stream)?, position)
     }
 }
 

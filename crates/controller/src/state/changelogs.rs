@@ -19,14 +19,18 @@ impl State {
     /// The changelog that a group should get.
     pub fn plan_changelog(&self, name: &GroupName, limits: &Limits) -> Result<CreateStream> {
         let group = &self.groups.groups[name];
-        let source = self.streams.get(group.stream)?;
-        source.name.require_not_changelog("keep state in a stage that reads")?;
+        let (mut names, mut segments) = (Vec::new(), group.member_count() / MEMBERS_PER_CHANGELOG_SEGMENT);
+        for (source, _) in group.sources() {
+            let source = self.streams.get(source)?;
+            source.name.require_not_changelog("keep state in a stage that reads")?;
+            names.push(&source.name);
+            segments = segments.max(source.latest.segments.len());
+        }
         let most = CHANGELOG_SEGMENTS.min(limits.segments);
-        let for_members = group.member_count() / MEMBERS_PER_CHANGELOG_SEGMENT;
-        let segments = most.min(source.latest.segments.len().max(for_members) as u32);
+        let segments = most.min(segments as u32);
         Ok(CreateStream {
             request_id: RequestId::default(),
-            name: ChangelogName::of(name, &[&source.name], group.bill.owner.as_ref())?,
+            name: ChangelogName::of(name, &names, group.bill.owner.as_ref())?,
             segments,
             settings: changelog_settings(segments, most),
         })

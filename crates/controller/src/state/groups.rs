@@ -10,19 +10,17 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, Right, SegmentId,
-    StreamId, TxnId,
+    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Result, Right, StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
-    Attempt, GroupDescription, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId,
-    Share,
+    Attempt, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
-use super::lag::Unread;
-use super::position::{Spots, key_range, span, spots_of, spots_within, to_spots};
+use super::position::{Spots, key_range, span, spots_within};
+use super::rejoins::Rejoins;
 use super::shares::Dues;
 use super::{Bounds, Change, Owner, Record, State, Subject};
 
@@ -63,6 +61,10 @@ pub(super) struct Group {
     origin: Option<GroupOrigin>,
     /// The stream that holds its keyed state.
     pub changelog: Option<StreamId>,
+    /// The committed position in each stream that it reads beside `stream`.
+    pub other_sources: BTreeMap<StreamId, Spots>,
+    /// `None` if no former member may rejoin.
+    rejoins: Option<Rejoins>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -77,9 +79,14 @@ pub struct Member {
     due: Option<KeyRange>,
     /// The undecided ones that it has joined.
     transactions: BTreeSet<TxnId>,
+    rejoin_of: Option<Generation>,
 }
 
 impl Member {
+    fn first_generation(&self) -> Generation {
+        self.rejoin_of.unwrap_or(self.generation)
+    }
+
     fn membership(&self, group: &GroupName, name: &MemberName) -> Membership {
         Membership { group: group.clone(), member: name.clone(), generation: self.generation }
     }
@@ -98,6 +105,28 @@ impl Member {
 impl Group {
     pub fn member_count(&self) -> usize {
         self.members.len()
+    }
+
+    pub fn require_stopped(&self, name: &GroupName) -> Result<()> {
+        match self.members.len() {
+            0 => Ok(()),
+            members => Err(Error::Invalid(format!("group {name} has {members} members; stop them first"))),
+        }
+    }
+
+    pub fn describe_members(&self) -> Vec<MemberDescription> {
+        let describe = |(name, member): (&MemberName, &Member)| MemberDescription {
+            name: name.clone(),
+            generation: member.generation,
+            ranges: member.held.iter().map(key_range).collect(),
+            waiting: member.due.is_some_and(|due| !member.holds(due)),
+        };
+        self.members.iter().map(describe).collect()
+    }
+
+    fn allows_rejoin(&self, name: &MemberName, first: Generation) -> bool {
+        let holder = self.members.get(name).map(Member::first_generation);
+        self.rejoins.as_ref().is_some_and(|rejoins| rejoins.allows(name, first, holder))
     }
 
     fn take_back(&mut self, name: &MemberName, ranges: &[KeyRange]) {
@@ -143,8 +172,8 @@ impl Groups {
             .ok_or_else(|| Error::Replaced { group: group.clone(), member: member.clone() })
     }
 
-    pub fn stream_of(&self, group: &GroupName) -> Option<StreamId> {
-        self.groups.get(group).map(|group| group.stream)
+    pub fn sources_of(&self, group: &GroupName) -> Option<Vec<StreamId>> {
+        self.groups.get(group).map(|group| group.sources().map(|(id, _)| id).collect())
     }
 
     pub fn changelog_of(&self, member: &Membership) -> Result<Option<StreamId>> {
@@ -184,13 +213,8 @@ impl Groups {
     }
 
     pub fn admit_delete(&self, name: GroupName) -> Result<Option<Record>> {
-        match self.groups.get(&name).map(|group| group.members.len()) {
-            None => Ok(None),
-            Some(0) => Ok(Some(Record::DeleteGroup(name))),
-            Some(members) => {
-                Err(Error::Invalid(format!("group {name} has {members} members; stop them first")))
-            }
-        }
+        let Some(group) = self.groups.get(&name) else { return Ok(None) };
+        group.require_stopped(&name).map(|()| Some(Record::DeleteGroup(name)))
     }
 
     pub fn unshared(&self) -> impl Iterator<Item = (&GroupName, &Owner)> {
@@ -202,11 +226,15 @@ impl Groups {
     }
 
     pub(super) fn reading(&self, stream: StreamId) -> Vec<GroupName> {
-        self.groups.iter().filter(|(_, group)| group.stream == stream).map(|(name, _)| name.clone()).collect()
+        self.groups
+            .iter()
+            .filter(|(_, group)| group.committed_in(stream).is_some())
+            .map(|(name, _)| name.clone())
+            .collect()
     }
 
     pub(super) fn positions_in(&self, stream: StreamId) -> impl Iterator<Item = &Spots> {
-        self.groups.values().filter(move |group| group.stream == stream).map(|group| &group.committed)
+        self.groups.values().filter_map(move |group| group.committed_in(stream))
     }
 
     /// Each with its committed position there, and whether it has any member.
@@ -243,23 +271,35 @@ impl Groups {
 impl State {
     pub fn admit_join_group(&self, request: &JoinGroup, bounds: &Bounds) -> Result<Option<Record>> {
         let invalid = |rule: String| Err(Error::Invalid(format!("group {} {rule}", request.group)));
-        let (limits, stream) = (&bounds.limits, self.streams.get(request.stream)?);
+        let limits = &bounds.limits;
         if request.timeout.is_zero() {
             return invalid("needs each member to have a timeout".into());
         }
         let existing = self.groups.groups.get(&request.group);
-        let start = request.start.as_ref().filter(|_| existing.is_none());
-        let start = start.map(|start| self.streams.renewed(stream, start)).transpose()?.map(Cow::into_owned);
-        match (existing, &start) {
-            (Some(group), _) if group.stream != request.stream => {
-                return invalid(format!("reads {}", self.streams.get(group.stream)?.name));
-            }
-            (Some(Group { members, .. }), _)
+        let sources = [&[(request.stream, request.start.clone())], &request.other_sources[..]].concat();
+        if request
+            .rejoin_of
+            .is_some_and(|first| existing.is_none_or(|it| !it.allows_rejoin(&request.member, first)))
+        {
+            return Err(Error::Replaced { group: request.group.clone(), member: request.member.clone() });
+        }
+        self.require_sources(&request.group, &Vec::from_iter(sources.iter().map(|source| source.0)))?;
+        let (mut admitted, mut places, mut is_administrator) = (Vec::new(), 0, true);
+        for (id, start) in sources {
+            let (stream, start) = (self.streams.get(id)?, start.filter(|_| existing.is_none()));
+            let start =
+                start.map(|start| self.admit_start(&request.group, id, &start, bounds)).transpose()?;
+            places += start.as_ref().map_or(stream.head_places(), |start| start.places.len());
+            is_administrator &= bounds.caller.is_none_or(|it| it.principal.may(Right::Admin, &stream.name));
+            admitted.push((id, start));
+        }
+        match existing {
+            Some(Group { members, .. })
                 if members.len() >= limits.members && !members.contains_key(&request.member) =>
             {
                 return invalid(format!("has {} members already", limits.members));
             }
-            (Some(&Group { origin: Some(origin), .. }), _)
+            Some(&Group { origin: Some(origin), .. })
                 if request.origin.is_some_and(|asked| asked != origin && asked != GroupOrigin::Head) =>
             {
                 let place = match origin {
@@ -269,15 +309,8 @@ impl State {
                 };
                 return invalid(format!(
                     "exists, and was started at {place}, so this start cannot take effect; leave it out to go on from \
-                     the last commit, or stop the group's workers and delete the group"
+                     the last commit, or stop the group's workers and reset or delete the group"
                 ));
-            }
-            (None, Some(start)) => {
-                self.streams.require_position(request.stream, start)?;
-                let keys: u64 = start.places.iter().map(|place| place.range.width()).sum();
-                if keys != KeyRange::ALL.width() || start.places.len() > limits.pieces / 4 {
-                    return invalid("must start at a position that covers every key".into());
-                }
             }
             _ => {}
         }
@@ -290,7 +323,6 @@ impl State {
         }
         match existing {
             None => {
-                let places = start.as_ref().map_or(stream.head_places(), |start| start.places.len());
                 groups = 1;
                 bytes += group_bytes(&request.group, &owner, places);
             }
@@ -306,9 +338,8 @@ impl State {
         for more in [(Resource::Groups, groups), (Resource::Members, members), (MetadataBytes, bytes)] {
             self.accounts.require(&owner, more, purpose.in_group(&owner, &bounds.client()), bounds)?;
         }
-        let is_administrator =
-            bounds.caller.is_none_or(|it| it.principal.require(Right::Admin, &stream.name).is_ok());
-        Ok(Some(Record::JoinGroup(JoinGroup { start, ..request.clone() }.into(), owner, is_administrator)))
+        let request = JoinGroup { start: admitted.remove(0).1, other_sources: admitted, ..request.clone() };
+        Ok(Some(Record::JoinGroup(request.into(), owner, is_administrator)))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {
@@ -331,8 +362,10 @@ impl State {
     /// Brings a group's bill up to date.
     pub(super) fn charge_group(&mut self, name: &GroupName) {
         let group = self.groups.group_mut(name);
-        let fragments = group.committed.len() + group.held_ranges + group.free.len();
-        let bytes = group_bytes(name, &group.bill.owner, fragments) + group.members_bytes;
+        let fragments = group.places() + group.held_ranges + group.free.len();
+        let bytes = group_bytes(name, &group.bill.owner, fragments)
+            + group.members_bytes
+            + group.rejoins.as_ref().map_or(0, Rejoins::bytes);
         let members = group.members.len() as u64;
         for (resource, amount) in
             [(Resource::Groups, 1), (Resource::Members, members), (MetadataBytes, bytes)]
@@ -343,52 +376,40 @@ impl State {
 
     pub fn share(&self, membership: &Membership) -> Result<Share> {
         let (member, group) = (self.groups.member(membership)?, &self.groups.groups[&membership.group]);
-        let spots = member.held.iter().flat_map(|keys| spots_within(&group.committed, key_range(keys)));
+        let mut positions = group.sources().map(|(stream, committed)| {
+            self.streams.position(
+                stream,
+                member.held.iter().flat_map(|keys| spots_within(committed, key_range(keys))),
+            )
+        });
         Ok(Share {
             version: member.version,
-            position: self.streams.position(group.stream, spots),
+            position: positions.next().expect("a group has a source"),
+            other_positions: positions.collect(),
             wanted: member.wanted(),
             has_state: group.changelog.is_some(),
         })
     }
 
-    pub fn describe_groups(
-        &self,
-        is_wanted: impl Fn(&GroupName) -> bool,
-        length: impl Fn(SegmentId) -> Offset,
-    ) -> Vec<GroupDescription> {
-        let describe_member = |(name, member): (&MemberName, &Member)| MemberDescription {
-            name: name.clone(),
-            generation: member.generation,
-            ranges: member.held.iter().map(key_range).collect(),
-            waiting: member.due.is_some_and(|due| !member.holds(due)),
-        };
-        let mut unread = BTreeMap::new();
-        let describe = |(name, group): (&GroupName, &Group)| {
-            let stream = self.streams.get(group.stream).expect("a stream outlives its groups");
-            let position = self.streams.position(group.stream, spots_within(&group.committed, KeyRange::ALL));
-            let unread = unread.entry(group.stream).or_insert_with(|| Unread::new(&self.streams, stream));
-            GroupDescription {
-                name: name.clone(),
-                stream: stream.name.clone(),
-                lag_bytes: unread.bytes_after(&position, &length),
-                position,
-                members: group.members.iter().map(describe_member).collect(),
-                changelog: group.changelog.and_then(|id| Some(self.streams.get(id).ok()?.name.clone())),
-            }
-        };
-        self.groups.groups.iter().filter(|(name, _)| is_wanted(name)).map(describe).collect()
-    }
-
     pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner, is_administrators: bool) {
-        let JoinGroup { request_id, group: name, stream, member, start, timeout, origin } = request;
-        let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
-            let start = start
-                .unwrap_or_else(|| self.streams.head(self.streams.get(stream).expect("it was admitted")));
-            let committed = to_spots(spots_of(&start));
+        let JoinGroup {
+            request_id,
+            group: name,
+            stream,
+            member,
+            start,
+            timeout,
+            origin,
+            other_sources,
+            rejoin_of,
+        } = request;
+        if !self.groups.groups.contains_key(&name) {
+            let committed = self.starting_spots(stream, start);
+            let other_sources =
+                other_sources.into_iter().map(|(id, start)| (id, self.starting_spots(id, start))).collect();
             let free = [span(KeyRange::ALL)].into();
             let (members, dues, bill) = (BTreeMap::new(), Dues::default(), Bill::new(None));
-            Group {
+            let group = Group {
                 stream,
                 committed,
                 members,
@@ -400,8 +421,15 @@ impl State {
                 is_administrators,
                 origin,
                 changelog: None,
-            }
-        });
+                other_sources,
+                rejoins: None,
+            };
+            self.groups.groups.insert(name.clone(), group);
+        }
+        let group = self.groups.groups.get_mut(&name).expect("it exists by now");
+        if origin.is_some() {
+            group.rejoins.get_or_insert_with(|| Rejoins::after(self.groups.last_generation));
+        }
         if group.bill.owner.is_none() {
             self.accounts.clear(&mut group.bill);
             (group.bill.owner, group.is_administrators) = (owner, is_administrators);
@@ -416,7 +444,7 @@ impl State {
         let generation = self.groups.last_generation.next();
         self.groups.last_generation = generation;
         let joined = self.groups.group_mut(&name).members.entry(member.clone()).or_default();
-        (joined.generation, joined.timeout) = (generation, timeout);
+        (joined.generation, joined.timeout, joined.rejoin_of) = (generation, timeout, rejoin_of);
         (joined.joined_by, joined.last_attempt) = (request_id, None);
         // A replacement has read nothing yet, so whoever waits for its keys need wait no longer.
         let wanted = joined.wanted();
@@ -457,6 +485,7 @@ impl State {
         let group = self.groups.group_mut(&member.group);
         group.take_back(&member.member, &[KeyRange::ALL]);
         let gone = group.members.remove(&member.member).expect("an admitted record names a member");
+        group.rejoins.iter_mut().for_each(|it| it.note_departure(&member.member, gone.first_generation()));
         gone.due.into_iter().for_each(|due| group.dues.vacate(due));
         group.members_bytes -= member_bytes(&member.member);
         group.grant(&member.group, BTreeSet::new(), &mut self.changes);
@@ -489,6 +518,7 @@ impl State {
         self.groups.unshared.remove(name);
         let group = self.groups.group_mut(name);
         (group.members, group.held_ranges, group.members_bytes) = (BTreeMap::new(), 0, 0);
+        group.rejoins = None;
         (group.dues, group.free) = (Dues::default(), [span(KeyRange::ALL)].into());
         self.charge_group(name);
     }

@@ -22,10 +22,12 @@ mod outcomes;
 mod placement;
 mod position;
 mod queues;
+mod rejoins;
 mod requests;
 mod retention;
 mod scale;
 mod shares;
+mod sources;
 mod streams;
 #[cfg(test)]
 pub mod tests;
@@ -35,8 +37,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientId, ClientName, ContainerId, Cut, Epoch, GroupName, KeyRange, Offset, Result,
-    StreamId, StreamSettings, TxnId, Usage,
+    AbortReason, ClientId, ClientName, ContainerId, Cut, Epoch, GroupName, KeyRange, Offset, Position,
+    Result, StreamId, StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
@@ -51,6 +53,7 @@ pub use commit::Obstacle;
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
 pub use placement::{ContainerAssignment, Placement, PlacementChange};
+pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};
 pub use requests::{StreamPart, Subject};
 pub use scale::merge_cheapest;
@@ -136,6 +139,11 @@ pub enum Record {
     CreateChangelog(GroupName, Box<CreateStream>, Vec<Site>, Owner),
     /// As `Begin`, for a member's transaction that its last commit asked for. Less is remembered of it once it has ended.
     BeginChained(Begin, Owner),
+    ResetGroup {
+        group: GroupName,
+        to: Vec<Position>,
+        clears_state: bool,
+    },
 }
 
 /// What a record did that someone may be waiting for.
@@ -233,6 +241,7 @@ impl State {
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
             Record::DeleteGroup(group) => self.delete_group(&group),
+            Record::ResetGroup { group, to, clears_state } => self.reset_group(&group, &to, clears_state),
             Record::CreateChangelog(group, plan, sites, owner) => {
                 self.create_changelog(&group, *plan, &sites, owner)
             }

@@ -90,6 +90,12 @@ impl Streams {
         Some(meaning)
     }
 
+    /// Where the events just after a valid position are or will be, unless that takes more steps than are left.
+    pub fn next_places(&self, position: &Position, steps_left: &mut usize) -> Vec<(SegmentId, Offset)> {
+        let meaning = self.meaning(&to_spots(spots_of(position)), steps_left).unwrap_or_default();
+        meaning.iter().map(|(_, spot)| (spot.segment, spot.offset)).collect()
+    }
+
     /// Where the keys go on, if the spot is at the end of a sealed segment and that is still known.
     fn successors_at(&self, keys: KeyRange, spot: Spot) -> Option<&[Segment]> {
         let life = self.segment(spot.segment)?;

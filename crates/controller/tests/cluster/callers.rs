@@ -74,6 +74,8 @@ impl Caller {
             member,
             start: None,
             origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
             timeout: 600 * SECOND,
         })
         .await

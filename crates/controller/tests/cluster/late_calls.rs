@@ -244,6 +244,8 @@ fn a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed() {
             member: member.parse().unwrap(),
             start: None,
             origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
             timeout: 60 * SECOND,
         };
         ann.call(&join("first").await).await.unwrap();
@@ -264,8 +266,17 @@ fn a_client_that_may_read_nothing_can_neither_supersede_a_join_nor_answer_for_it
         let mallory = Caller::new(cluster, "mallory", &[(Right::Write, "own")]).await;
         let (request_id, group, member) =
             (ann.request_id().await, "scoring".parse().unwrap(), "ann".parse().unwrap());
-        let join =
-            JoinGroup { request_id, group, stream, member, start: None, origin: None, timeout: 60 * SECOND };
+        let join = JoinGroup {
+            request_id,
+            group,
+            stream,
+            member,
+            start: None,
+            origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
+            timeout: 60 * SECOND,
+        };
         let later = mallory.request_id().await;
         for request_id in [later, RequestId { number: request_id.number, ..later }] {
             mallory.call(&DeleteGroup { request_id, group: join.group.clone() }).await.unwrap();

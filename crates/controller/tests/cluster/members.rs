@@ -14,8 +14,17 @@ fn member(cluster: &Cluster, peer: &Peer, stream: StreamId, number: u64) -> Task
     let (group, member) = ("scoring".parse().unwrap(), format!("worker-{number}").parse().unwrap());
     cluster.world.env().spawn(async move {
         let request_id = peer.call(&NewRequestId).await?;
-        let join =
-            JoinGroup { request_id, group, stream, member, start: None, origin: None, timeout: 6 * SECOND };
+        let join = JoinGroup {
+            request_id,
+            group,
+            stream,
+            member,
+            start: None,
+            origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
+            timeout: 6 * SECOND,
+        };
         let member = loop {
             match peer.call(&join).await {
                 Err(error) if !error.is_refusal() => env.sleep(SECOND / 10).await,

@@ -17,6 +17,9 @@ const MERGE_DELAY: Metric =
 const SEGMENTS: Metric = Metric::new("stream_segments", "Segments in the stream's latest epoch");
 const STREAM_BYTES: Metric = Metric::new("stream_bytes", "What the stream retains");
 const LAG: Metric = Metric::new("group_lag_bytes", "What lies past the group's committed position");
+const LAG_EVENTS: Metric = Metric::new("group_lag_events", "The same in events, by their mean size");
+const LAG_SECONDS: Metric =
+    Metric::new("group_lag_seconds", "How long the oldest of that has been readable, at least");
 const MEMBERS: Metric = Metric::new("group_members", "Members of the group");
 
 pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
@@ -40,8 +43,13 @@ pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
         readings.extend(both.map(|reading| reading.of("stream", &stream.name)));
     }
     for group in &contents.groups {
-        let both = [LAG.is(group.lag_bytes), MEMBERS.is(group.members.len() as u64)];
-        readings.extend(both.map(|reading| reading.of("group", &group.name)));
+        let known = [
+            LAG.is(group.lag_bytes),
+            LAG_SECONDS.is(group.lag_seconds),
+            MEMBERS.is(group.members.len() as u64),
+        ];
+        let all = known.into_iter().chain(group.lag_events.map(|events| LAG_EVENTS.is(events)));
+        readings.extend(all.map(|reading| reading.of("group", &group.name)));
     }
     readings
 }

@@ -164,6 +164,8 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             member,
             start: None,
             origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
             timeout: AGES,
         };
         let member = host.call(&join).await.unwrap();

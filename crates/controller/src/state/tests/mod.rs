@@ -303,6 +303,8 @@ impl Story {
             member,
             start: None,
             origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
             timeout: TIMEOUT,
         }
     }

@@ -22,6 +22,11 @@ pub struct JoinGroup {
     pub timeout: Duration,
     /// What `start` stands for. A new group remembers it, and one that exists refuses a tail or a position that is not its own.
     pub origin: Option<GroupOrigin>,
+    /// Any further streams that the group reads, each with its start. Every member must name the same ones.
+    pub other_sources: Vec<(StreamId, Option<Position>)>,
+    /// For a member that has timed out: its generation when it first joined. It is refused as replaced if another has had
+    /// its name since, or its group has been deleted or its client freed.
+    pub rejoin_of: Option<Generation>,
 }
 
 /// Where a group was asked to start. Unlike the position of a head or a tail, it is the same whenever a program runs.
@@ -55,6 +60,8 @@ pub struct Share {
     pub version: u64,
     /// The committed position of all its keys.
     pub position: Position,
+    /// The same in each of the group's other sources.
+    pub other_positions: Vec<Position>,
     /// Keys that another member is waiting for. It should commit what it has read of them, then release them.
     pub wanted: Vec<KeyRange>,
     /// Whether the group has a changelog. If not, none of these keys has any state to restore.
@@ -97,11 +104,34 @@ pub struct GroupDescription {
     pub name: GroupName,
     pub stream: StreamName,
     pub position: Position,
-    /// An estimate of what lies past the committed position.
+    pub other_sources: Vec<SourceDescription>,
+    /// An estimate of what lies past the committed positions, in all its sources.
     pub lag_bytes: u64,
+    /// The same, by the mean size of each source's events. `None` if the leader has seen none of those written.
+    pub lag_events: Option<u64>,
+    /// For how long, at least, the oldest of that has been readable. It counts only the time of the present leader.
+    pub lag_seconds: u64,
     pub members: Vec<MemberDescription>,
     /// The stream that holds its keyed state, if it has ever had any.
     pub changelog: Option<StreamName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceDescription {
+    pub stream: StreamName,
+    pub position: Position,
+    pub lag_bytes: u64,
+}
+
+impl GroupDescription {
+    /// Every stream that it reads.
+    pub fn sources(&self) -> Vec<SourceDescription> {
+        let lag_bytes =
+            self.other_sources.iter().fold(self.lag_bytes, |rest, it| rest.saturating_sub(it.lag_bytes));
+        let first =
+            SourceDescription { stream: self.stream.clone(), position: self.position.clone(), lag_bytes };
+        [first].into_iter().chain(self.other_sources.iter().cloned()).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,4 +148,26 @@ pub struct MemberDescription {
 pub struct DeleteGroup {
     pub request_id: RequestId,
     pub group: GroupName,
+}
+
+/// Moves a group's committed positions, and describes the group as it then is. Refused while it has members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResetGroup {
+    pub request_id: RequestId,
+    pub group: GroupName,
+    /// One for each of its sources, over every key.
+    pub to: Vec<Position>,
+    /// A group that has state is refused without this.
+    pub state: Option<StateReset>,
+    /// Changes nothing, and describes the group as it would be.
+    pub is_dry_run: bool,
+}
+
+/// What becomes of a group's keyed state when it is reset. State cannot be wound back, so neither is always right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateReset {
+    /// Events that are read again then count in it twice, and those that are skipped never do.
+    Keep,
+    /// Every value and timer is deleted.
+    Clear,
 }

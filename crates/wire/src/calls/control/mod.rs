@@ -66,6 +66,7 @@ crate::service! {
         44: ListGroups -> Vec<GroupDescription>,
         45: DeleteGroup -> (),
         46: OpenChangelog -> ChangelogMap,
+        47: ResetGroup -> GroupDescription,
 
         60: GetStatus -> Status,
         61: ChangeNode -> Pending,

@@ -1,0 +1,72 @@
+//! Resetting a reader group, and joining one that reads several streams.
+
+use anabranch_model::{Cut, Position, Result, Timestamp, Token};
+use anabranch_wire::calls::control::{GroupDescription, RequestId, ResetGroup, StateReset};
+
+use crate::{Client, Stream, Worker, WorkerOptions, position};
+
+#[derive(Clone, Debug, Default)]
+pub enum ResetTo {
+    #[default]
+    Head,
+    Tail,
+    /// The first events of this time or later.
+    Time(Timestamp),
+    /// It must have a position in each of the group's sources.
+    Cut(Cut),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ResetOptions {
+    pub to: ResetTo,
+    /// A group that has keyed state is refused without this.
+    pub state: Option<StateReset>,
+    /// Makes every check, and changes nothing.
+    pub dry_run: bool,
+}
+
+impl Client {
+    /// As [`Stream::worker`], for a stage with several sources. A worker gets each of its keys' events from all of them,
+    /// in order within each source, and in no set order between them. [`Batch::source`](crate::Batch::source) says which.
+    pub async fn worker(&self, group: &str, sources: &[&Stream], options: WorkerOptions) -> Result<Worker> {
+        Worker::join(sources, group.parse()?, options).await
+    }
+
+    /// Moves a group that has no members, and describes it as it then is, or after a dry run as it would be.
+    pub async fn reset_group(&self, name: &str, options: ResetOptions) -> Result<GroupDescription> {
+        let (group, mut sources) = (self.group(name).await?, Vec::new());
+        for source in group.sources() {
+            sources.push(self.stream(source.stream.as_str()).await?);
+        }
+        let (to, state, is_dry_run) =
+            (self.resolve(&sources, options.to).await?, options.state, options.dry_run);
+        let request = |request_id| ResetGroup {
+            request_id,
+            group: group.name.clone(),
+            to: to.clone(),
+            state,
+            is_dry_run,
+        };
+        let mut after = match is_dry_run {
+            true => self.hosts.query(&request(RequestId::default())).await?,
+            false => self.hosts.change(request).await?,
+        };
+        position::name_cluster_in_group(&mut after, &self.hosts);
+        Ok(after)
+    }
+
+    async fn resolve(&self, sources: &[Stream], to: ResetTo) -> Result<Vec<Position>> {
+        let mut positions = Vec::new();
+        for source in sources {
+            let position = match &to {
+                ResetTo::Head => source.head().await?,
+                ResetTo::Tail => return Ok(self.cut(&Vec::from_iter(sources)).await?.positions),
+                ResetTo::Time(time) => source.position_at(*time).await?,
+                ResetTo::Cut(cut) => Token(cut.clone()).position_in(source.id(), source.name())?,
+            };
+            position::require_usable(&position, source)?;
+            positions.push(position);
+        }
+        Ok(positions)
+    }
+}

@@ -1,0 +1,226 @@
+//! A member of a group whose positions are kept in the user's own database, for an exactly-once sink.
+//!
+//! The database has a row for each *slot*, an equal share of the keys, with how far those keys have been read. One
+//! transaction there locks some rows, has [`Sink::advance`] compare them with where its events begin, applies the events,
+//! and updates the rows. Events are given out only if the rows are just as the sink left them. Otherwise it goes to where
+//! they say. That comparison is the fence: a rollback, a crash, a paused worker that has lost its keys and a database that
+//! was restored all end in it. The group only shares out the keys, and is told of progress for its lag and retention.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, GroupName, KeyRange, Position, Result, Token};
+use anabranch_platform::Task;
+use anabranch_wire::calls::control::{Advance, Begin, Membership};
+use futures::FutureExt;
+
+use super::member::{Member, share_now};
+use crate::reader::BatchLimit;
+use crate::transport::{Hosts, Probe};
+use crate::tuning::{MAX_SINK_SLOTS, SINK_CHECK_INTERVAL};
+use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, WorkerOptions, position};
+
+#[derive(Clone, Debug)]
+pub struct SinkOptions {
+    /// How many rows the database has for this group. Workers that share a row take turns at it.
+    pub slots: u32,
+    /// Where a slot starts if its row is empty.
+    pub start: Start,
+    /// These are as in [`WorkerOptions`].
+    pub name: Option<String>,
+    pub max_batch_events: usize,
+    pub member_timeout: Duration,
+}
+
+impl Default for SinkOptions {
+    fn default() -> Self {
+        let WorkerOptions { name, start, max_batch_events, member_timeout, .. } = WorkerOptions::default();
+        Self { slots: 16, start, name, max_batch_events, member_timeout }
+    }
+}
+
+#[derive(Debug)]
+pub struct SinkBatch {
+    /// There may be none.
+    pub events: Vec<StoredEvent>,
+    /// What the slots' rows must hold once the events are applied.
+    pub positions: Vec<String>,
+}
+
+/// One worker of a sink. Whatever fails, each event is applied in exactly one transaction that the database commits.
+pub struct Sink {
+    source: Stream,
+    member: Member,
+    version: Option<u64>,
+    keys: Vec<KeyRange>,
+    /// Each slot's keys.
+    slots: Vec<KeyRange>,
+    start: Position,
+    max_batch_events: usize,
+    reader: Reader,
+    /// Where `events` begin, and so what the database should have. `None` until it has been looked at.
+    expected: Option<Position>,
+    events: Vec<StoredEvent>,
+    /// Even without events, the database is then looked at, and the group is told what it has.
+    check_at: Instant,
+    report: Option<Task>,
+}
+
+impl Sink {
+    pub(crate) async fn join(source: &Stream, group: GroupName, options: SinkOptions) -> Result<Self> {
+        let SinkOptions { slots, start, name, max_batch_events, member_timeout } = options;
+        if !(1..=MAX_SINK_SLOTS).contains(&slots) || max_batch_events == 0 {
+            return Err(Error::Invalid(format!(
+                "a sink has 1 to {MAX_SINK_SLOTS} slots, and batches of at least one event"
+            )));
+        }
+        let first =
+            source.reader(ReadOptions { from: start.clone(), ..ReadOptions::default() }).await?.position();
+        let nowhere = Position { places: Vec::new(), ..first };
+        let reading = ReadOptions { from: Start::At(nowhere.clone()), ..ReadOptions::default() };
+        Ok(Self {
+            source: source.clone(),
+            member: Member::join(&[source], group, name, start, member_timeout).await?.0,
+            version: None,
+            keys: Vec::new(),
+            slots: KeyRange::ALL.divide(slots).collect(),
+            start: first,
+            max_batch_events,
+            reader: Reader::new(source, nowhere, reading, None),
+            expected: None,
+            events: Vec::new(),
+            check_at: source.hosts().env.now() + SINK_CHECK_INTERVAL,
+            report: None,
+        })
+    }
+
+    /// Waits until it is time for a transaction, and gives the slots whose rows that must lock, in order. Safe to cancel.
+    pub async fn ready(&mut self) -> Result<Vec<u32>> {
+        let env = self.source.hosts().env.clone();
+        loop {
+            match self.follow_share().await {
+                Err(Error::Replaced { .. }) => {
+                    self.version = None;
+                    self.member.rejoin().await?;
+                    continue;
+                }
+                followed => followed?,
+            }
+            let has_keys = !self.keys.is_empty();
+            if has_keys && (self.expected.is_none() || !self.events.is_empty() || env.now() >= self.check_at)
+            {
+                return Ok(self.own_slots().map(|(number, _)| number).collect());
+            }
+            let most = self.max_batch_events;
+            let limit = |taken| move || BatchLimit { events: most - taken, bytes: usize::MAX };
+            let mut read = tokio::select! {
+                biased;
+                read = self.reader.next(limit(0)), if has_keys => Some(read),
+                () = self.member.changed() => None,
+                () = env.sleep_until(self.check_at), if has_keys => None,
+            };
+            // A database's transaction is dear, so it gets whatever other segments have ready too.
+            while let Some(events) = read {
+                self.events.extend(events?.expect("a sink reads for ever"));
+                read = (self.events.len() < most)
+                    .then(|| self.reader.next(limit(self.events.len())).now_or_never())
+                    .flatten();
+            }
+        }
+    }
+
+    /// Call it in the database's transaction, with what the locked rows hold: an empty text for one that is new. Apply
+    /// the events and store the positions in that same transaction. If it is not committed, the events come again.
+    pub fn advance(&mut self, stored: &[impl AsRef<str>]) -> Result<SinkBatch> {
+        let slots = Vec::from_iter(self.own_slots());
+        if stored.len() != slots.len() {
+            return Err(Error::Invalid(format!(
+                "this batch needs the rows of {} slots, not {}",
+                slots.len(),
+                stored.len()
+            )));
+        }
+        let rows =
+            slots.iter().zip(stored).map(|(&(number, keys), text)| self.parse(number, keys, text.as_ref()));
+        let whole = Position::join(rows.collect::<Result<Vec<_>>>()?)?;
+        let own =
+            Position::join(self.keys.iter().map(|&keys| whole.narrow(keys)).collect::<Result<Vec<_>>>()?)?;
+        let mut events = std::mem::take(&mut self.events);
+        if self.expected.as_ref().is_none_or(|expected| position::differ(expected, &own)) {
+            events.clear();
+            self.reader.seek(&own);
+        }
+        self.report_if_due(own);
+        let mut after = position::extended(self.expected.insert(self.reader.position()), &whole);
+        position::name_cluster(&mut after, self.source.hosts());
+        let positions = slots.iter().map(|&(_, keys)| Ok(Token::from(after.narrow(keys)?).to_string()));
+        Ok(SinkBatch { events, positions: positions.collect::<Result<_>>()? })
+    }
+
+    /// Gives its keys to the others at once.
+    pub async fn leave(self) -> Result<()> {
+        self.member.leave().await
+    }
+
+    fn own_slots(&self) -> impl Iterator<Item = (u32, KeyRange)> {
+        (0..)
+            .zip(self.slots.iter().copied())
+            .filter(|&(_, slot)| self.keys.iter().any(|keys| keys.overlaps(slot)))
+    }
+
+    fn parse(&self, number: u32, keys: KeyRange, text: &str) -> Result<Position> {
+        if text.is_empty() {
+            return self.start.narrow(keys);
+        }
+        let position = text.parse::<Token>()?.position_in(self.source.id(), self.source.name())?;
+        position::require_usable(&position, &self.source)?;
+        if position::keys(&position) != [keys] {
+            return Err(Error::Invalid(format!(
+                "that is not the position of slot {number} of {}; give the rows in order, and keep the number of slots",
+                self.slots.len()
+            )));
+        }
+        Ok(position)
+    }
+
+    /// Keys can be released at any moment, since the next holder starts from the database.
+    async fn follow_share(&mut self) -> Result<()> {
+        let mut share = match self.version {
+            None => self.member.share().await?,
+            Some(version) => match self.member.share_after(version)? {
+                Some(share) => share,
+                None => return Ok(()),
+            },
+        };
+        while !share.wanted.is_empty() {
+            share = self.member.release(share.version, share.wanted).await?;
+        }
+        (self.version, self.keys, self.expected) =
+            (Some(share.version), position::keys(&share.position), None);
+        Ok(())
+    }
+
+    fn report_if_due(&mut self, stored: Position) {
+        let (hosts, member) = (self.source.hosts(), self.member.membership.clone());
+        if hosts.env.now() >= self.check_at {
+            self.check_at = hosts.env.now() + SINK_CHECK_INTERVAL;
+            // If it fails, the next one makes up for it.
+            self.report = Some(hosts.env.spawn(report(hosts.clone(), member, stored).map(drop)));
+        }
+    }
+}
+
+/// A group's position cannot go back, so after the database has, it stays until the database has caught up.
+async fn report(hosts: Arc<Hosts>, member: Membership, stored: Position) -> Result<()> {
+    let (from, to) = (share_now(&hosts, &member).await?.position, Position { cluster: None, ..stored });
+    if position::keys(&from) != position::keys(&to)
+        || !position::differ(&from, &to)
+        || position::is_behind(&to, &from)
+    {
+        return Ok(());
+    }
+    let begin = Begin { attempt: hosts.attempt(), timeout: SINK_CHECK_INTERVAL, member: None, round: None };
+    let mut transaction = Transaction::new(&hosts, hosts.insist_promptly(&begin, Probe::Controller).await?);
+    transaction.set_advances(vec![Advance { member, from, to }]);
+    transaction.commit().await.map(drop)
+}

@@ -1,0 +1,99 @@
+//! Sinks that keep their positions in a database, which here is a value behind a lock.
+
+use std::sync::Arc;
+
+use anabranch_client::{Client, Error, Result, ScalePlan, SinkOptions, StoredEvent};
+use anabranch_platform::Env;
+use parking_lot::Mutex;
+
+use crate::cluster::run;
+use crate::events::{require_exactly, write};
+use crate::{MILLISECOND, SECOND};
+
+const SLOTS: usize = 5;
+
+#[derive(Clone, Default)]
+struct Database {
+    rows: [String; SLOTS],
+    events: Vec<StoredEvent>,
+}
+
+fn options() -> SinkOptions {
+    SinkOptions {
+        slots: SLOTS as u32,
+        max_batch_events: 20,
+        member_timeout: SECOND * 2,
+        ..SinkOptions::default()
+    }
+}
+
+/// One transaction in five is rolled back.
+async fn work(env: Env, client: Client, database: Arc<Mutex<Database>>) -> Result<()> {
+    let mut sink = client.stream("in").await?.sink("ledger", options()).await?;
+    loop {
+        let slots = sink.ready().await?;
+        env.sleep(MILLISECOND * 50).await;
+        let mut database = database.lock();
+        let batch = sink.advance(&Vec::from_iter(slots.iter().map(|&slot| &database.rows[slot as usize])))?;
+        if !env.random().is_multiple_of(5) {
+            database.events.extend(batch.events);
+            slots
+                .iter()
+                .zip(batch.positions)
+                .for_each(|(&slot, position)| database.rows[slot as usize] = position);
+        }
+    }
+}
+
+#[test]
+fn a_database_gets_each_event_once_through_rollbacks_pauses_crashes_scales_and_its_own_restore() {
+    run(4, async |cluster| {
+        let (world, mut rng) = (&cluster.world, cluster.world.rng());
+        let (input, database) = (cluster.stream("in", 2).await, Arc::<Mutex<Database>>::default());
+        let start = async |name| {
+            world.node(name).crash();
+            let env = world.node(name).env();
+            let work = work(env.clone(), cluster.client(name).await, database.clone());
+            env.spawn(async { work.await.unwrap() }).detach();
+            world.sleep(SECOND / 2).await;
+        };
+        let (names, mut backup) = (["ann", "bob", "cy"], Database::default());
+        for name in names {
+            start(name).await;
+        }
+        for round in 0..24 {
+            write(&input, round * 200..(round + 1) * 200).await;
+            world.sleep(MILLISECOND * rng.u32(..300)).await;
+            let name = names[rng.usize(..3)];
+            match round % 6 {
+                0 => start(name).await,
+                1 => drop(input.scale(ScalePlan::To(rng.u32(1..8))).await.unwrap()),
+                2 => *database.lock() = backup.clone(),
+                3 => backup = database.lock().clone(),
+                _ => {
+                    world.node(name).pause();
+                    world.sleep(SECOND * 5).await;
+                    world.node(name).resume();
+                    world.sleep(SECOND / 2).await;
+                }
+            }
+        }
+        world.sleep(SECOND * 60).await;
+        require_exactly(&database.lock().events, 0..24 * 200);
+        assert!(world.count("member_rejoined") > 0);
+        assert_eq!(cluster.client("admin").await.group("ledger").await.unwrap().lag_bytes, 0);
+    });
+}
+
+#[test]
+fn rows_that_are_not_a_sinks_own_are_refused() {
+    run(1, async |cluster| {
+        let mut sink = cluster.stream("in", 2).await.sink("ledger", options()).await.unwrap();
+        assert_eq!(sink.ready().await.unwrap(), [0, 1, 2, 3, 4]);
+        let mut rows = sink.advance(&[""; SLOTS]).unwrap().positions;
+        assert!(matches!(sink.advance(&rows[1..]), Err(Error::Invalid(_))));
+        rows.reverse();
+        assert!(matches!(sink.advance(&rows), Err(Error::Invalid(_))));
+        assert!(sink.advance(&["nonsense"; SLOTS]).is_err());
+    });
+}
