@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-s3 bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -117,6 +117,16 @@ bench-partial:
 bench-python: build-kafka
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/writers.py $(BENCH)
+
+# A stateful stage's throughput, and the time to take over its keys after one update of each and after UPDATES.
+KEYS = 1000000
+UPDATES = 100
+bench-state:
+	cargo bench --locked -p anabranch-cli --bench state -- $(KEYS) $(UPDATES)
+
+# The same for Kafka Streams, which this fetches. It needs JDK 17 and Maven.
+bench-state-kafka:
+	scripts/bench-kafka-streams $(KEYS) $(UPDATES)
 
 # The longest stall in a rolling restart, in draining and removing nodes, and at a host's return, with no backlog and with 2 GB.
 # It fails over 50 ms. It takes 7 GB under TMPDIR.

@@ -35,6 +35,11 @@ impl Balances {
         let account = self.0.entry(card).or_default();
         account.payments += 1;
         account.cents += payment.charged_cents;
+        ensure!(
+            payment.balance_cents == account.cents,
+            "{payment:?} should have the balance {}",
+            account.cents
+        );
         Ok(())
     }
 
@@ -70,9 +75,16 @@ mod tests {
     fn booked(payments: &[(u64, u64)]) -> Result<Balances> {
         let mut balances = Balances::default();
         for &(number, charged_cents) in payments {
-            balances.book(&Payment { number, charged_cents, ..Payment::default() })?;
+            let balance_cents = balances.cents() + charged_cents;
+            balances.book(&Payment { number, charged_cents, balance_cents, ..Payment::default() })?;
         }
         Ok(balances)
+    }
+
+    #[test]
+    fn the_audit_notices_a_balance_that_has_drifted() {
+        let drifted = Payment { number: 2, charged_cents: 7, balance_cents: 7, ..Payment::default() };
+        assert!(booked(&[(1, 5)]).unwrap().book(&drifted).is_err());
     }
 
     #[test]

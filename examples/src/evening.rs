@@ -10,12 +10,12 @@ use anabranch_processes::{Cluster, Node, Plan, Role};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::balances::Balances;
 use crate::progress::Progress;
-use crate::stages::{STAGES, STREAMS};
+use crate::stages::{CARDS, STAGES, STREAMS};
 use crate::terminals::{self, TERMINALS};
 
 const WORKERS_PER_STAGE: usize = 4;
@@ -64,24 +64,32 @@ async fn run(plan: Plan, pace: Pace) -> Result<()> {
     let client = Client::connect(&hosts).await?;
     let create = |name| client.create_stream(name, QUIET_SEGMENTS, StreamSettings::default());
     let streams = try_join_all(STREAMS.map(create)).await?;
-    let progress = Progress::new();
-    let mut background = JoinSet::new();
+    let (cards, progress) = (create(CARDS).await?, Progress::new());
+    let (mut background, mut workers) = (JoinSet::new(), Vec::new());
     background.spawn(progress.clone().follow(streams.clone()));
-    for (stage, ends) in STAGES.iter().zip(streams.windows(2)) {
+    for (stage, output) in STAGES.iter().zip(&streams[1..]) {
         for _ in 0..WORKERS_PER_STAGE {
             let options = WorkerOptions {
                 commit_every: pace.commit_every,
                 mode: CommitMode::Stage,
                 ..Default::default()
             };
-            background.spawn(stage.work(ends[0].clone(), ends[1].clone(), options));
+            workers.push(background.spawn(stage.work(client.clone(), output.clone(), options)));
         }
     }
 
-    let mut evening = Evening { cluster, client, streams, progress, pace };
+    let mut evening = Evening { cluster, client, streams, cards, workers, progress, pace };
+    let failure = async {
+        loop {
+            match background.join_next().await.context("nothing is running")? {
+                Err(killed) if killed.is_cancelled() => {}
+                failed => return failed?,
+            }
+        }
+    };
     let expected = tokio::select! {
         expected = timeout(GIVE_UP_AFTER, evening.unfold()) => expected.context("the pipeline is stuck")??,
-        Some(failed) = background.join_next() => return failed?,
+        failed = failure => return failed,
     };
     background.shutdown().await;
     audit(&evening.streams[STREAMS.len() - 1], &expected).await
@@ -110,6 +118,8 @@ struct Evening {
     cluster: Cluster,
     client: Client,
     streams: Vec<Stream>,
+    cards: Stream,
+    workers: Vec<AbortHandle>,
     progress: Progress,
     pace: Pace,
 }
@@ -118,7 +128,7 @@ impl Evening {
     /// Gives what the balances should be, once all payments are through.
     async fn unfold(&mut self) -> Result<Balances> {
         let (events_per_s, rate) = watch::channel(self.pace.quiet_events_per_s);
-        let terminals = tokio::spawn(terminals::run(self.streams[0].clone(), rate));
+        let terminals = tokio::spawn(terminals::run(self.streams[0].clone(), self.cards.clone(), rate));
         self.let_it_run().await?;
 
         self.scale("The evening rush", RUSH_SEGMENTS).await?;
@@ -129,6 +139,9 @@ impl Evening {
         self.let_it_run().await?;
         self.host(victim).restart()?;
         self.progress.say(&format!("host-{victim} is back."));
+        self.workers.iter().step_by(WORKERS_PER_STAGE).for_each(AbortHandle::abort);
+        self.progress
+            .say("A worker of each stage is killed. The others will take over its cards, with their state.");
 
         events_per_s.send_replace(self.pace.quiet_events_per_s);
         self.scale("Night falls", QUIET_SEGMENTS).await?;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! terminals ─▶ payments ─ enrich ─▶ enriched ─ score ─▶ scored ─ settle ─▶ settled ─▶ balances
+//!      bank ─▶ cards ────┘ (a join)             (a window)         (balances)
 //! ```
 //!
 //! The application is `terminals.rs`, `stages.rs` and `balances.rs`. It knows nothing of segments, retries or

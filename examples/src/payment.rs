@@ -1,4 +1,4 @@
-//! The pipeline's one kind of event. It is JSON, so `anabranch read` shows it, and its key is the card.
+//! The event that passes through the pipeline. It is JSON, so `anabranch read` shows it, and its key is the card.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,11 +7,15 @@ pub struct Payment {
     pub card: u32,
     /// Counts the card's payments from 1, so that the audit can see one lost, repeated or out of order.
     pub number: u64,
+    /// Since the terminals opened.
+    pub at_ms: u64,
     pub cents: u64,
     pub shop: u32,
     pub abroad: bool,
     pub risk: u64,
     pub charged_cents: u64,
+    /// The card's, with this payment.
+    pub balance_cents: u64,
 }
 
 impl Payment {

@@ -12,7 +12,19 @@ import os
 
 from . import _native
 from ._native import Event, Tombstone
-from .blocking import Ack, Batch, Client, NamedWriter, Reader, Sink, SinkBatch, Stage, Transaction, Writer, connect
+from .blocking import (
+    Ack,
+    Batch,
+    Client,
+    NamedWriter,
+    Reader,
+    Sink,
+    SinkBatch,
+    Stage,
+    Transaction,
+    Writer,
+    connect,
+)
 from .errors import (
     AbortedError,
     AnabranchError,

@@ -128,7 +128,12 @@ class Client:
         await wait(self._native.delete_group(name))
 
     async def reset_group(
-        self, name: str, to: str | float, *, state: Literal["keep", "clear"] | None = None, dry_run: bool = False
+        self,
+        name: str,
+        to: str | float,
+        *,
+        state: Literal["keep", "clear"] | None = None,
+        dry_run: bool = False,
     ) -> GroupInfo:
         """Moves a stage that has no workers, and describes it as it then is, or after a dry run would be.
 
@@ -268,7 +273,11 @@ class Client:
             start: Where a slot starts if its row is empty. The other arguments are as for `stage`.
         """
         options = dict(
-            slots=slots, start=start, name=name, max_batch_events=max_batch_events, member_timeout=member_timeout
+            slots=slots,
+            start=start,
+            name=name,
+            max_batch_events=max_batch_events,
+            member_timeout=member_timeout,
         )
         return Sink(self, group, source, options)
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import atexit
 import json
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, Literal, TypeVar
 
@@ -125,6 +125,22 @@ class Client:
         """Forgets how far a stage has read, and its state. Refused while it has workers."""
         Call.wait(self._native.delete_group(name))
 
+    def reset_group(
+        self,
+        name: str,
+        to: str | float,
+        *,
+        state: Literal["keep", "clear"] | None = None,
+        dry_run: bool = False,
+    ) -> GroupInfo:
+        """Moves a stage that has no workers, and describes it as it then is, or after a dry run would be.
+
+        Args:
+            to: "head", "tail", a position or a cut, or a time in seconds since 1970.
+            state: Needed if the stage has any. If it is kept, events that are read again count in it twice.
+        """
+        return _group_info(json.loads(Call.wait(self._native.reset_group(name, to, state, dry_run))))
+
     def state_of(self, group: str, key: bytes | str) -> KeyState | None:
         """What a stage has committed for one key, if anything. It is too slow to call for every event."""
         found = Call.wait(self._native.state_of(group, key))
@@ -198,7 +214,7 @@ class Client:
         self,
         group: str,
         *,
-        source: str,
+        source: str | Sequence[str],
         commit_every: float = 10,
         name: str | None = None,
         mode: Literal["worker", "aligned", "stage"] = "worker",
@@ -212,6 +228,7 @@ class Client:
         """One worker of a stage. Loop over it for batches. Workers of one `group` share out `source`'s keys.
 
         Args:
+            source: One stream, or several to be joined by key. `batch.source` says which a batch is from.
             name: A worker of the same name is replaced at once. None draws a name.
             mode: Workers commit each at its own time, all at the same time, or all in one transaction.
             start: Where the group starts, if it is new: "head" (the default), "tail", or a position or a
@@ -219,7 +236,7 @@ class Client:
                 start that the group was made with. Any other is refused.
             max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
             transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
-            member_timeout: A worker whose process is silent for this long loses its keys.
+            member_timeout: A worker whose process is silent for this long loses its keys, and rejoins.
             state_memory_bytes: About the most memory that `batch.state` takes. The rest is kept on disk.
             state_folder: Where that is. By default, the system's folder for temporary files.
         """
@@ -234,7 +251,33 @@ class Client:
             state_memory_bytes=state_memory_bytes,
             state_folder=state_folder,
         )
-        return Stage(self, group, source, options)
+        return Stage(self, group, [source] if isinstance(source, str) else list(source), options)
+
+    def sink(
+        self,
+        group: str,
+        *,
+        source: str,
+        slots: int = 16,
+        start: str | None = None,
+        name: str | None = None,
+        max_batch_events: int = 500,
+        member_timeout: float = 10,
+    ) -> Sink:
+        """One worker of a sink, which keeps its positions in the database that it writes to.
+
+        Args:
+            slots: How many rows the database has for positions. Workers that share a row take turns at it.
+            start: Where a slot starts if its row is empty. The other arguments are as for `stage`.
+        """
+        options = dict(
+            slots=slots,
+            start=start,
+            name=name,
+            max_batch_events=max_batch_events,
+            member_timeout=member_timeout,
+        )
+        return Sink(self, group, source, options)
 
     def _open(self, stream: str) -> _native.Stream:
         return Call.wait(self._native.stream(stream))
@@ -437,7 +480,7 @@ class Transaction:
 
 
 class Batch:
-    """Some of a stage's input: events, or else `timers` that have fired.
+    """Some of a stage's input: events from one `source`, or else `timers` that have fired.
 
     What is written through it, and what is changed in its `state`, is committed with its having been read.
     """
@@ -446,10 +489,12 @@ class Batch:
         self,
         worker: _native.Worker,
         outputs: _Outputs,
+        source: str | None,
         events: list[Event],
         timers: list[tuple[bytes, float]],
         state: _native.State,
     ) -> None:
+        self.source = source
         self.state = State(state)
         self._timers = [Timer(*timer) for timer in timers]
         self._worker = worker
@@ -556,10 +601,12 @@ class Stage:
     the last commit, and that input comes again, so a stage should have no effects but writes and state.
     """
 
-    def __init__(self, client: Client, group: str, source: str, options: dict[str, Any]) -> None:
+    def __init__(self, client: Client, group: str, sources: list[str], options: dict[str, Any]) -> None:
+        if not sources:
+            raise ValueError("a stage needs a source")
         self._client = client
         self._group = group
-        self._source = source
+        self._sources = sources
         self._options = options
         self._worker: _native.Worker | None = None
         self._stopping = False
@@ -575,8 +622,9 @@ class Stage:
 
     def __iter__(self) -> Iterator[Batch]:
         outputs = _Outputs(self._client)
-        source = Call.wait(self._client._native.stream_to_write(self._source))
-        self._worker = worker = Call.wait(source.worker(self._group, self._options))
+        client = self._client._native
+        first, *others = [Call.wait(client.stream_to_write(source)) for source in self._sources]
+        self._worker = worker = Call.wait(first.worker(client, others, self._group, self._options))
         atexit.unregister(_let_workers_leave)
         atexit.register(_let_workers_leave)
         if self._stopping:
@@ -591,3 +639,46 @@ class Stage:
                 self._worker = None
             with suppress(AnabranchError, TimeoutError):
                 Call.wait(worker.give_up(), _GIVE_UP_WITHIN)
+
+
+class SinkBatch:
+    """The work of one transaction in a sink's database. That must first lock the rows of these `slots`."""
+
+    def __init__(self, native: _native.Sink, slots: list[int]) -> None:
+        self._native = native
+        self.slots = slots
+
+    def advance(self, stored: Sequence[str]) -> tuple[list[Event], list[str]]:
+        """Takes what the locked rows hold, in order, with "" for a new one. Gives events, and the new rows.
+
+        Apply the events, if there are any, and update the rows, in that same transaction.
+        """
+        return Call.wait(self._native.advance(list(stored)))
+
+
+class Sink:
+    """A worker of a sink. Whatever fails, each event is in just one transaction that its database commits."""
+
+    def __init__(self, client: Client, group: str, source: str, options: dict[str, Any]) -> None:
+        self._client = client
+        self._group = group
+        self._source = source
+        self._options = options
+        self._native: _native.Sink | None = None
+        self._stopping = False
+
+    def stop(self) -> None:
+        """Ends the loop after the present batch. Any thread or signal handler may call it."""
+        self._stopping = True
+        if self._native is not None:
+            self._native.stop()
+
+    def __iter__(self) -> Iterator[SinkBatch]:
+        source = Call.wait(self._client._native.stream_to_write(self._source))
+        self._native = native = Call.wait(source.sink(self._group, self._options))
+        try:
+            while not self._stopping and (slots := Call.wait(native.ready())):
+                yield SinkBatch(native, slots)
+        finally:
+            with suppress(AnabranchError, TimeoutError):
+                Call.wait(native.leave(), _GIVE_UP_WITHIN)

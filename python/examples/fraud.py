@@ -1,5 +1,7 @@
 """A fraud pipeline: terminals take card payments, and three stages enrich, score and settle them.
 
+The stages keep a join, a sliding window and balances in their keyed state.
+
 With `anabranch up` running, and each in a terminal of its own:
 
     python fraud.py setup
@@ -13,14 +15,17 @@ import json
 import random
 import signal
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, MutableMapping
 from dataclasses import dataclass, replace
 from itertools import count, islice
 
 import anabranch
 
 CARDS = 1000
+COUNTRIES = 2
 MAX_RISK = 90
+
+State = MutableMapping[bytes, bytes]
 
 
 @dataclass(frozen=True)
@@ -29,9 +34,11 @@ class Payment:
     number: int  # Counts the card's payments, so that the audit can see one lost, repeated or out of order.
     cents: int
     shop: int
+    second: int = 0
     abroad: bool = False
     risk: int = 0
     charged_cents: int = 0
+    balance_cents: int = 0
 
     def encode(self) -> str:
         return json.dumps(vars(self))
@@ -41,23 +48,39 @@ class Payment:
         return Payment(**json.loads(data))
 
 
-def enrich(payment: Payment) -> Payment:
-    return replace(payment, abroad=payment.shop % 10 == 0)
+def enrich(state: State, source: str | None, card: bytes, data: bytes) -> list[Payment]:
+    """A join. Two streams come in no set order, so a payment may have to wait for its card's home country."""
+    home, waiting = json.loads(state.get(card, b"[null, []]"))
+    if source == "cards":
+        home = int(data)
+    else:
+        waiting.append(json.loads(data))
+    ready = [] if home is None else [Payment(**fields) for fields in waiting]
+    state[card] = json.dumps([home, waiting[len(ready) :]]).encode()
+    return [replace(payment, abroad=payment.shop % COUNTRIES != home) for payment in ready]
 
 
-def score(payment: Payment) -> Payment:
-    return replace(payment, risk=payment.cents // 400 + (50 if payment.abroad else 0))
+def score(state: State, source: str | None, card: bytes, data: bytes) -> list[Payment]:
+    """A sliding window: each of the card's other payments in the last minute adds to the risk."""
+    payment = Payment.decode(data)
+    recent = [second for second in json.loads(state.get(card, b"[]")) if second > payment.second - 60]
+    state[card] = json.dumps([*recent, payment.second]).encode()
+    return [replace(payment, risk=payment.cents // 400 + 30 * payment.abroad + 10 * len(recent))]
 
 
-def settle(payment: Payment) -> Payment:
-    return replace(payment, charged_cents=payment.cents if payment.risk <= MAX_RISK else 0)
+def settle(state: State, source: str | None, card: bytes, data: bytes) -> list[Payment]:
+    payment = Payment.decode(data)
+    charged = payment.cents if payment.risk <= MAX_RISK else 0
+    balance = int(state.get(card, b"0")) + charged
+    state[card] = str(balance).encode()
+    return [replace(payment, charged_cents=charged, balance_cents=balance)]
 
 
-STREAMS = ["payments", "enriched", "scored", "settled"]
+STREAMS = ["cards", "payments", "enriched", "scored", "settled"]
 STAGES = {
-    "enrich": ("payments", enrich, "enriched"),
-    "score": ("enriched", score, "scored"),
-    "settle": ("scored", settle, "settled"),
+    "enrich": (["payments", "cards"], enrich, "enriched"),
+    "score": (["enriched"], score, "scored"),
+    "settle": (["scored"], settle, "settled"),
 }
 
 
@@ -67,28 +90,48 @@ def setup(client: anabranch.Client) -> None:
 
 
 def work(client: anabranch.Client, name: str, commit_every: float) -> None:
-    """One worker. A commit holds both what it wrote and how far it read, so each payment passes once."""
-    source, step, output = STAGES[name]
-    stage = client.stage(name, source=source, commit_every=commit_every)
+    """One worker. A commit holds its output, its state and how far it read, so each payment counts once."""
+    sources, step, output = STAGES[name]
+    stage = client.stage(name, source=sources, commit_every=commit_every)
     signal.signal(signal.SIGTERM, lambda *_: stage.stop())
     for batch in stage:
         for event in batch:
-            batch.write(output, key=event.key, data=step(Payment.decode(event.data)).encode())
+            for payment in step(batch.state, batch.source, event.key, event.data):
+                batch.write(output, key=event.key, data=payment.encode())
+
+
+def home_of(card: str) -> str:
+    return str(random.Random(card).randrange(COUNTRIES))
+
+
+def rehearse(payments: Iterable[Payment]) -> Iterator[Payment]:
+    """What the pipeline should put out: the same steps on plain dictionaries, where nothing can fail."""
+    states: dict[str, State] = {name: {} for name in STAGES}
+    for payment in payments:
+        card = payment.card.encode()
+        if payment.number == 1:
+            enrich(states["enrich"], "cards", card, home_of(payment.card).encode())
+        for name, (sources, step, _) in STAGES.items():
+            [payment] = step(states[name], sources[0], card, payment.encode().encode())
+        yield payment
 
 
 def shoppers() -> Iterator[Payment]:
     """Payments without end, and the same ones each time."""
     chance, numbers = random.Random(0), {f"card-{card}": count(1) for card in range(CARDS)}
-    while True:
+    for paid in count():
         card = f"card-{chance.randrange(CARDS)}"
-        yield Payment(card, next(numbers[card]), chance.randrange(100, 20_000), chance.randrange(500))
+        cents, shop = chance.randrange(100, 20_000), chance.randrange(500)
+        yield Payment(card, next(numbers[card]), cents, shop, second=paid // 30)
 
 
 def pay(client: anabranch.Client, payments: Iterable[Payment]) -> None:
     """The terminal numbers its payments, so after a crash it can start again from the first."""
-    with client.named_writer("payments", "terminal") as terminal:
+    with client.named_writer("payments", "terminal") as terminal, client.writer("cards") as bank:
         for sequence, payment in enumerate(payments, start=1):
             terminal.write(sequence, key=payment.card, data=payment.encode())
+            if payment.number == 1:
+                bank.write(key=payment.card, data=home_of(payment.card))
 
 
 def balances(payments: Iterable[Payment]) -> Counter[str]:
@@ -104,10 +147,10 @@ def balances(payments: Iterable[Payment]) -> Counter[str]:
 def audit(client: anabranch.Client, paid: int) -> None:
     """Waits until that many payments are settled, and then checks all that is."""
     sum(1 for _ in islice(client.reader("settled"), paid))
-    found = balances(Payment.decode(event.data) for event in client.reader("settled", until="tail"))
-    expected = balances(settle(score(enrich(payment))) for payment in islice(shoppers(), paid))
-    if found != expected:
-        raise ValueError(f"overcharged: {found - expected}; undercharged: {expected - found}")
+    settled = [Payment.decode(event.data) for event in client.reader("settled", until="tail")]
+    found, due = balances(settled), set(rehearse(islice(shoppers(), paid)))
+    if wrong := due.symmetric_difference(settled):
+        raise ValueError(f"{len(wrong)} payments are missing or wrong, such as {wrong.pop()}")
     print(f"{paid} payments, {found.total() / 100:.2f} charged, and every balance is right to the cent.")
 
 

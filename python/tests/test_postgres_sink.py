@@ -60,7 +60,9 @@ def test_balances_in_postgres_are_exact_through_killed_and_frozen_workers_and_sc
 ) -> None:
     def start() -> subprocess.Popen[bytes]:
         flags = [f"--group={stream}", f"--connect={cluster.address}"]
-        worker = cleanup.enter_context(subprocess.Popen([sys.executable, postgres_sink.__file__, stream, postgres, *flags]))
+        worker = cleanup.enter_context(
+            subprocess.Popen([sys.executable, postgres_sink.__file__, stream, postgres, *flags])
+        )
         cleanup.callback(worker.kill)
         return worker
 

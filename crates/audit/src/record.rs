@@ -218,6 +218,8 @@ pub enum Claimant {
 /// Which rows of docs/promises.md a comparison is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
+    /// A balance that a stage keeps in its state is the sum of the deposits so far.
+    KeyedState,
     /// S11.
     LossIsReported,
     /// S15.

@@ -141,6 +141,10 @@ impl Load {
         if mix == Mix::Applications {
             load.add_applications();
         }
+        if matches!(mix, Mix::Applications | Mix::Full) {
+            load.producers.add(Temper::Patient, applications::Accountant::default());
+            Temper::ALL.into_iter().for_each(|temper| load.producers.add(temper, applications::Bookkeeper));
+        }
         if mix != Mix::Full {
             load.add_terminals();
             return Ok(load);

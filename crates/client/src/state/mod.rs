@@ -196,6 +196,8 @@ impl StateStore {
             return Ok(());
         }
         self.has_changelog = true;
+        // Usually the last step has done this, but a stage can commit without taking any.
+        self.fold_committed()?;
         let (stream, mut buffer) = (self.changelog.open().await?, BytesMut::new());
         for (key, entry) in self.layers.changes() {
             if buffer.capacity() < ENCODING_BLOCK_BYTES / 8 {

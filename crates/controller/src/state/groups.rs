@@ -4,7 +4,6 @@
 //! starts from the committed position. A commit may move that position only from where it is, and only for the
 //! holder. So each event is behind exactly one commit, whatever members do.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -1,6 +1,7 @@
 //! Applications that act on what they are told. Each cycle tags its events, notes what some interface claimed about
 //! them, and reads its own stream to see whether that was true.
 
+mod balances;
 mod jobs;
 mod names;
 mod numbers;
@@ -12,6 +13,7 @@ use std::ops::RangeInclusive;
 
 use anabranch_client::{Error, ErrorKind, Position, ReadOptions, Result, Start, Stream, StreamSettings};
 
+pub use self::balances::{Accountant, Bookkeeper};
 pub use self::jobs::{Job, Language};
 pub use self::names::Namesakes;
 pub use self::numbers::Renumberer;
