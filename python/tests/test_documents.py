@@ -1,15 +1,17 @@
-"""The examples in docs/python.md, run in order as one program. They check their own results."""
+"""The examples in each page, run in order as one program. They check their own results."""
 
 import re
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from cluster import ROOT, Cluster
 
 
-def test_the_examples_run(own_cluster: Cluster, tmp_path: Path) -> None:
-    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)
+@pytest.mark.parametrize("page", ["python.md", "state.md"])
+def test_the_examples_run(own_cluster: Cluster, tmp_path: Path, page: str) -> None:
+    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
     assert examples
     program = tmp_path / "examples.py"
     program.write_text("\n".join(examples).replace("localhost:7400", own_cluster.address))

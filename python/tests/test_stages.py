@@ -31,7 +31,7 @@ def copy(batch: Batch, output: str, fail_at: int | None = None) -> None:
 
 
 def assert_finishes_exactly(client: Client, stage: Stage, output: str) -> None:
-    fill(client, stage._sources[0], range(len(INPUT), len(INPUT) + 1))
+    fill(client, stage._source, range(len(INPUT), len(INPUT) + 1))
     for batch in stage:
         copy(batch, output)
         if int(list(batch)[-1].data) == len(INPUT):
@@ -177,7 +177,7 @@ def test_a_swallowed_error_of_a_write_cannot_skip_its_input(
                 stage.stop()
                 with suppress(Exception):
                     batch.write("missing" if mistake == "no such stream" else output, event.key, data)
-    assert_finishes_exactly(client, client.stage(stage._sources[0], source=stage._source), output)
+    assert_finishes_exactly(client, client.stage(stage._source, source=stage._source), output)
 
 
 @pytest.mark.parametrize("whole_loop", ["before", "after"])
