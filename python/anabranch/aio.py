@@ -253,7 +253,7 @@ class Client:
             state_memory_bytes=state_memory_bytes,
             state_folder=state_folder,
         )
-        return Stage(self, group, [source] if isinstance(source, str) else list(source), options)
+        return Stage(self, group, source, options)
 
     def sink(
         self,
@@ -605,12 +605,12 @@ class Stage:
     the last commit, and that input comes again, so a stage should have no effects but writes and state.
     """
 
-    def __init__(self, client: Client, group: str, sources: list[str], options: dict[str, Any]) -> None:
-        if not sources:
-            raise ValueError("a stage needs a source")
+    def __init__(
+        self, client: Client, group: str, source: str | Sequence[str], options: dict[str, Any]
+    ) -> None:
         self._client = client
         self._group = group
-        self._sources = sources
+        self._source = source
         self._options = options
         self._worker: _native.Worker | None = None
         self._stopping = False
@@ -627,7 +627,10 @@ class Stage:
     async def __aiter__(self) -> AsyncIterator[Batch]:
         outputs = _Outputs(self._client)
         client = self._client._native
-        first, *others = [await wait(client.stream_to_write(source)) for source in self._sources]
+        sources = [self._source] if isinstance(self._source, str) else self._source
+        if not sources:
+            raise ValueError("a stage needs a source")
+        first, *others = [await wait(client.stream_to_write(source)) for source in sources]
         self._worker = worker = await wait(first.worker(client, others, self._group, self._options))
         atexit.unregister(_let_workers_leave)
         atexit.register(_let_workers_leave)

@@ -27,6 +27,7 @@ public class Counts {
         keys = Long.parseLong(arguments[2]);
         long updates = Math.max(Long.parseLong(arguments[3]), TIMED_UPDATES + 1);
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
+            while (admin.describeCluster().nodes().get().size() < 3) Thread.sleep(100);
             admin.createTopics(List.of(new NewTopic("input", 8, (short) 3), new NewTopic("output", 8, (short) 3))).all().get();
         }
         count(1);

@@ -88,7 +88,7 @@ pub fn run(settings: &Settings) -> Result<()> {
 }
 
 fn row(group: &GroupDescription) -> String {
-    let sources = joined(&Vec::from_iter(group.sources().into_iter().map(|source| source.stream)), ",");
+    let sources = joined(group.sources().into_iter().map(|source| source.stream), ",");
     let (name, members, bytes) = (&group.name, group.members.len(), size(group.lag_bytes));
     let events = group.lag_events.map_or("?".into(), |events| events.to_string());
     format!("{name}\t{sources}\t{members}\t{bytes}\t{events}\t{}", group.lag_seconds)

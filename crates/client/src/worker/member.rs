@@ -67,7 +67,7 @@ impl Member {
     /// For a member that is gone. It stays so if it was replaced, and not only timed out. Safe to cancel.
     pub async fn rejoin(&mut self) -> Result<()> {
         let Membership { group, member, .. } = self.membership.clone();
-        if let Some(request) = &self.rejoin {
+        while let Some(request) = &self.rejoin {
             match Self::join_with(&self.hosts, (**request).clone()).await {
                 Ok((joined, _)) => {
                     tracing::warn!(
@@ -78,9 +78,8 @@ impl Member {
                     *self = Self { last_attempt: self.last_attempt, ..joined };
                     return Ok(());
                 }
-                Err(Error::Replaced { .. } | Error::NotFound(_) | Error::Superseded | Error::Denied(_)) => {
-                    self.rejoin = None
-                }
+                Err(Error::Superseded) => {}
+                Err(Error::NotFound(_) | Error::Denied(_)) => self.rejoin = None,
                 Err(error) => return Err(error),
             }
         }

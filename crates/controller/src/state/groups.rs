@@ -280,7 +280,10 @@ impl State {
             .rejoin_of
             .is_some_and(|first| existing.is_none_or(|it| !it.allows_rejoin(&request.member, first)))
         {
-            return Err(Error::Replaced { group: request.group.clone(), member: request.member.clone() });
+            return Err(Error::NotFound(format!(
+                "a place for {} in group {}",
+                request.member, request.group
+            )));
         }
         self.require_sources(&request.group, &Vec::from_iter(sources.iter().map(|source| source.0)))?;
         let (mut admitted, mut places, mut is_administrator) = (Vec::new(), 0, true);

@@ -24,7 +24,7 @@ pub struct JoinGroup {
     pub origin: Option<GroupOrigin>,
     /// Any further streams that the group reads, each with its start. Every member must name the same ones.
     pub other_sources: Vec<(StreamId, Option<Position>)>,
-    /// For a member that has timed out: its generation when it first joined. It is refused as replaced if another has had
+    /// For a member that has timed out: its generation when it first joined. It gets `NotFound` if another has had
     /// its name since, or its group has been deleted or its client freed.
     pub rejoin_of: Option<Generation>,
 }
