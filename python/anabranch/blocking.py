@@ -606,7 +606,7 @@ class Stage:
     ) -> None:
         self._client = client
         self._group = group
-        self._source = source
+        self._source, *self._other_sources = [source] if isinstance(source, str) else source or [""]
         self._options = options
         self._worker: _native.Worker | None = None
         self._stopping = False
@@ -623,10 +623,8 @@ class Stage:
     def __iter__(self) -> Iterator[Batch]:
         outputs = _Outputs(self._client)
         client = self._client._native
-        sources = [self._source] if isinstance(self._source, str) else self._source
-        if not sources:
-            raise ValueError("a stage needs a source")
-        first, *others = [Call.wait(client.stream_to_write(source)) for source in sources]
+        first = Call.wait(client.stream_to_write(self._source))
+        others = [Call.wait(client.stream_to_write(source)) for source in self._other_sources]
         self._worker = worker = Call.wait(first.worker(client, others, self._group, self._options))
         atexit.unregister(_let_workers_leave)
         atexit.register(_let_workers_leave)

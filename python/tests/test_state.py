@@ -1,8 +1,11 @@
 """Stages that keep balances in their state."""
 
 import asyncio
+import json
+import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from cluster import Cluster
@@ -173,3 +176,64 @@ def test_two_sources_are_joined_by_key_and_read_again_after_a_reset(
     after = client.reset_group(stream, 0.0, state="clear")
     assert (after.sources, after.has_state, join()) == ((stream, other), False, {stream, other})
     assert numbers(client, output) == [42, 42]
+
+
+def remember_one_event(client: anabranch.Client, stream: str) -> None:
+    for batch in (stage := client.stage(stream, source=stream)):
+        for event in batch:
+            batch.state[event.key] = batch.state.get(event.key, b"") + event.data
+        stage.stop()
+
+
+def test_the_command_shows_a_key_and_resets_a_group(
+    cluster: Cluster, client: anabranch.Client, stream: str
+) -> None:
+    def group(*words: str) -> subprocess.CompletedProcess[str]:
+        command = [str(cluster.binary), "group", words[0], stream, *words[1:], f"--connect={cluster.address}"]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    fill(client, stream, range(7, 8))
+    remember_one_event(client, stream)
+    assert json.loads(group("state", "key-0", "--json").stdout) == {
+        "value": "7",
+        "expires_at": None,
+        "timers": [],
+    }
+    assert "keyed state" in group("reset", "--to=head").stderr
+    assert "not a time" in group("reset", "--to=soon").stderr
+    assert "nothing has changed" in group("reset", "--to=head", "--clear-state", "--dry-run").stdout
+    assert group("state", "key-0").stdout == "value: 7\n"
+    assert group("reset", "--to=1h ago", "--clear-state").returncode == 0
+    assert "does not exist" in group("state", "key-0").stderr
+    remember_one_event(client, stream)
+    assert group("state", "key-0").stdout == "value: 7\n"
+
+
+def test_state_needs_no_right_but_its_groups_and_is_hidden_from_other_clients(
+    secure_cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def connect(*grants: str) -> anabranch.Client:
+        create = [
+            str(secure_cluster.binary),
+            "token",
+            "create",
+            *grants,
+            f"--connect={secure_cluster.address}",
+        ]
+        return anabranch.connect(secure_cluster.address, token=subprocess.check_output(create, text=True))
+
+    monkeypatch.setenv("ANABRANCH_CA", str(tmp_path / "certs" / "ca.pem"))
+    monkeypatch.setenv("ANABRANCH_TOKEN_FILE", str(tmp_path / "admin.token"))
+    admin = anabranch.connect(secure_cluster.address)
+    stream, ann, eve = (
+        new_stream(admin),
+        connect("ann", "--read=s-*"),
+        connect("eve", "--read=*", "--write=*"),
+    )
+    for number in (1, 2):
+        fill(admin, stream, range(number, number + 1))
+        remember_one_event(ann, stream)
+    assert admin.state_of(stream, "key-0") == ann.state_of(stream, "key-0") == (b"12", None, [])
+    assert [it.name for it in eve.streams()] == [stream]
+    with pytest.raises(anabranch.DeniedError):
+        eve.reader(f"state~{stream}~{stream}@ann")

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetTo, StateReset};
+use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetTo, StateReset, parse_time};
 use anabranch_model::{Cut, Error, GroupName, KeyRange, Timestamp, Token};
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
@@ -41,8 +41,8 @@ enum Action {
 struct Reset {
     group: GroupName,
     /// `head`, `tail`, a time as for `anabranch read --from`, or a cut or a position
-    #[arg(long, value_parser = parse_target)]
-    to: ResetTo,
+    #[arg(long, value_parser = |text: &str| parse_target(text, Timestamp(0)).map(|_| text.to_owned()))]
+    to: String,
     /// Keeps the group's keyed state, in which events that are read again then count twice
     #[arg(long, conflicts_with = "clear_state")]
     keep_state: bool,
@@ -55,7 +55,7 @@ struct Reset {
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
-    settings.client.run(async |_, client, output| match &settings.action {
+    settings.client.run(async |env, client, output| match &settings.action {
         Action::List => output.list(&client.groups().await?, json, HEADING, row),
         Action::Describe { group } => {
             let group = client.group(group.as_str()).await?;
@@ -66,11 +66,17 @@ pub fn run(settings: &Settings) -> Result<()> {
                 .keep_state
                 .then_some(StateReset::Keep)
                 .or(reset.clear_state.then_some(StateReset::Clear));
-            let (name, options) =
-                (reset.group.as_str(), ResetOptions { to: reset.to.clone(), state, dry_run: reset.dry_run });
+            let (name, options) = (
+                reset.group.as_str(),
+                ResetOptions {
+                    to: parse_target(&reset.to, env.wall_clock())?,
+                    state,
+                    dry_run: reset.dry_run,
+                },
+            );
             let (before, after) = (client.group(name).await?, client.reset_group(name, options).await?);
             let both = json!({ "dry_run": reset.dry_run, "before": json(&before), "after": json(&after) });
-            output.confirm(&both, describe_reset(&before, &after, reset.dry_run))
+            output.show(&both, describe_reset(&before, &after, reset.dry_run))
         }
         Action::State { group, key } => {
             let missing = || Error::NotFound(format!("state for the key {key:?} in group {group}"));
@@ -94,11 +100,16 @@ fn row(group: &GroupDescription) -> String {
     format!("{name}\t{sources}\t{members}\t{bytes}\t{events}\t{}", group.lag_seconds)
 }
 
-fn parse_target(text: &str) -> Result<ResetTo> {
+fn parse_target(text: &str, now: Timestamp) -> Result<ResetTo> {
     Ok(match text {
         "head" => ResetTo::Head,
         "tail" => ResetTo::Tail,
-        text => ResetTo::Cut(text.parse::<Token>()?.0),
+        text => match text.parse() {
+            Ok(Token(cut)) => ResetTo::Cut(cut),
+            Err(_) => ResetTo::Time(
+                parse_time(text, now).map_err(|error| anyhow!("{error}, nor head, tail or a cut"))?,
+            ),
+        },
     })
 }
 

@@ -238,8 +238,9 @@ impl Groups {
 
     /// Each with its committed position there, and whether it has any member.
     pub(super) fn readers_of(&self, stream: StreamId) -> impl Iterator<Item = (&GroupName, &Spots, bool)> {
-        let readers = self.groups.iter().filter(move |(_, group)| group.stream == stream);
-        readers.map(|(name, group)| (name, &group.committed, !group.members.is_empty()))
+        self.groups
+            .iter()
+            .filter_map(move |(name, it)| Some((name, it.committed_in(stream)?, !it.members.is_empty())))
     }
 
     pub(super) fn note_scaled(&mut self, stream: StreamId) {
