@@ -1,6 +1,7 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
+export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
 
 build:
 	cargo build --release --locked
@@ -39,6 +40,7 @@ test-real:
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
 test-python: lint-python
+	@scripts/require postgresql
 	cargo build --locked
 	cd python && $(VENV)/pytest $(PYTEST)
 
@@ -116,10 +118,26 @@ bench-python: build-kafka
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/writers.py $(BENCH)
 
+# A stateful stage's throughput, and the time to take over its keys after one update of each and after UPDATES.
+KEYS = 1000000
+UPDATES = 100
+bench-state:
+	cargo bench --locked -p anabranch-cli --bench state -- $(KEYS) $(UPDATES)
+
+# The same for Kafka Streams, which this fetches. It needs JDK 17 and Maven.
+bench-state-kafka:
+	scripts/bench-kafka-streams $(KEYS) $(UPDATES)
+
 # The longest stall in a rolling restart, in draining and removing nodes, and at a host's return, with no backlog and with 2 GB.
 # It fails over 50 ms. It takes 7 GB under TMPDIR.
 bench-restart:
 	cargo bench --locked -p anabranch-cli --bench restart
+
+# One container against MinIO, 30 to 100 ms away. It fails under 200 MB/s of tiering or 100 MB/s of cold reading, over two requests
+# an object, or if retention falls behind. It takes four minutes, and 6 GB under TMPDIR. BENCH may give flags.
+bench-s3: build
+	@scripts/require minio
+	scripts/bench-s3 $(BENCH)
 
 # What a host's failure costs. PARTS may name some of: stalls history writers starved. It takes 25 GB under TMPDIR.
 bench-takeover:
@@ -127,8 +145,9 @@ bench-takeover:
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
-	@scripts/require rustfmt clippy nextest etcd curl jq xz prometheus chromium chromedriver
+	@scripts/require rustfmt clippy nextest etcd curl jq xz postgresql prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
+	@scripts/require minio || echo "The audit will leave out the real S3 server."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
 FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls objects registry-calls values

@@ -72,6 +72,7 @@ impl Transaction {
                 leisurely_call_bytes,
                 window_bytes,
                 flush_at: None,
+                is_short: false,
                 is_in_crowd: false,
             },
             streams: BTreeMap::new(),
@@ -235,12 +236,16 @@ impl Transaction {
         is_worthwhile
     }
 
+    pub(crate) fn expect_short_life(&mut self) {
+        (self.pacing.is_short, self.pacing.longest_deferral) = (true, Duration::ZERO);
+    }
+
     pub(crate) fn expect_crowd(&mut self) {
         self.pacing.is_in_crowd = true;
     }
 
-    pub(crate) fn set_advance(&mut self, advance: Option<Advance>) {
-        self.advances = Vec::from_iter(advance);
+    pub(crate) fn set_advances(&mut self, advances: Vec<Advance>) {
+        self.advances = advances;
     }
 
     /// Whether nothing more can be written, because it is being committed or cannot be.
