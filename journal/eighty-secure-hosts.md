@@ -98,3 +98,5 @@ The build had the cut-off, orders in bursts, no segments on the controllers' mac
 | all 37.2 million | 15 ms, **120 ms** | 192 ms | 29.7 s | 2.0 s | 7, of which 6 were due to the faults | 4.7 |
 
 Only the acknowledgements missed. Of bare round trips, 1.2% took over 30 ms. That share was 1.1% from the median storage machine, and 11% from one that lost 0.7 of a core. One client machine lost 0.6 of its two cores, and has 1.25% of the events, so it probably explains the 1.1%. A single starved machine of either kind can thus decide the p99.
+
+The next questions: do the cheaper client and TLS leave starved client machines enough room, how much of their work is the generator's waking for each event, and what breaks in the job's other shapes?
