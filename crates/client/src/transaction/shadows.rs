@@ -196,7 +196,7 @@ impl Shadows {
     }
 
     /// A transaction's streams take the containers in the same order, so their calls share packets.
-    fn take_step(&mut self, now: Instant, steps_left: u64) {
+    fn take_step(&mut self, now: Instant, (due, steps_left): (Instant, u64)) {
         if steps_left == 1 {
             return self.stop_gathering(now);
         }
@@ -205,7 +205,7 @@ impl Shadows {
                 self.gathered_bytes -= lane.queue(segment, &mut self.queued);
             }
         }
-        self.next_step = Some((now + CUT_OFF_STEP_PAUSE, steps_left - 1));
+        self.next_step = Some((due + CUT_OFF_STEP_PAUSE, steps_left - 1));
         self.fill_window(now);
     }
 
@@ -247,15 +247,11 @@ impl Shadows {
 
     /// Sends what has been gathered, unless that is spread thinly and can wait.
     fn end_gathering(&mut self, now: Instant) {
-        if self.pacing.is_last_send(now) || !self.is_spread_thin() {
-            return self.stop_gathering(now);
-        }
-        if self.extensions >= MOST_EXTENSIONS {
-            return if self.gathered_bytes < MIN_CUT_OFF_BYTES {
-                self.stop_gathering(now)
-            } else {
-                self.send_rest(now)
-            };
+        if self.extensions >= MOST_EXTENSIONS || self.pacing.is_last_send(now) || !self.is_spread_thin() {
+            let is_burst =
+                self.gathered_bytes >= MIN_CUT_OFF_BYTES.max(self.bytes_per_call() * CUT_OFF_STEPS as usize);
+            let has_time = self.max_defer(now) > CUT_OFF_STEP_PAUSE * CUT_OFF_STEPS as u32;
+            return if is_burst && has_time { self.send_rest(now) } else { self.stop_gathering(now) };
         }
         if self.pacing.is_last_call(now, self.bytes_per_call()) {
             (self.gathering_until, self.extensions) = (Some(now + SCOUTING_TIME), MOST_EXTENSIONS);
@@ -399,8 +395,8 @@ impl Appender for Shadows {
         if self.gathering_until.is_some_and(|until| until <= now) {
             self.end_gathering(now);
         }
-        if let Some((_, steps_left)) = self.next_step.take_if(|(at, _)| *at <= now) {
-            self.take_step(now, steps_left);
+        if let Some(step) = self.next_step.take_if(|(at, _)| *at <= now) {
+            self.take_step(now, step);
         }
         if self.scout_at.take_if(|at| *at <= now).is_some() {
             self.send_scout(now);
