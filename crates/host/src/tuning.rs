@@ -58,8 +58,8 @@ pub const SHORT_BEAT_KEPT_FOR: Duration = Duration::from_secs(2);
 pub const BUSY_APPENDS: usize = 8;
 /// That goes on for this long, since moving sockets from one way of waiting to the other is not free.
 pub const BUSY_FOR: Duration = Duration::from_millis(500);
-/// Sockets are looked at this share of a beat early, so that no container writes first.
-pub const SOCKET_LEADS_PER_BEAT: u32 = 32;
+/// A beat's time is worked out from two clocks, so two readings of it may differ by this much.
+pub const SAME_BEAT_WITHIN: Duration = Duration::from_micros(20);
 /// A write waits this share of a beat for the main thread to read writers' connections, whose appends would miss it otherwise.
 pub const READING_WAITS_PER_BEAT: u32 = 8;
 /// A relayed call leaves this share of a beat before the owner will write, which is enough to cross a data centre.

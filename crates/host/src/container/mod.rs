@@ -255,15 +255,18 @@ impl Container {
             if self.core.lock().bypass.take_has_large_news() {
                 self.held.notify_one();
             }
-            let write_at = self.core.lock().write_at();
+            let (beat_at, beat) = self.rounds.next_beat().unzip();
+            let write_at = self.core.lock().plan_write(beat_at);
             if write_at.is_some_and(|at| at <= self.env.now()) {
                 self.rounds.let_in().await;
                 self.rounds.note_write(self.core.lock().write());
                 continue;
             }
+            let write_at = write_at.filter(|at| beat_at.is_none_or(|beat_at| *at < beat_at));
             tokio::select! {
                 biased;
                 _ = progress.changed() => {}
+                Some(()) = OptionFuture::from(beat) => {}
                 () = self.work.notified() => {}
                 Some(()) = OptionFuture::from(write_at.map(|at| self.env.sleep_exactly_until(at))) => {}
                 Some(()) = OptionFuture::from(wake_at.map(|at| self.env.sleep_until(at))) => {}

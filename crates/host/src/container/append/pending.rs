@@ -9,6 +9,7 @@ use anabranch_model::{Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
 
 use crate::tuning::PENDING_OVERHEAD_BYTES;
 
@@ -63,11 +64,12 @@ impl Slot {
     }
 }
 
-pub(crate) struct Answer {
-    outcomes: Vec<Option<Outcome>>,
+/// Most have one append, and then take one allocation.
+pub(crate) struct Answer<Deliver: FnMut(Written) + ?Sized = dyn FnMut(Written) + Send> {
+    outcomes: SmallVec<[Option<Outcome>; 1]>,
     stamp: Timestamp,
     later_stamps: Vec<(u32, Timestamp)>,
-    deliver: Option<Box<dyn FnOnce(Written) + Send>>,
+    deliver: Deliver,
 }
 
 impl Answer {
@@ -76,18 +78,24 @@ impl Answer {
         stamp: Timestamp,
         deliver: impl FnOnce(Written) + Send + 'static,
     ) -> Arc<Mutex<Self>> {
-        let (outcomes, later_stamps) = (vec![None; appends], Vec::new());
-        Arc::new(Mutex::new(Self { outcomes, stamp, later_stamps, deliver: Some(Box::new(deliver)) }))
+        let mut once = Some(deliver);
+        let deliver = move |written| once.take().expect("an answer is dropped once")(written);
+        Arc::new(Mutex::new(Answer {
+            outcomes: smallvec![None; appends],
+            stamp,
+            later_stamps: Vec::new(),
+            deliver,
+        }))
     }
 }
 
-impl Drop for Answer {
+impl<Deliver: FnMut(Written) + ?Sized> Drop for Answer<Deliver> {
     fn drop(&mut self) {
         let unknown =
             || Outcome::Failed(Error::Interrupted("the container lost its log's quorum, or moved".into()));
         let outcomes = self.outcomes.drain(..).map(|outcome| outcome.unwrap_or_else(unknown)).collect();
         let written =
             Written { outcomes, stamp: self.stamp, later_stamps: std::mem::take(&mut self.later_stamps) };
-        self.deliver.take().expect("an answer is dropped once")(written);
+        (self.deliver)(written);
     }
 }

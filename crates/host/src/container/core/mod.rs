@@ -64,6 +64,8 @@ pub(super) struct Core {
     loads: FxHashMap<SegmentId, Load>,
     ended_loads: Appended,
     gathering: GroupCommit,
+    /// The driver will look at the open batch by then, without being told.
+    driver_wakes_by: Option<Instant>,
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
@@ -128,6 +130,7 @@ impl Core {
             loads: FxHashMap::default(),
             ended_loads: Appended::default(),
             gathering: GroupCommit::new(env, beat),
+            driver_wakes_by: None,
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
             listings: Listings::of_new_owner(machine.log()),
@@ -301,9 +304,9 @@ impl Core {
                     && self.admission.next(class).is_none()
                     && self.capacity().has_room_for(class, &pending) =>
             {
-                let (was_due, held_bytes) = (self.write_at(), self.bypass.held_bytes());
+                let held_bytes = self.bypass.held_bytes();
                 self.admit(class, pending);
-                (self.write_at() != was_due || self.bypass.held_bytes() > held_bytes).then_some(News::Work)
+                (self.must_wake_driver() || self.bypass.held_bytes() > held_bytes).then_some(News::Work)
             }
             Ok(lane) => {
                 let news = if lane.group.kind == Kind::Unopened { News::Closed } else { News::Work };
@@ -498,6 +501,17 @@ impl Core {
         let is_full = !self.admission.is_empty() && self.machine.open_bytes() as u64 >= self.window.bytes();
         (self.machine.has_open_batch() && !self.machine.is_held_back())
             .then(|| self.gathering.ends_at(is_log_idle, is_full))
+    }
+
+    /// As [`Self::write_at`], for the driver, which will look again then or at `next_beat`.
+    pub fn plan_write(&mut self, next_beat: Option<Instant>) -> Option<Instant> {
+        let write_at = self.write_at();
+        self.driver_wakes_by = write_at.into_iter().chain(next_beat).min();
+        write_at
+    }
+
+    fn must_wake_driver(&self) -> bool {
+        self.write_at().is_some_and(|at| self.driver_wakes_by.is_none_or(|wakes_by| at < wakes_by))
     }
 
     /// Sends the open batch to the log, and gives the number of calls that wait for it.
