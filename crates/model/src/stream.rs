@@ -25,6 +25,12 @@ pub struct StreamMap {
 
 impl StreamMap {
     pub fn segment_for(&self, hash: KeyHash) -> &Segment {
+        // Most streams are divided evenly, and each step of a search would miss the processor's cache.
+        let if_even =
+            &self.segments[((u64::from(hash.0) * self.segments.len() as u64) >> u32::BITS) as usize];
+        if if_even.range.contains(hash) {
+            return if_even;
+        }
         &self.segments[self.segments.partition_point(|segment| segment.range.end() <= hash.0.into())]
     }
 

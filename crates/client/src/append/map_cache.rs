@@ -26,7 +26,7 @@ impl Layout {
     }
 
     pub fn has(&self, segment: Segment) -> bool {
-        self.map.overlapping(segment.range) == [segment]
+        *self.map.segment_for(anabranch_model::KeyHash(segment.range.start() as u32)) == segment
     }
 }
 

@@ -159,6 +159,10 @@ impl<L: Copy + Ord> SendWindows<L> {
         }
     }
 
+    pub fn ready_lanes(&self) -> usize {
+        self.ready.len()
+    }
+
     pub fn due(&self) -> Option<Instant> {
         self.held.values().filter_map(|held| held.gate.due()).chain(self.due).min()
     }

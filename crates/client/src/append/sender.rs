@@ -199,9 +199,9 @@ impl<A: Appender> AppendSender<A> {
     ) {
         outgoing_appends.sort_by_key(|outgoing| outgoing.ticket.append.container);
         let mut outgoing_appends = outgoing_appends.into_iter().peekable();
-        while let Some(container) = outgoing_appends.peek().map(|outgoing| outgoing.ticket.append.container) {
-            let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
-            let mut max_defer = Duration::MAX;
+        while let Some(OutgoingAppend { ticket, mut body, mut max_defer }) = outgoing_appends.next() {
+            let (container, mut bytes, mut tickets) =
+                (ticket.append.container, ticket.append.bytes as usize, vec![ticket]);
             while bytes < FULL_CALL_BYTES
                 && tickets.len() < MAX_CALL_ITEMS
                 && let Some(outgoing) =
@@ -368,7 +368,8 @@ fn call(
         let write = Write { no_relay: route.direct, from_relay: false, max_defer_ms, appends };
         (call(&route.peer, &write, body), route)
     });
-    Either::Right(async move {
+    // It is several times as large as a datagram's future, and would make that as large.
+    Either::Right(Box::pin(async move {
         let written = async {
             let (reply, route) = sent?;
             let wait = if max_defer_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
@@ -385,7 +386,7 @@ fn call(
             stop(&hosts, judge(&written));
         }
         written
-    })
+    }))
 }
 
 fn judge(reply: &Result<Written>) -> Answer {

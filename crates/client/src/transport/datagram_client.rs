@@ -117,9 +117,20 @@ impl DatagramClient {
     ) -> Option<()> {
         let to = self.endpoint(env, host).await?;
         if self.awaited.lock().by_id.contains_key(id) {
-            let buffer = &mut [0; MAX_DATAGRAM_BYTES];
-            self.open(env, to)?.send(to, self.encryption.encrypt(host, bytes, buffer)?);
+            self.send_to(env, bytes, host, to)?;
         }
+        Some(())
+    }
+
+    /// `None` if it cannot be sent, or not before the host's address has been looked up.
+    pub fn send_now(&self, env: &Env, bytes: &[u8], host: &Address) -> Option<()> {
+        let to = *self.endpoints.lock().get(host)?;
+        self.send_to(env, bytes, host, to)
+    }
+
+    fn send_to(&self, env: &Env, bytes: &[u8], host: &Address, to: SocketAddr) -> Option<()> {
+        let buffer = &mut [0; MAX_DATAGRAM_BYTES];
+        self.open(env, to)?.send(to, self.encryption.encrypt(host, bytes, buffer)?);
         Some(())
     }
 

@@ -56,9 +56,11 @@ impl Hosts {
         let datagram = self.post.encryption.fits(&datagram).then_some(datagram)?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
+        drop(state);
+        let unsent = self.post.send_now(&self.env, &datagram, &owner).is_none().then_some(datagram);
         let (hosts, is_named) = (self.clone(), are_named(appends));
         Some(async move {
-            match hosts.exchange(&datagram, container, expected).await {
+            match hosts.exchange(unsent, container, expected, now).await {
                 Some(answer) => Ok(hosts.accept(&owner, container, answer, is_named, now)),
                 None => {
                     hosts.env.count("datagram_unanswered");
@@ -86,12 +88,17 @@ impl Hosts {
 
     async fn exchange(
         self: &Arc<Self>,
-        datagram: &[u8],
+        unsent: Option<Vec<u8>>,
         container: ContainerId,
         mut expected: Expected,
+        sent: Instant,
     ) -> Option<Answer> {
-        let sent = self.env.now();
-        let exchange = self.post.exchange(&self.env, datagram, &mut expected);
+        let exchange = async {
+            match unsent {
+                Some(datagram) => Box::pin(self.post.exchange(&self.env, &datagram, &mut expected)).await,
+                None => expected.answer().await,
+            }
+        };
         let late_after = self.state.lock().health.late_after(DATAGRAM_LATE_AFTER);
         match self.env.timeout(late_after, exchange).await {
             Some(None) => {

@@ -174,7 +174,7 @@ impl Lane {
             oldest_stamp,
             newest_stamp,
         };
-        let (mut body, mut bytes) = (Vec::new(), 0);
+        let (mut body, mut bytes) = (Vec::with_capacity(1), 0);
         for pending in self.events.range_mut(from..).take(most_events) {
             let encoded = pending.event.encoded();
             if bytes > 0 && bytes + encoded.len() > most_bytes {

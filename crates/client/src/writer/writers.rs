@@ -204,7 +204,7 @@ impl Appender for Writers {
     }
 
     fn take(&mut self, now: Instant) -> Vec<OutgoingAppend> {
-        let mut outgoing_appends = Vec::new();
+        let mut outgoing_appends = Vec::with_capacity(self.send_windows.ready_lanes());
         self.send_windows.release(now, |(writer, segment), send_limit| {
             let Some(queue) = self.queues.get_mut(&writer).filter(|queue| !queue.is_stopped()) else {
                 return 0;
