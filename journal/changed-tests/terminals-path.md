@@ -7,3 +7,6 @@
 A client uses datagrams only after a probe has been answered. At exactly the 20 failing seeds, the one first write had started no probe, so the named writer's events went by a connection.
 There the refusal is final, as docs/security.md says, and it was true: eight events were acknowledged and eight were stored. At the other 21 seeds, ten were acknowledged and stored.
 The new `a_named_writers_call_that_finds_no_room_is_refused_and_never_stored` holds the case of the connection.
+
+Since one packet can answer several writes, the fuzz target for datagrams accepts such a packet. Each answer in it must have been asked for, and the packet may be at most six times its requests together.
+Two mutants of `host-frontend.toml` were refitted to the new text, one of them to `datagram_answers.rs`, which now has the limit on an answer's size.

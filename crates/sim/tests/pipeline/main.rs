@@ -29,6 +29,7 @@ mod pulling;
 mod raw;
 mod refusals;
 mod rig;
+mod shared_answers;
 mod short_beat;
 mod slow_hosts;
 mod slow_registry;
