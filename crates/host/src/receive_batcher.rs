@@ -13,7 +13,7 @@ use tokio::sync::futures::Notified;
 
 use crate::beat::Beat;
 use crate::flush_timer::FlushTimer;
-use crate::tuning::{BUSY_APPENDS, BUSY_FOR, READING_WAITS_PER_BEAT, SAME_BEAT_WITHIN, SHORTEST_BEAT};
+use crate::tuning::{BUSY_APPENDS, BUSY_FOR, READING_WAITS_PER_BEAT, SHORTEST_BEAT, SOCKET_LEADS_PER_BEAT};
 
 pub(crate) struct ReceiveBatcher {
     pub lull: Arc<Lull>,
@@ -44,7 +44,7 @@ impl ReceiveBatcher {
 
     /// While the host is busy: when the next beat is, and word of it. A write that is due then needs no timer of its own.
     pub fn next_beat(&self) -> Option<(Instant, Notified<'_>)> {
-        self.next_beat.lock().map(|at| (at - SAME_BEAT_WITHIN, self.has_beaten.notified()))
+        self.next_beat.lock().map(|at| (at, self.has_beaten.notified()))
     }
 
     /// Lets in all that has been waiting, to go with a write. That may be one between two beats.
@@ -66,7 +66,8 @@ impl ReceiveBatcher {
     }
 
     pub async fn keep_time(&self) -> Infallible {
-        let mut beat = FlushTimer::new(&self.beat, self.beat.longest(), Duration::ZERO);
+        let period = self.beat.longest();
+        let mut beat = FlushTimer::new(&self.beat, period, period / SOCKET_LEADS_PER_BEAT);
         loop {
             self.got_busy.notified().await;
             self.lull.begin();
@@ -75,7 +76,7 @@ impl ReceiveBatcher {
                 let next = beat.next().expect("it has been taken");
                 self.look();
                 self.announce(Some(next));
-                self.env.sleep_exactly_until(next + SAME_BEAT_WITHIN).await;
+                self.env.sleep_exactly_until(next).await;
             }
             self.lull.end();
             self.announce(None);

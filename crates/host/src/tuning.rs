@@ -31,6 +31,8 @@ pub const LONGEST_TURN_BYTES: u64 = 4 << 20;
 pub const DATAGRAM_BATCHES_PER_TURN: usize = 32;
 /// So many answers to one client share a datagram. They take under half of one, and are lost together.
 pub const ANSWERS_PER_DATAGRAM: usize = 12;
+/// A write that was held for longer has an answer of its own. Its client enquires ever more seldom, so each loss costs it seconds.
+pub const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(100);
 /// A segment or a shadow of any size may have few events in the keys that are wanted, so the search for them is bounded.
 pub const READS_PER_REPLY: usize = 32;
 /// So many of one client's readers may wait for a turn. They fill the longest turn, so none is cut short for want of them.
@@ -58,8 +60,9 @@ pub const SHORT_BEAT_KEPT_FOR: Duration = Duration::from_secs(2);
 pub const BUSY_APPENDS: usize = 8;
 /// That goes on for this long, since moving sockets from one way of waiting to the other is not free.
 pub const BUSY_FOR: Duration = Duration::from_millis(500);
-/// A beat's time is worked out from two clocks, so two readings of it may differ by this much.
-pub const SAME_BEAT_WITHIN: Duration = Duration::from_micros(20);
+/// Sockets are looked at this share of a beat early, so that no container writes first. Reading them takes longer than that,
+/// so the thread does not sleep in between.
+pub const SOCKET_LEADS_PER_BEAT: u32 = 200;
 /// A write waits this share of a beat for the main thread to read writers' connections, whose appends would miss it otherwise.
 pub const READING_WAITS_PER_BEAT: u32 = 8;
 /// A relayed call leaves this share of a beat before the owner will write, which is enough to cross a data centre.

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use super::refusals::Refusals;
 use super::routes::RouteTable;
 use super::tickets::Bearer;
-use crate::tuning::ANSWERS_PER_DATAGRAM;
+use crate::tuning::{ANSWER_SHARED_WITHIN, ANSWERS_PER_DATAGRAM};
 
 pub(super) struct Sender {
     pub address: SocketAddr,
@@ -36,6 +36,12 @@ pub(super) struct Request {
     pub known_routes: u64,
     /// `None` unless it is a write.
     pub container: Option<ContainerId>,
+}
+
+impl Request {
+    fn may_share_answer(&self, now: Instant) -> bool {
+        self.container.is_some() && now < self.arrived + ANSWER_SHARED_WITHIN
+    }
 }
 
 impl Sender {
@@ -135,8 +141,8 @@ impl<'a> AnswerSender<'a> {
                 Reply::Written(written) => {
                     let (answer, mut company) = (self.answer(&request, written, now), Vec::new());
                     let is_company = |(other, reply): &(Request, Reply)| {
-                        let are_writes = request.container.is_some() && other.container.is_some();
-                        are_writes
+                        request.may_share_answer(now)
+                            && other.may_share_answer(now)
                             && other.from.is_same_as(&request.from)
                             && matches!(reply, Reply::Written(_))
                     };
