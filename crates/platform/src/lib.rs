@@ -20,6 +20,7 @@ mod handshakes;
 mod helper_threads;
 mod lull;
 mod metrics;
+mod movable_socket;
 mod net;
 mod real;
 mod real_datagrams;

@@ -21,9 +21,9 @@ use tokio::runtime::Handle;
 use crate::alarm::Alarms;
 use crate::helper_threads::HelperThreads;
 use crate::real_datagrams::RealDatagramSocket;
-use crate::urgent_thread::UrgentThread;
+use crate::urgent_thread::{self, UrgentThread};
 use crate::wakefulness::{MAIN_THREAD, URGENT_THREAD};
-use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted};
+use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted, movable_socket};
 
 /// Room for every terminal of a failed host to arrive at once.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -65,7 +65,7 @@ impl Env {
 
 struct Real {
     runtime: Handle,
-    urgent: Option<UrgentThread>,
+    urgent: Option<Arc<UrgentThread>>,
     helpers: Option<Arc<HelperThreads>>,
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
@@ -78,7 +78,7 @@ impl Real {
     /// Those that wake the calling thread without another's help.
     fn timers(&self) -> (&Handle, &Alarms) {
         match &self.urgent {
-            Some(urgent) if urgent.is_current() => (&urgent.runtime, &urgent.alarms),
+            Some(urgent) if urgent_thread::is_current() => (&urgent.runtime, &urgent.alarms),
             _ => (&self.runtime, &self.alarms),
         }
     }
@@ -95,8 +95,10 @@ impl Platform for Real {
     }
 
     fn cpu_time(&self) -> Duration {
-        let clock = if self.urgent.is_some() { ClockId::ProcessCPUTime } else { ClockId::ThreadCPUTime };
-        rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
+        if self.urgent.is_some() {
+            return urgent_thread::process_cpu_time();
+        }
+        rustix::time::clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
     }
 
     fn awake_for(&self) -> Duration {
@@ -136,7 +138,7 @@ impl Platform for Real {
 
     fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
         match &self.urgent {
-            Some(urgent) => drop(urgent.runtime.spawn(task)),
+            Some(urgent) => urgent.spawn(task),
             None => self.spawn(task),
         }
     }
@@ -162,7 +164,11 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let (reader, writer) = tuned(connect(address).await?)?.into_split();
+        let stream = tuned(connect(address).await?)?;
+        if self.urgent.is_some() {
+            return Ok(movable_socket::socket(stream));
+        }
+        let (reader, writer) = stream.into_split();
         Ok(Socket::new(reader, writer))
     }
 

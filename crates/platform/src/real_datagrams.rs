@@ -15,7 +15,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::{DatagramRole, DatagramSocket, OutgoingDatagrams, datagram_batches};
+use crate::{DatagramRole, DatagramSocket, OutgoingDatagrams, datagram_batches, urgent_thread};
 
 /// A few thousand datagrams, as the kernel counts them.
 const SERVER_BUFFER_BYTES: usize = 8 << 20;
@@ -60,6 +60,15 @@ fn sharing_a_port(mut address: SocketAddr, buffer_bytes: usize) -> io::Result<Ve
     Ok(sockets)
 }
 
+/// Has the calling thread's runtime tell of their arrivals.
+#[expect(unsafe_code, reason = "the runtime must be promised that a descriptor stays open")]
+fn watch(sockets: &[Arc<UdpSocket>]) -> io::Result<Vec<AsyncFd<Arc<UdpSocket>>>> {
+    // SAFETY: a socket keeps the same descriptor open for as long as it lives.
+    let watch =
+        |socket| Ok(unsafe { AsyncFd::register_with_interest(Arc::clone(socket), Interest::READABLE) }?);
+    sockets.iter().map(watch).collect()
+}
+
 impl DatagramSocket for RealDatagramSocket {
     fn send(&self, to: SocketAddr, datagram: &[u8]) {
         if let Err(error) = self.sockets[0].send_to(datagram, to) {
@@ -87,12 +96,14 @@ impl DatagramSocket for RealDatagramSocket {
     }
 
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
-        // SAFETY: a socket keeps the same descriptor open for as long as it lives.
-        #[expect(unsafe_code, reason = "the runtime must be promised that a descriptor stays open")]
-        let watch =
-            |socket| Ok(unsafe { AsyncFd::register_with_interest(Arc::clone(socket), Interest::READABLE) }?);
-        let watched: Vec<_> = self.sockets.iter().map(watch).collect::<io::Result<_>>()?;
+        let (sockets, mut is_urgent) = (self.sockets.clone(), urgent_thread::is_current());
+        let mut watched = watch(&sockets)?;
         let arrivals = stream::poll_fn(move |cx| {
+            if is_urgent != urgent_thread::is_current()
+                && let Ok(moved) = watch(&sockets)
+            {
+                (watched, is_urgent) = (moved, !is_urgent);
+            }
             let mut arrival = Poll::Pending;
             for socket in &watched {
                 if let Poll::Ready(Ok(mut news)) = socket.poll_read_ready(cx) {
