@@ -19,12 +19,12 @@ use tokio::sync::oneshot;
 use crate::alarm::Alarms;
 use crate::wakefulness::{MAIN_THREAD, URGENT_THREAD};
 
-/// Beyond this share of a core, a task on one thread would usually find others ahead of it.
-const BUSY_SHARE: f64 = 0.5;
+/// Below this share of a core, a second thread costs a tenth more CPU and does not shorten the 99th percentile of waits.
+const BUSY_SHARE: f64 = 0.65;
 /// The share is measured over this long, which is many of a host's batching intervals.
 const BUSY_SPAN: Duration = Duration::from_millis(100);
 /// A main thread that has had no rest for this long is busy, whatever the share was.
-const LONG_BURST: Duration = Duration::from_millis(10);
+const LONG_BURST: Duration = Duration::from_millis(20);
 /// The tasks stay away for this long after the process was last busy, since bursts come in waves.
 const AWAY_FOR: Duration = Duration::from_millis(500);
 
