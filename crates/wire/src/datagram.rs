@@ -37,6 +37,8 @@ pub const MAX_AMPLIFICATION: usize = 6;
 /// Sent with a watch in place of events, so that its answer has room for the changes of about a dozen hosts.
 pub const WATCH_PADDING: Bytes = Bytes::from_static(&[0; 400]);
 const CHECKSUM_BYTES: usize = 4;
+/// It follows the head of a probe, since an encrypted answer may be no larger than its request.
+const PROBE_PADDING: [u8; 8] = [0; 8];
 
 /// Drawn at random for each datagram, and repeated in its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -134,6 +136,7 @@ impl Datagram {
         bytes.extend([0; CHECKSUM_BYTES]);
         bytes.push(PROTOCOL.version);
         codec::encode_into(self, bytes);
+        bytes.extend(self.padding());
         if bytes.len() + events.iter().map(Bytes::len).sum::<usize>() > MAX_DATAGRAM_BYTES {
             return None;
         }
@@ -143,6 +146,10 @@ impl Datagram {
         Some(())
     }
 
+    fn padding(&self) -> &'static [u8] {
+        if matches!(self, Self::Probe(_)) { &PROBE_PADDING } else { &[] }
+    }
+
     /// Gives it with its events.
     pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8])> {
         let whole =
@@ -150,7 +157,9 @@ impl Datagram {
         match whole.and_then(|(_, rest)| rest.split_first()) {
             Some((&version, mut rest)) => {
                 PROTOCOL.require(version)?;
-                Ok((codec::decode_next(&mut rest)?, rest))
+                let datagram: Self = codec::decode_next(&mut rest)?;
+                let events = rest.get(datagram.padding().len()..).unwrap_or_default();
+                Ok((datagram, events))
             }
             None => Err(Error::Malformed("a datagram is damaged".into())),
         }

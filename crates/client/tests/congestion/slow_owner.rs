@@ -51,12 +51,27 @@ fn a_busy_machine_sheds_its_container_and_keeps_the_lead() {
 
 #[test]
 fn a_host_that_stays_a_little_slow_sheds_its_segments_to_different_hosts_and_gets_no_new_ones() {
+    require_shedding(4, 0);
+}
+
+#[test]
+fn a_host_that_is_prompt_only_without_its_container_does_not_get_its_segments_back() {
+    require_shedding(40, 1);
+}
+
+/// The host is late until its container moves.
+fn require_shedding(delay_ms: u32, moves: u64) {
     run_with(true, 12, 1, async |cluster| {
         let (world, slow) = (&cluster.world, &cluster.hosts[5]);
         let terminals = Terminals::start(&cluster, 20, 36).await;
-        let late = Impairment { delay: 4 * MILLISECOND, ..Impairment::default() };
+        let late = Impairment { delay: delay_ms * MILLISECOND, ..Impairment::default() };
         world.nodes().iter().filter(|it| *it != slow).for_each(|other| world.impair(other, slow, late));
-        world.sleep(15 * SECOND).await;
+        let heal = async {
+            cluster.until(async || world.count("container_moved") > 0).await;
+            world.heal();
+        };
+        let env = world.env();
+        futures::join!(env.timeout(15 * SECOND, heal), world.sleep(15 * SECOND));
         let client = cluster.client("admin").await;
         let routes = client.routes().await.unwrap();
         let (_, its_own) = routes.hosts.iter().find(|(host, _)| host.host() == slow.name()).unwrap();
@@ -68,7 +83,7 @@ fn a_host_that_stays_a_little_slow_sheds_its_segments_to_different_hosts_and_get
                 (0, Some(4))
             );
         }
-        assert_eq!(world.count("container_moved"), 0);
+        assert_eq!(world.count("container_moved"), moves);
         terminals.finish().await;
     });
 }

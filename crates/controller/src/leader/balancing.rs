@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use anabranch_model::topology::reserved;
 use anabranch_model::{ContainerId, StreamId};
+use anabranch_wire::calls::health::{Component, Verdict};
 
 use super::Leader;
 use crate::policy::{Containers, HotHosts, Sampled, Stragglers};
@@ -52,7 +53,13 @@ impl Leader {
     }
 
     pub(super) fn find_stragglers(&mut self) {
-        let delays = self.hosts.health.host_delays(self.now);
+        let mut delays = self.hosts.health.host_delays(self.now);
+        // A host that has lost its containers for being slow proves nothing by being prompt while it is idle.
+        for sick in &self.journal.state().placement.sick {
+            if let (Component::Host(host), Verdict::Slow { delay, .. }) = sick {
+                delays.insert(host, *delay);
+            }
+        }
         for host in self.balancing.stragglers.step(&delays, self.now) {
             tracing::warn!(%host, delay = ?delays[&host], "a host stays slower than the others, and sheds its segments");
             self.context.env.count("straggler_found");
