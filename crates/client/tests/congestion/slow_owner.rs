@@ -64,6 +64,8 @@ fn require_shedding(delay_ms: u32, moves: u64) {
     run_with(true, 12, 1, async |cluster| {
         let (world, slow) = (&cluster.world, &cluster.hosts[5]);
         let terminals = Terminals::start(&cluster, 20, 36).await;
+        let client = cluster.client("admin").await;
+        let routes = client.routes().await.unwrap();
         let late = Impairment { delay: delay_ms * MILLISECOND, ..Impairment::default() };
         world.nodes().iter().filter(|it| *it != slow).for_each(|other| world.impair(other, slow, late));
         let heal = async {
@@ -72,8 +74,6 @@ fn require_shedding(delay_ms: u32, moves: u64) {
         };
         let env = world.env();
         futures::join!(env.timeout(15 * SECOND, heal), world.sleep(15 * SECOND));
-        let client = cluster.client("admin").await;
-        let routes = client.routes().await.unwrap();
         let (_, its_own) = routes.hosts.iter().find(|(host, _)| host.host() == slow.name()).unwrap();
         for stream in [client.stream("payments").await.unwrap(), cluster.stream("later", 36).await] {
             let segments = &stream.map().await.unwrap().segments;
