@@ -72,6 +72,14 @@ impl Probes {
         self.storage_failure.lock().clone()
     }
 
+    /// Most of the hosts that it probes are in other zones, so this holds in a zone that is cut off, and not outside it.
+    pub fn finds_most_hosts_silent(&self) -> bool {
+        let mut links = self.links.report();
+        links.retain(|link| matches!(link.subject, Component::Host(_)));
+        let silent = links.iter().filter(|link| link.unanswered_age >= Some(self.settings.rpc_timeout));
+        2 * silent.count() > links.len()
+    }
+
     fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
         Some(RoutesSummary { version: self.routes.version(), boot, leader: self.forwarder.leader_heard()? })
     }

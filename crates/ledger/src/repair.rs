@@ -35,8 +35,14 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
         if record.closed_ledgers().next().is_none() {
             continue;
         }
-        // One survey serves the whole round, since each waits for every server that is away.
-        let answers = log.client.survey_all(log.survey_request(), usize::MAX).await;
+        // One survey serves the whole round, since each waits for every server that is away. Servers that are far
+        // along the ring are asked only once the near ones have failed to make good a ledger.
+        let near = BTreeSet::from_iter(record.servers().cloned().chain(log.client.nearest_servers()));
+        let is_overdue = |since: &Instant| env.now() >= *since + 2 * settings.repair_after;
+        let answers = match short_since.values().any(is_overdue) {
+            true => log.client.survey_all(log.survey_request(), usize::MAX).await,
+            false => log.client.survey(log.survey_request(), Vec::from_iter(near), usize::MAX).await,
+        };
         let is_sound = |server: &&NodeName| log.client.is_staying(server) && !log.client.is_avoided(server);
         let zones = log.client.zones_of(answers.keys().filter(is_sound));
         refusals.begin_round();

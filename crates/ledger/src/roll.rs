@@ -91,7 +91,7 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         note_enough(true);
         return None;
     }
-    let answers = client.survey_all(log.survey_request(), copies).await;
+    let answers = survey_for_better(log, &followers(), shunned).await;
 
     let followers = followers();
     for follower in followers.iter().filter(|follower| follower.health == Health::LeftBehind) {
@@ -125,6 +125,25 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
     chosen.filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
 }
 
+/// A ledger whose members are all sound can gain only by servers that come earlier in the ring, or are in another zone.
+/// While a zone is down every log is in that state, and they must not all keep asking every server.
+async fn survey_for_better(log: &Shared, followers: &[Follower], shunned: &Shunned) -> Answers {
+    let (client, copies) = (&log.client, log.client.settings.copies);
+    if followers.len() == copies && followers.iter().all(|it| is_sound(client, it, shunned)) {
+        client.survey(log.survey_request(), client.nearest_servers(), copies).await
+    } else {
+        client.survey_all(log.survey_request(), copies).await
+    }
+}
+
+fn is_sound(client: &LogClient, Follower { member, health, room, .. }: &Follower, shunned: &Shunned) -> bool {
+    *health == Health::Well
+        && !is_cramped(*room)
+        && client.is_staying(&member.server)
+        && !client.is_avoided(&member.server)
+        && !shunned.contains(&member.server, client.env.now())
+}
+
 /// How long after a failure a server is left out. Each try of one that stores nothing adds ledgers to the record, so this
 /// doubles with every ledger that it has left short. Repair keeps offering it those, so it ends soon after the disk works.
 fn probation(client: &LogClient, record: &LogRecord, answers: &Answers, server: &NodeName) -> Duration {
@@ -145,14 +164,7 @@ fn is_ideal(client: &LogClient, followers: &[Follower], shunned: &Shunned) -> bo
         return false;
     }
     client.preferred_servers().iter().all(|server| {
-        let serves = |follower: &Follower| {
-            follower.member.identity == server.identity
-                && follower.health == Health::Well
-                && !is_cramped(follower.room)
-        };
-        followers.iter().any(serves)
-            && !client.is_avoided(&server.name)
-            && !shunned.contains(&server.name, client.env.now())
+        followers.iter().any(|it| it.member.identity == server.identity && is_sound(client, it, shunned))
     })
 }
 

@@ -22,6 +22,9 @@ const STRAGGLERS_WAIT: Duration = Duration::from_millis(50);
 /// A caller that would make do with a bare quorum has writers waiting. Once it could fill a ledger, it waits only this long.
 const HURRIED_WAIT: Duration = Duration::from_millis(10);
 
+/// Among so many times a ledger's copies, there is nearly always a spare in every zone.
+const NEAREST_PER_COPY: usize = 3;
+
 pub(crate) type Answers = BTreeMap<NodeName, ReplicaStatus>;
 
 impl LogClient {
@@ -109,13 +112,24 @@ impl LogClient {
 
     /// The servers that this process's logs are on when all is well.
     pub(crate) fn preferred_servers(&self) -> Vec<LogServerRecord> {
+        self.first_servers(self.settings.copies)
+    }
+
+    /// Those, and the ones that would take their places, with any others on the same machines.
+    pub(crate) fn nearest_servers(&self) -> Vec<NodeName> {
+        let (nearest, roster) = (self.first_servers(NEAREST_PER_COPY * self.settings.copies), self.roster());
+        let near = roster.values().filter(|server| nearest.iter().any(|it| it.machine == server.machine));
+        near.map(|server| server.name.clone()).collect()
+    }
+
+    fn first_servers(&self, count: usize) -> Vec<LogServerRecord> {
         let roster = self.roster();
         let staying = ring(&roster, &self.controllers_machines(), &self.node)
             .into_iter()
             .filter(|server| !server.draining);
         let preferred = spread(
             staying.collect(),
-            self.settings.copies,
+            count,
             |it| (&it.machine, &it.zone),
             |_, in_zone| in_zone,
         );

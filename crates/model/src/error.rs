@@ -112,6 +112,9 @@ pub enum Error {
     EventsLost { segment: SegmentId, offset: Offset },
     #[error("{0}; force the request if you mean that")]
     InUse(String),
+    /// Its routes are probably old too, since news of moves does not reach it.
+    #[error("this host cannot reach most of the others; try another")]
+    CutOff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -153,6 +156,7 @@ impl Error {
             | Self::Unavailable(_)
             | Self::NotLeader
             | Self::NoLeader(_)
+            | Self::CutOff
             | Self::NotOwner(_)
             | Self::NoRoom { .. }
             | Self::Throttled => ErrorKind::NotApplied,

@@ -178,10 +178,13 @@ impl Cluster {
         let registry = [0, 1, 2].map(|member| reached_at(member).as_str()).join(",");
         let shares = self.shape.setup == Setup::SharedMachines && role == Role::LogServer;
         let machine = if shares { index / 2 } else { index };
+        let zone =
+            (self.shape.setup == Setup::Zones).then(|| format!(" --zone zone-{}", index % Shape::ZONES));
         let member = format!(
             "{} --listen {address} --http {peer} --name {name} --machine machine-{machine} \
-             --registry etcd://{registry}",
-            role.word()
+             --registry etcd://{registry}{}",
+            role.word(),
+            zone.unwrap_or_default()
         );
         let (Shape { copies, marks_for_s, containers, .. }, scheme) = (self.shape, self.shape.scheme());
         match role {

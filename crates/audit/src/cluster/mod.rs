@@ -80,6 +80,8 @@ pub enum Setup {
     ShortMemory,
     /// The first two log servers are on one machine, and so on.
     SharedMachines,
+    /// Nodes are told their zones.
+    Zones,
 }
 
 impl Setup {
@@ -102,20 +104,16 @@ impl Setup {
 }
 
 impl Shape {
+    /// Node i of each role is in zone i mod this.
+    pub const ZONES: usize = 3;
+
     pub fn draw(rng: &mut fastrand::Rng) -> Self {
         let marks_for_s = if rng.get_seed().is_multiple_of(2) { 3 } else { 3600 };
         let is_secure = !rng.get_seed().is_multiple_of(3);
         let containers = if rng.get_seed() % 5 < 2 { 2 } else { 1 };
+        let setup = if rng.get_seed() % 7 < 4 { Setup::Zones } else { Setup::Usual };
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
-        Self {
-            hosts: rng.usize(3..=4),
-            log_servers,
-            copies,
-            marks_for_s,
-            is_secure,
-            containers,
-            setup: Setup::Usual,
-        }
+        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s, is_secure, containers, setup }
     }
 
     fn scheme(self) -> &'static str {

@@ -42,6 +42,8 @@ pub enum Kind {
     RemoveLogServer,
     RollingRestart,
     ReplaceEveryDisk,
+    LoseZone,
+    CutOffZone,
     StutteringHost,
     StutteringLogServer,
     StutteringMachine,
@@ -57,7 +59,7 @@ use Kind::*;
 
 impl Kind {
     pub fn needs_root(self) -> bool {
-        matches!(self, Partition | OneWayPartition | FullDisk)
+        matches!(self, Partition | OneWayPartition | CutOffZone | FullDisk)
             || matches!(self, HostCutFromLogServers | HostCutFromStorage | HostCutFromHosts)
     }
 
@@ -213,6 +215,7 @@ impl Draw {
             LoseQuorum => self.stop(Role::LogServer, log_servers - copies / 2),
             LoseEtcdMember => self.stop(Role::Etcd, 1),
             LoseEtcd => self.stop(Role::Etcd, 3),
+            LoseZone | CutOffZone => self.lose_zone(kind == CutOffZone),
             WipedDisk => Harm::Wipe(frail),
             OldDisk => Harm::Restore(frail),
             DamagedDisk => {
@@ -252,6 +255,19 @@ impl Draw {
             HostCutFromHosts => self.cut_host_from(Role::Host),
             MoveLosesOwner | MoveLosesSuccessor => Harm::Chore(self.interrupt_moves(kind == MoveLosesOwner)),
         }
+    }
+
+    /// Every third node of each role, a member of etcd among them. Long-term storage and clients are in no zone.
+    fn lose_zone(&mut self, is_cut_off: bool) -> Harm {
+        let zone = self.rng.usize(..Shape::ZONES);
+        let [inside, outside] = [true, false].map(|is_inside| {
+            self.nodes(|role, index| role != Role::FileStore && (index % Shape::ZONES == zone) == is_inside)
+        });
+        if is_cut_off {
+            let [from, to] = [inside, outside].map(|nodes| nodes.into_iter().map(End::Node).collect());
+            return Harm::Cut { from, to, both_ways: true };
+        }
+        if self.rng.bool() { Harm::Kill(inside) } else { Harm::Freeze(inside) }
     }
 
     fn stop(&mut self, role: Role, count: usize) -> Harm {

@@ -126,9 +126,10 @@ impl Hosts {
                 }
             }
             let (routing, now) = (&mut state.routing, self.env.now());
-            // One that the routes leave out, such as a drained seed, is left at its first error.
+            // One that the routes leave out, such as a drained seed, is left at its first error. So is one that is cut off.
             if routing.on_gateway_error(sent, now, patience)
                 || !routing.lists(host)
+                || *error == Error::CutOff
                 || (wants_another && routing.has_first_gateway_erred_for(SLOW_PING, now))
             {
                 self.leave_gateway(&mut state, host);

@@ -162,7 +162,9 @@ impl Awaited {
                 | Error::Unreachable { .. }
                 | Error::ConnectionLost { .. },
             ) => "no controller leads, since they are down or their log has no quorum",
-            (_, Error::Unreachable { .. } | Error::ConnectionLost { .. }) => "a host does not answer",
+            (_, Error::Unreachable { .. } | Error::ConnectionLost { .. } | Error::CutOff) => {
+                "a host does not answer"
+            }
             _ => "the cluster turns requests away",
         }
     }

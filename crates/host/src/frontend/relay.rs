@@ -200,9 +200,16 @@ impl Host {
     pub fn unless_silent(&self, address: Address) -> Result<Address> {
         if self.relay.is_silent(&address) {
             self.env.count("relay_refused_for_silent_owner");
-            return Err(Error::Unreachable { address, reason: "it is still silent".into() });
+            return Err(
+                self.unless_cut_off(Error::Unreachable { address, reason: "it is still silent".into() })
+            );
         }
         Ok(address)
+    }
+
+    /// Clients are slow to leave a gateway that cannot reach an owner, since that is usually the owner's fault.
+    fn unless_cut_off(&self, unreachable: Error) -> Error {
+        if self.probes.finds_most_hosts_silent() { Error::CutOff } else { unreachable }
     }
 
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {

@@ -37,12 +37,16 @@ async fn require_whole_and_spread(trial: &Trial) {
     }
 }
 
-/// Each seed loses another zone, so one of three loses the leader's. Its seven hosts are more than may be found slow at once.
+async fn leaders_zone(trial: &Trial) -> usize {
+    trial.rig.deployment.cluster.shape.zone_of(trial.rig.leader().await.node.name()).unwrap()
+}
+
+/// It is the leader's zone. Its seven hosts are more than may be found slow at once.
 fn lose_a_zone(strike: impl Fn(&Trial, usize)) {
     at_seeds_with(in_three_zones(21), 3, async |trial| {
         let (world, cluster) = (&trial.world, &trial.rig.deployment.cluster);
         require_whole_and_spread(trial).await;
-        let (zone, before) = (world.seed() as usize % 3, world.count("container_moved"));
+        let (zone, before) = (leaders_zone(trial).await, world.count("container_moved"));
         strike(trial, zone);
         world.sleep(8 * SECOND).await;
         // A host is declared down only after 800 ms, so these have had a verdict.
@@ -75,6 +79,32 @@ fn a_zone_that_freezes_stalls_clients_no_longer_than_one_machine_would() {
 fn a_zone_that_loses_power_stalls_clients_no_longer_than_one_machine_would() {
     lose_a_zone(|trial, zone| {
         trial.rig.deployment.cluster.processes_in(zone).iter().for_each(|process| process.lose_power());
+    });
+}
+
+#[test]
+fn clients_soon_leave_a_zone_that_is_cut_off_though_they_still_reach_it() {
+    lose_a_zone(|trial, zone| {
+        for (from, to, zones) in links_between_zones(trial) {
+            if zones[0] == Some(zone) && (zones[1].is_some() || to.name() == "registry") {
+                trial.world.cut(&from, &to);
+            }
+        }
+    });
+}
+
+/// etcd takes one to two seconds to elect a leader, and nothing can be taken over meanwhile.
+#[test]
+fn clients_go_on_within_a_second_of_the_registry_when_its_leader_freezes_with_the_zone() {
+    at_seeds_with(in_three_zones(9), 8, async |trial| {
+        let (world, registry) = (&trial.world, trial.world.node("registry"));
+        let zone = trial.rig.deployment.cluster.processes_in(leaders_zone(trial).await);
+        zone.iter().map(|process| &process.node).chain([&registry]).for_each(Node::pause);
+        world.sleep(2 * SECOND).await;
+        registry.resume();
+        world.sleep(6 * SECOND).await;
+        let kinds = [Kind::Write, Kind::WriteByConnection, Kind::Commit];
+        trial.require_waits_under(&kinds, ms(2200), &trial.since(ms(0)));
     });
 }
 
