@@ -127,12 +127,7 @@ impl LogClient {
         let staying = ring(&roster, &self.controllers_machines(), &self.node)
             .into_iter()
             .filter(|server| !server.draining);
-        let preferred = spread(
-            staying.collect(),
-            count,
-            |it| (&it.machine, &it.zone),
-            |_, in_zone| in_zone,
-        );
+        let preferred = spread(staying.collect(), count, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
         preferred.into_iter().cloned().collect()
     }
 

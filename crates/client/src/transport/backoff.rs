@@ -2,7 +2,8 @@
 //!
 //! The first few tries come quickly, since hosts hear of a move some milliseconds apart. After that the pause is half the
 //! trouble's age, so an outage is made longer by at most half, and each try is paid for from the budget. A move does not
-//! have to be found by trying: news of it ends the pause at once. News of any other move changes nothing.
+//! have to be found by trying: news of it ends the pause at once. News of any other move changes nothing, except
+//! for a call that lacked a leader.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -135,8 +136,13 @@ impl Hosts {
                 self.budget.spend(purpose, priority).await;
             }
         };
-        let has_moved =
-            |state: &State| state.routing.has_new_way(container, last.routes_version).then_some(());
+        let has_moved = |State { routing, .. }: &State| {
+            // Only a leader changes the routes.
+            let has_leader = container.is_none()
+                && longest <= LEADERLESS_RETRY_PAUSE
+                && routing.version() > last.routes_version;
+            (has_leader || routing.has_new_way(container, last.routes_version)).then_some(())
+        };
         if self.unless_moved(Interest { suspect: &suspect, since, connect }, has_moved, paid).await.is_ok() {
             return Resume::Retry;
         }

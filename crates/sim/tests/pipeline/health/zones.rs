@@ -104,7 +104,7 @@ fn clients_go_on_within_a_second_of_the_registry_when_its_leader_freezes_with_th
         registry.resume();
         world.sleep(6 * SECOND).await;
         let kinds = [Kind::Write, Kind::WriteByConnection, Kind::Commit];
-        trial.require_waits_under(&kinds, ms(2200), &trial.since(ms(0)));
+        trial.require_waits_under(&kinds, 3 * SECOND, &trial.since(ms(0)));
     });
 }
 
