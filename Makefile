@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -127,6 +127,11 @@ bench-state:
 # The same for Kafka Streams, which this fetches. It needs JDK 17 and Maven.
 bench-state-kafka:
 	scripts/bench-kafka-streams $(KEYS) $(UPDATES)
+
+# Reads through HTTP and Python. With BENCH=search, a start from a time in 20 GB, and with BENCH=compaction, a million keys.
+bench-readers: build
+	@python/tools/install release
+	PYTHONPATH=python/tools $(VENV)/python -u python/bench/readers.py $(or $(BENCH),interfaces)
 
 # The longest stall in a rolling restart, in draining and removing nodes, and at a host's return, with no backlog and with 2 GB.
 # It fails over 50 ms. It takes 7 GB under TMPDIR.

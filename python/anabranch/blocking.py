@@ -7,6 +7,7 @@ import json
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 from . import _log, _native
@@ -96,18 +97,27 @@ class Client:
         retain_seconds: float | None,
         retain_bytes: int | None,
         autoscale: Autoscale | None,
+        force: bool = False,
     ) -> None:
-        """Replaces all of a stream's settings."""
+        """Replaces all of a stream's settings. A limit that would cost a group events needs `force`."""
         options = dict(retain_seconds=retain_seconds, retain_bytes=retain_bytes, autoscale=autoscale)
-        Call.wait(self._open(name).configure(options))
+        Call.wait(self._open(name).configure(options, force))
+
+    def start_compaction(self, name: str, *, keep_tombstones: float = 86400) -> None:
+        """Has a stream keep only each key's latest event. Events without a key all have the empty one."""
+        Call.wait(self._open(name).set_compaction(keep_tombstones))
+
+    def stop_compaction(self, name: str) -> None:
+        """Has a stream keep all that is written from now on."""
+        Call.wait(self._open(name).set_compaction(None))
 
     def scale_stream(self, name: str, segments: int) -> None:
         """Splits or merges segments. Writers, readers and open transactions follow by themselves."""
         Call.wait(self._open(name).scale(segments))
 
-    def delete_stream(self, name: str) -> None:
-        """Deletes a stream, its events and its groups."""
-        Call.wait(self._open(name).delete())
+    def delete_stream(self, name: str, *, force: bool = False) -> None:
+        """Deletes a stream, its events and its groups. While one of those has workers, it needs `force`."""
+        Call.wait(self._open(name).delete(force))
 
     def describe_stream(self, name: str) -> StreamInfo:
         """Describes one stream."""
@@ -159,17 +169,38 @@ class Client:
         Call.wait(self._open(stream).forget_writer(name))
 
     def reader(
-        self, stream: str, *, start: str = "head", until: str | None = None, share: tuple[int, int] = (0, 1)
+        self,
+        stream: str,
+        *,
+        start: str | float | datetime = "head",
+        until: str | None = None,
+        share: tuple[int, int] = (0, 1),
+        key: bytes | str | None = None,
     ) -> Reader:
         """Opens a reader.
 
         Args:
-            start: "head" for the oldest events, "tail" for new ones only, or a position or a cut.
+            start: "head" for the oldest events, "tail" for new ones only, a position, a cut, or a time as
+                for `position_at`.
             until: "tail" for all that has been acknowledged by now, or a position or a cut. None is for ever.
             share: `(i, n)` reads only the `i`th of `n` equal shares of the keys, counting from 0. A
                 position that lacks some of those keys is refused. To change `n`, see `join_positions`.
+            key: Reads only this key's events.
         """
-        return Reader(Call.wait(self._open(stream).reader(start, until, share)))
+        start = start.timestamp() if isinstance(start, datetime) else start
+        return Reader(Call.wait(self._open(stream).reader(start, until, share, key)))
+
+    def latest(self, stream: str, key: bytes | str) -> Event | None:
+        """A key's latest event, or None if it has none or that is a tombstone."""
+        return Call.wait(self._open(stream).latest(key))
+
+    def position_at(self, stream: str, time: float | datetime) -> str:
+        """A position before every event of this time or later. A number is in seconds since 1970.
+
+        Events' times need not be in order, so earlier events may follow it too.
+        """
+        seconds = time.timestamp() if isinstance(time, datetime) else time
+        return Call.wait(self._open(stream).position_at(seconds))
 
     def cut(self, *streams: str) -> str:
         """A position in each stream, after all that has been acknowledged, which splits no transaction."""
@@ -388,6 +419,8 @@ class Reader:
         return self
 
     def __next__(self) -> Event:
+        if (event := self._native.buffered_event()) is not None:
+            return event
         event = Call.wait(self._native.next_event())
         if event is None:
             raise StopIteration

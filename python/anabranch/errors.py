@@ -29,6 +29,10 @@ class ForkedError(RefusedError):
     """The object belongs to the process that this one was forked from."""
 
 
+class InUseError(RefusedError):
+    """The change would take events from a stage's group, and needs `force=True`."""
+
+
 class ReplacedError(RefusedError):
     """Another has taken the worker's name, or its group has been deleted."""
 
@@ -38,7 +42,7 @@ class StreamExistsError(RefusedError):
 
 
 class TruncatedError(RefusedError):
-    """Retention has removed the events at that position."""
+    """Retention or compaction has removed events that this read needs."""
 
 
 class UnfinishedBatchError(RefusedError):

@@ -67,6 +67,7 @@ class StreamInfo:
     retain_seconds: float | None
     retain_bytes: int | None
     autoscale: Autoscale | None
+    is_compacted: bool = False
 
 
 @dataclass(frozen=True)
@@ -96,6 +97,7 @@ def _stream_info(summary: dict[str, Any]) -> StreamInfo:
         retain_seconds=age and age["secs"] + age["nanos"] / 1e9,
         retain_bytes=retention["bytes"],
         autoscale=autoscale and Autoscale(**autoscale),
+        is_compacted=summary["compaction"] is not None,
     )
 
 

@@ -6,6 +6,7 @@ use pyo3::{PyErr, import_exception};
 import_exception!(anabranch.errors, AbortedError);
 import_exception!(anabranch.errors, DeniedError);
 import_exception!(anabranch.errors, ForkedError);
+import_exception!(anabranch.errors, InUseError);
 import_exception!(anabranch.errors, NotAppliedError);
 import_exception!(anabranch.errors, OutcomeUnknownError);
 import_exception!(anabranch.errors, RefusedError);
@@ -21,6 +22,7 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::Unknown, _) => OutcomeUnknownError::new_err(message),
         (ErrorKind::Refused, Error::Aborted { .. }) => AbortedError::new_err(message),
         (ErrorKind::Refused, Error::Denied(_)) => DeniedError::new_err(message),
+        (ErrorKind::Refused, Error::InUse(_)) => InUseError::new_err(message),
         (ErrorKind::Refused, Error::Replaced { .. }) => ReplacedError::new_err(message),
         (ErrorKind::Refused, Error::StreamExists(_)) => StreamExistsError::new_err(message),
         (ErrorKind::Refused, Error::Truncated { .. }) => TruncatedError::new_err(message),

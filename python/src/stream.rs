@@ -1,8 +1,8 @@
 //! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
 
 use anabranch_client::{
-    Autoscale, CommitMode, KeyShare, Position, ReadOptions, Retention, ScalePlan, SinkOptions, Start,
-    StreamSettings, WorkerOptions,
+    Autoscale, CommitMode, Compaction, KeyShare, Position, ReadOptions, Retention, ScalePlan, SinkOptions,
+    Start, StreamSettings, WorkerOptions,
 };
 use anabranch_model::Token;
 use pyo3::exceptions::PyValueError;
@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use crate::call::{Call, seconds};
 use crate::client::{Client, json};
 use crate::error::exception;
+use crate::event::{Event, bytes, timestamp};
 use crate::process::Local;
 use crate::reader::Reader;
 use crate::sink::{Sink, SinkArguments};
@@ -52,6 +53,12 @@ pub struct StageOptions {
     state_folder: Option<std::path::PathBuf>,
 }
 
+#[derive(FromPyObject)]
+enum GivenStart {
+    Text(String),
+    Time(f64),
+}
+
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Stream(Local<anabranch_client::Stream>);
 
@@ -88,9 +95,9 @@ impl Stream {
         Ok(Call::new(async move { Ok(json(stream.describe().await?.summary)) }))
     }
 
-    fn configure(&self, options: StreamOptions) -> PyResult<Call> {
+    fn configure(&self, options: StreamOptions, force: bool) -> PyResult<Call> {
         let (stream, settings) = (self.get()?, options.settings()?);
-        Ok(Call::new(async move { stream.configure(settings).await }))
+        Ok(Call::new(async move { stream.configure_with(settings, force.into()).await }))
     }
 
     fn scale(&self, segments: u32) -> PyResult<Call> {
@@ -98,9 +105,26 @@ impl Stream {
         Ok(Call::new(async move { stream.scale(ScalePlan::To(segments)).await.map(drop) }))
     }
 
-    fn delete(&self) -> PyResult<Call> {
+    fn set_compaction(&self, keep_tombstones: Option<f64>) -> PyResult<Call> {
+        let compaction =
+            keep_tombstones.map(seconds).transpose()?.map(|keep_tombstones| Compaction { keep_tombstones });
         let stream = self.get()?;
-        Ok(Call::new(async move { stream.delete().await }))
+        Ok(Call::new(async move { stream.set_compaction(compaction).await }))
+    }
+
+    fn latest(&self, key: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let (stream, key) = (self.get()?, bytes(key)?.to_vec());
+        Ok(Call::new(async move { Ok(stream.latest(key).await?.map(Event::new)) }))
+    }
+
+    fn position_at(&self, time: f64) -> PyResult<Call> {
+        let (stream, time) = (self.get()?, timestamp(time)?);
+        Ok(Call::new(async move { Ok(Token::from(stream.position_at(time).await?).to_string()) }))
+    }
+
+    fn delete(&self, force: bool) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.delete_with(force.into()).await }))
     }
 
     fn writer(&self) -> PyResult<Writer> {
@@ -117,10 +141,24 @@ impl Stream {
         Ok(Call::new(async move { stream.forget_writer(&name).await }))
     }
 
-    fn reader(&self, start: &str, until: Option<&str>, share: (u32, u32)) -> PyResult<Call> {
+    fn reader(
+        &self,
+        start: GivenStart,
+        until: Option<&str>,
+        share: (u32, u32),
+        key: Option<Bound<'_, PyAny>>,
+    ) -> PyResult<Call> {
+        if key.is_some() && share != (0, 1) {
+            return Err(PyValueError::new_err("give either a key or a share"));
+        }
         let (stream, to_tail) = (self.get()?, until == Some("tail"));
         let mut options = ReadOptions {
-            from: self.start(start)?,
+            from: match start {
+                GivenStart::Text(text) => self.start(&text)?,
+                GivenStart::Time(time) => Start::Time(timestamp(time)?),
+            },
+            until_or_later: to_tail,
+            key: key.map(|key| bytes(&key).map(<[u8]>::to_vec)).transpose()?,
             until: until.filter(|_| !to_tail).map(|token| self.position(token)).transpose()?,
             keys: KeyShare::new(share.0, share.1).map_err(exception)?.keys(),
             ..ReadOptions::default()
