@@ -1,6 +1,6 @@
 //! Readers. Nothing is read ahead on Python's side, so a position is exactly what Python has been given.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anabranch_model::Token;
@@ -25,6 +25,10 @@ impl Reader {
     pub fn new(reader: anabranch_client::Reader) -> Self {
         Self { reader: Local::exclusive(reader), turn_ends: Mutex::default() }
     }
+
+    fn turn_ends(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.turn_ends.lock().expect("nothing panics with this lock")
+    }
 }
 
 #[pymethods]
@@ -32,16 +36,14 @@ impl Reader {
     /// The next event, if it is at hand and the caller's turn has not ended. It costs no `Call`.
     fn buffered_event(&self, py: Python<'_>) -> PyResult<Option<Event>> {
         let (reader, process) = (self.reader.get()?, Process::current(py)?);
-        let (_entered, now) = (process.runtime.enter(), process.env.now());
-        let mut turn_ends = self.turn_ends.lock().expect("nothing panics with this lock");
-        let has_turn = now < *turn_ends.get_or_insert(now + LONGEST_TURN);
-        let event =
-            reader.try_lock().ok().filter(|_| has_turn).and_then(|mut reader| reader.buffered_event());
-        turn_ends.take_if(|_| event.is_none());
+        let (_entered, has_turn) = (process.runtime.enter(), Some(process.env.now()) < *self.turn_ends());
+        let event = reader.try_lock().ok().filter(|_| has_turn).and_then(|mut it| it.buffered_event());
         Ok(event.map(Event::new))
     }
 
-    fn next_event(&self) -> PyResult<Call> {
+    /// It begins a turn.
+    fn next_event(&self, py: Python<'_>) -> PyResult<Call> {
+        *self.turn_ends() = Some(Process::current(py)?.env.now() + LONGEST_TURN);
         let reader = self.reader.get()?.clone();
         Call::restartable(move || {
             let turn = reader.clone().lock_owned();

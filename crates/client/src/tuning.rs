@@ -248,7 +248,7 @@ pub mod compaction {
     /// How often a host asks for work. It adds to the length of each pass, and 80 hosts make 160 small calls a second.
     pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
     /// The same, in a cluster without a compacted stream. Only the first pass of the first such stream waits for it.
-    pub const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+    pub const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(2);
     /// Small parts spend most of their time waiting for round trips.
     pub const PARTS_AT_ONCE: usize = 4;
     /// A part that has made no progress for this long gives up its turn. It is far longer than a failover.

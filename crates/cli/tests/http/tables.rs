@@ -49,3 +49,24 @@ fn a_page_is_done_only_at_a_cut_of_its_own() {
         api.succeeds("DELETE /s?force=true", "");
     }
 }
+
+/// Each of the later requests finds the reader of the first, unless this machine is very slow.
+#[test]
+fn a_page_gets_what_it_asks_for_whichever_page_came_before_it() {
+    let site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s", "segments": 1}"#);
+    let write = |key: &str| api.succeeds(&format!("POST /s/events?key={key}"), key);
+    write("a");
+    write("b");
+    let until = format!("&until={}", api.succeeds("POST /s/cut", "")["cut"].as_str().unwrap());
+    write("c");
+    let get = |query: &str| crate::curl::get(&format!("{}/v1/streams/s/events?{query}", api.url)).json();
+    for (query, wanted) in [("", "bc"), ("&key=c", "c"), (&until, "b"), ("", "bcd")] {
+        if wanted == "bcd" {
+            write("d");
+        }
+        let next = format!("from={}{query}", get("limit=1")["position"].as_str().unwrap());
+        assert_eq!([data(&get(&next)), data(&get(&next))], [wanted; 2]);
+    }
+}

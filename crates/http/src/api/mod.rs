@@ -40,6 +40,7 @@ struct Gateway {
     cluster: Shared<BoxFuture<'static, anabranch_model::Result<ClusterId>>>,
     callers: caller::Callers,
     read_ahead: read_ahead::SharedRoom,
+    idle_sources: Arc<source::IdleSources>,
 }
 
 /// `host` is where this host takes clients.
@@ -55,6 +56,7 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         host,
         callers: caller::Callers::default(),
         read_ahead: read_ahead::SharedRoom::default(),
+        idle_sources: Arc::default(),
     });
     Router::new()
         .route("/v1/request-ids", post(request_id::issue))

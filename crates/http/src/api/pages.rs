@@ -65,6 +65,11 @@ impl Pages {
         format!("{BEGINNING}{}", self.end(Ending::Empty)).into()
     }
 
+    /// Between pages, unless it has failed.
+    pub fn into_source(self) -> Option<Source> {
+        self.failure.is_none().then_some(self.source)
+    }
+
     pub fn position(&self) -> Position {
         self.source.reader.position()
     }

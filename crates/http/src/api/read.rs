@@ -54,18 +54,31 @@ pub async fn page(
             let reason = "no host has answered, or slower readers have all the room for large events";
             return Err(Error::Unavailable(reason.into()).into());
         }
-        Some(_) => Body::from(text),
-        None => {
-            Body::from_stream(stream::iter([Ok(text)]).chain(stream::try_unfold(Some(pages), rest_of_page)))
+        Some(ending) => {
+            end_page(&gateway, pages, ending);
+            Body::from(text)
         }
+        None => Body::from_stream(
+            stream::iter([Ok(text)]).chain(stream::try_unfold(Some((gateway, pages)), rest_of_page)),
+        ),
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
-async fn rest_of_page(pages: Option<Pages>) -> Result<Option<(Vec<u8>, Option<Pages>)>> {
-    let Some(mut pages) = pages else { return Ok(None) };
+type Unfinished = Option<(Arc<Gateway>, Pages)>;
+
+async fn rest_of_page(unfinished: Unfinished) -> Result<Option<(Vec<u8>, Unfinished)>> {
+    let Some((gateway, mut pages)) = unfinished else { return Ok(None) };
     let Chunk { text, ending } = pages.next().await?;
-    Ok(Some((text, ending.is_none().then_some(pages))))
+    let Some(ending) = ending else { return Ok(Some((text, Some((gateway, pages))))) };
+    end_page(&gateway, pages, ending);
+    Ok(Some((text, None)))
+}
+
+fn end_page(gateway: &Gateway, pages: Pages, ending: Ending) {
+    if let Some(source) = pages.into_source().filter(|_| ending == Ending::More) {
+        gateway.idle_sources.keep(&gateway.env, source);
+    }
 }
 
 /// A page on each line, as events come. The first is empty, and tells where the reader starts.
@@ -116,7 +129,6 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         },
     };
     let until = options.until.map(|text| position(joined(&text).map_err(invalid)?)).transpose()?;
-    let last_cut = (until.is_none() && !follows).then_some(last_cut);
     let key = either("key", options.key, options.key_base64)?;
     if key.is_some() && options.share.is_some() {
         return Err(invalid("give either `key` or `share`").into());
@@ -127,16 +139,20 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
     let keys = options.share.as_deref().unwrap_or("0/1").parse::<KeyShare>()?.keys();
     let wanted = ReadOptions {
         from,
+        until_or_later: until.is_none() && !follows,
         until,
         keys,
         key,
-        buffer_bytes: read_ahead::OWN_BYTES as u32,
+        buffer_bytes: read_ahead::SPARE_BYTES_PER_READER as u32,
         ..ReadOptions::default()
     };
     let allowance = gateway.read_ahead.allowance(&target.admitted);
     let late = || Error::Unavailable("the search has not ended in time".into());
     let open = async {
-        let mut source = Source::open(stream, wanted, allowance, last_cut).await?;
+        let mut source = match gateway.idle_sources.take(&wanted, &last_cut, &target.admitted) {
+            Some(source) => source,
+            None => Source::open(stream, wanted, allowance, last_cut).await?,
+        };
         if options.latest {
             source.skip_to_last().await?;
         }

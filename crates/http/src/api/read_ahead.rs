@@ -2,6 +2,7 @@
 //!
 //! Each reader has a little room of its own. A delivery that is larger takes all of that, and waits for room that all
 //! readers share, of which one client gets a quarter at most. No event is fetched before there is room for it.
+//! A reader runs further ahead with spare room while there is any, but never has to wait for that.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -15,7 +16,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::admission::Admitted;
 
-pub const OWN_BYTES: usize = 256 << 10;
+const OWN_BYTES: usize = 256 << 10;
+/// Two full pages, so that the next is fetched while one is being sent.
+pub const SPARE_BYTES_PER_READER: usize = 2 << 20;
+const SPARE_BYTES: usize = 16 << 20;
 const SHARED_BYTES: usize = 128 << 20;
 const CLIENT_BYTES: usize = SHARED_BYTES / 4;
 /// Each place has a subscription, so a reader counts once for each so many. The widest stream takes a default quota.
@@ -23,19 +27,31 @@ const PLACES_PER_READER: usize = 256;
 
 pub struct SharedRoom {
     total: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
     clients: Mutex<BTreeMap<ClientId, Weak<Semaphore>>>,
 }
 
 impl Default for SharedRoom {
     fn default() -> Self {
-        Self { total: Arc::new(Semaphore::new(SHARED_BYTES)), clients: Mutex::default() }
+        Self {
+            total: Arc::new(Semaphore::new(SHARED_BYTES)),
+            spare: Arc::new(Semaphore::new(SPARE_BYTES)),
+            clients: Mutex::default(),
+        }
     }
 }
 
 impl SharedRoom {
-    pub fn allowance(&self, admitted: &Admitted) -> Arc<dyn Allowance> {
+    pub fn allowance(&self, admitted: &Admitted) -> Arc<ReadAhead> {
         let (own, client) = (Arc::new(Semaphore::new(OWN_BYTES)), admitted.client().map(|id| self.of(id)));
-        Arc::new(ReadAhead { admitted: admitted.clone(), own, client, total: self.total.clone() })
+        Arc::new(ReadAhead {
+            admitted: Mutex::new(Some(admitted.clone())),
+            own_spare: Arc::new(Semaphore::new(SPARE_BYTES_PER_READER)),
+            spare: self.spare.clone(),
+            own,
+            client,
+            total: self.total.clone(),
+        })
     }
 
     fn of(&self, client: ClientId) -> Arc<Semaphore> {
@@ -48,22 +64,31 @@ impl SharedRoom {
     }
 }
 
-struct ReadAhead {
-    admitted: Admitted,
+pub struct ReadAhead {
+    /// The request that the reader is serving, if any.
+    pub admitted: Mutex<Option<Admitted>>,
+    own_spare: Arc<Semaphore>,
     own: Arc<Semaphore>,
     /// `None` without security.
     client: Option<Arc<Semaphore>>,
     total: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
 }
 
 impl Allowance for ReadAhead {
     fn allow_places(&self, places: usize) -> Result<()> {
-        self.admitted.take_up_to(Resource::HttpReaders, places.div_ceil(PLACES_PER_READER) as u64)
+        let readers = places.div_ceil(PLACES_PER_READER) as u64;
+        self.admitted.lock().as_ref().map_or(Ok(()), |it| it.take_up_to(Resource::HttpReaders, readers))
     }
 
     fn room_for(&self, bytes: usize) -> BoxFuture<'_, Room> {
         async move {
-            let mut permits = vec![take(&self.own, bytes.min(OWN_BYTES)).await];
+            let spare = async { vec![take(&self.own_spare, bytes).await, take(&self.spare, bytes).await] };
+            let mut permits = tokio::select! {
+                biased;
+                own = take(&self.own, bytes.min(OWN_BYTES)) => vec![own],
+                spare = spare, if bytes <= OWN_BYTES => spare,
+            };
             for shared in self.client.iter().chain([&self.total]).filter(|_| bytes > OWN_BYTES) {
                 permits.push(take(shared, bytes.min(CLIENT_BYTES)).await);
             }

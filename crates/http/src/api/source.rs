@@ -3,11 +3,24 @@
 //! A page without `until` is done only at a cut that was taken after it was asked for. A cut waits for a write to every log
 //! that the stream is in, and most pages are full long before they reach it. So a page first reads up to the last cut that was
 //! taken here, and takes its own only if it gets that far.
+//!
+//! The reader of a page that was full is kept for a moment, and reads ahead. A request that goes on from just there takes it over.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anabranch_client::{Allowance, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream};
+use anabranch_platform::Env;
 use parking_lot::Mutex;
+
+use super::read_ahead::ReadAhead;
+use crate::admission::Admitted;
+
+/// They count against no quota, so they are few, and soon give their room back.
+const MAX_IDLE_SOURCES: usize = 8;
+const IDLE_FOR: Duration = Duration::from_millis(250);
 
 /// Of one stream, for one caller.
 pub type LastCut = Arc<Mutex<Option<Position>>>;
@@ -16,42 +29,81 @@ pub struct Source {
     pub reader: Reader,
     /// It has given no event, and so follows the head if that moves.
     is_at_head: bool,
+    /// The reader is to stop at a cut from before the request.
+    needs_cut: bool,
     stream: Stream,
     options: ReadOptions,
-    allowance: Arc<dyn Allowance>,
-    /// While the reader is to stop at a cut from before the request.
-    last_cut: Option<LastCut>,
+    allowance: Arc<ReadAhead>,
+    last_cut: LastCut,
+}
+
+#[derive(Default)]
+pub struct IdleSources {
+    next: AtomicU64,
+    sources: Mutex<BTreeMap<u64, Source>>,
+}
+
+impl IdleSources {
+    pub fn keep(self: &Arc<Self>, env: &Env, source: Source) {
+        let (this, id, mut sources) = (self.clone(), self.next.fetch_add(1, Relaxed), self.sources.lock());
+        if sources.len() < MAX_IDLE_SOURCES {
+            source.allowance.admitted.lock().take();
+            sources.insert(id, source);
+            let idle = env.sleep(IDLE_FOR);
+            let expire = async move {
+                idle.await;
+                this.sources.lock().remove(&id);
+            };
+            env.spawn(expire).detach();
+        }
+    }
+
+    /// One that was opened by the same caller, and would give just what a new one would.
+    pub fn take(&self, wanted: &ReadOptions, last_cut: &LastCut, admitted: &Admitted) -> Option<Source> {
+        let Start::At(from) = &wanted.from else { return None };
+        let fits = |_: &u64, Source { options, reader, last_cut: its_cut, .. }: &mut Source| {
+            Arc::ptr_eq(its_cut, last_cut)
+                && (options.keys, &options.key) == (wanted.keys, &wanted.key)
+                && options.until_or_later == wanted.until_or_later
+                && (wanted.until_or_later || options.until == wanted.until)
+                && reader.position() == *from
+        };
+        let (_, mut source) = self.sources.lock().extract_if(.., fits).next()?;
+        *source.allowance.admitted.lock() = Some(admitted.clone());
+        source.needs_cut = wanted.until_or_later;
+        source.allowance.allow_places(from.places.len()).is_ok().then_some(source)
+    }
 }
 
 impl Source {
-    /// With `last_cut`, it reads up to the present.
+    /// With `until_or_later`, it reads up to the present.
     pub async fn open(
         stream: Stream,
         mut options: ReadOptions,
-        allowance: Arc<dyn Allowance>,
-        mut last_cut: Option<LastCut>,
+        allowance: Arc<ReadAhead>,
+        last_cut: LastCut,
     ) -> Result<Self> {
-        if let Some(last_cut) = &last_cut {
-            (options.until, options.until_or_later) = (last_cut.lock().clone(), true);
-        }
-        if let Some(last_cut) = last_cut.take_if(|_| options.until.is_none()) {
-            options.until = Some(take_cut(&stream, &last_cut).await?);
+        let earlier = last_cut.lock().clone().filter(|_| options.until_or_later);
+        let (needs_cut, is_at_head) = (earlier.is_some(), matches!(options.from, Start::Head));
+        if options.until_or_later {
+            options.until = if needs_cut { earlier } else { Some(take_cut(&stream, &last_cut).await?) };
         }
         let reader = stream.reader_within(options.clone(), allowance.clone()).await?;
-        let is_at_head = matches!(options.from, Start::Head);
-        Ok(Self { reader, is_at_head, stream, options, allowance, last_cut })
+        Ok(Self { reader, is_at_head, needs_cut, stream, options, allowance, last_cut })
     }
 
     /// Safe to cancel.
     pub async fn next_event(&mut self) -> Result<Option<StoredEvent>> {
         loop {
-            let (event, last_cut) = (self.reader.next_event().await?, self.last_cut.clone());
+            let event = self.reader.next_event().await?;
             self.is_at_head &= event.is_none();
-            let Some(last_cut) = last_cut.filter(|_| event.is_none()) else { return Ok(event) };
-            self.options.until = Some(take_cut(&self.stream, &last_cut).await?);
+            if event.is_some() || !self.needs_cut {
+                return Ok(event);
+            }
+            self.options.until = Some(take_cut(&self.stream, &self.last_cut).await?);
             self.go_on_from(if self.is_at_head { Start::Head } else { Start::At(self.reader.position()) })
                 .await?;
-            self.last_cut = None;
+            self.needs_cut = false;
         }
     }
 
