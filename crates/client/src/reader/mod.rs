@@ -286,8 +286,8 @@ impl Reader {
             }
             if let Head::Lost(error) = &self.head {
                 let (error, head) = (error.clone(), self.stream.head().await?);
-                let pass = |position: &Position| position.places[0].began_after_pass();
-                let is_same_base = pass(&head) > 0 && pass(&head) == pass(self.cursor.position());
+                let pass = |position: &Position| position.places.iter().map(Place::began_after_pass).max();
+                let is_same_base = pass(&head) > Some(0) && pass(&head) == pass(self.cursor.position());
                 self.head = Head::Following;
                 self.seek(&head);
                 if is_same_base {
@@ -370,6 +370,8 @@ impl Reader {
         let is_truncated = displaced.values().any(|error| matches!(error, Error::Truncated { .. }));
         if std::mem::replace(&mut self.base_id, base.as_ref().map(|base| base.id)) != self.base_id {
             self.subscriptions.retain(|_, running| !running.leg.from.is_compacted());
+        } else if let Some(missing) = displaced.values().find(|error| matches!(error, Error::NotFound(_))) {
+            return Err(missing.clone());
         }
         if let Some(base) = base.as_ref().filter(|_| self.until_or_later) {
             self.cursor.stop_no_sooner_than(&Vec::from_iter(base.parts.iter().map(|part| part.cut)));

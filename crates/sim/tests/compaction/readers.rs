@@ -192,6 +192,22 @@ fn a_read_up_to_a_cut_that_compaction_has_passed_never_leaves_a_key_out_in_silen
 }
 
 #[test]
+fn a_read_whose_every_event_has_been_replaced_is_refused_whichever_part_that_was_in() {
+    World::run(9, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        let keys = (0..).map(|key| key.to_string());
+        let in_last_part =
+            keys.take(99).max_by_key(|key| anabranch_client::KeyHash::of(key.as_bytes())).unwrap();
+        put(&rig, [(&in_last_part, "1")]).await;
+        let until = ReadOptions { until: Some(rig.stream.tail().await.unwrap()), ..Default::default() };
+        put(&rig, [(&in_last_part, "2")]).await;
+        await_pass(&rig).await;
+        let answer = world.env().timeout(10 * SECOND, pairs(&rig, until)).await;
+        assert!(matches!(answer, Some(Err(Error::Truncated { .. }))), "{answer:?}");
+    });
+}
+
+#[test]
 fn a_stream_settles_within_twice_its_live_data_at_the_usual_pace() {
     World::run(7, async |world| {
         let rig = start(&world, Default::default(), AGES).await;
