@@ -54,7 +54,11 @@ impl Rig {
         }
         wait_until("no backlog", || {
             let hosts = self.site.run(self.site.client.status()).unwrap().hosts;
-            hosts.iter().flat_map(|host| &host.containers).all(|it| it.backlog_bytes == 0)
+            let mut containers = hosts.iter().flat_map(|host| &host.containers);
+            // A report from before the write shows no backlog either.
+            let reported = containers.clone().flat_map(|it| &it.segments);
+            let written = reported.filter(|it| map.segments.iter().any(|segment| segment.id == it.segment));
+            written.map(|it| it.events).sum::<u64>() == 100 && containers.all(|it| it.backlog_bytes == 0)
         });
     }
 
@@ -141,7 +145,7 @@ fn a_missing_object_is_named_and_is_not_taken_for_a_missing_segment() {
     });
     rig.empty_the_caches();
     let refusal = rig.read("s");
-    assert_eq!(refusal.status, 500);
+    assert_eq!(refusal.status, 500, "{refusal:?}");
     for said in [refusal.text, rig.command(&["read", "s"])] {
         assert!(said.contains("the long-term object cluster-") && said.contains("is missing"), "{said}");
     }
