@@ -22,6 +22,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.
 - [one-model-of-health](one-model-of-health.md): why the page, the commands, the probes and the alerts share one list of problems.
 - [overloaded-is-not-dead](overloaded-is-not-dead.md): keeping failover from spreading an overload, and confirming each suspicion first.
+- [slow-hosts](slow-hosts.md): telling clients which hosts are late, and shedding a starved machine's segments in place of moving its container.
 
 ## Streams and transactions
 
