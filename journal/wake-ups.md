@@ -26,7 +26,7 @@ which waited for the disk once more. A listing looks at each file through the op
 
 ## What lost
 
-Commit TRIALHASH has these trials, and the next removes them.
+Commit a64218d0 has these trials, and 5a064d69 removes them.
 
 - **Naps and low-water marks** are within the noise, as the table shows. A low-water mark would also need a timer, since bytes that trickle in are a sign of life.
 - **Turning `TCP_QUICKACK` off after each write,** so that replies carry the ACK, cut `ten-hosts` from 1,435,000 TCP segments to 1,398,000, and costs a system call for each write. Prompt replies seem to carry it already. A frame of up to 272 KiB is one write, or 112 KiB to a client.
