@@ -151,6 +151,26 @@ mod tests {
         }
     }
 
+    /// The two have different record layers, and the same limits.
+    #[derive(Clone, Copy)]
+    enum Port {
+        Calls,
+        Https,
+    }
+
+    const PORTS: [Port; 2] = [Port::Calls, Port::Https];
+
+    impl Port {
+        /// Gives a socket from which a token has been read.
+        async fn accept(self, certs: &NodeCerts, socket: Socket) -> io::Result<Socket> {
+            if let Self::Calls = self {
+                return Ok(certs.accept(socket).await?.0);
+            }
+            let mut socket = certs.accept_https(socket).await?;
+            socket.reader.read_exact(&mut [0; 32]).await.map(|_| socket)
+        }
+    }
+
     /// Certificates that anyone can make. They lead to no authority, by a quarter of a million paths.
     fn maze() -> Arc<SingleCertAndKey> {
         let named = |name: &str| {
@@ -195,28 +215,31 @@ mod tests {
     /// A record of one byte costs far more than its bytes do, and a caller can have megabytes of them waiting.
     #[tokio::test]
     async fn a_flood_of_tiny_records_is_read_a_few_at_a_time() {
-        let folder = tempfile::tempdir().unwrap();
-        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
-        let (near, far) = tokio::io::duplex(1 << 22);
-        let send = async {
-            let connector = TlsConnector::from(certs.for_bearers.clone());
-            let mut client = connector.connect("a".try_into().unwrap(), near).await?;
-            for _ in 0..32 + 50_000 {
-                client.write_all(&[1]).await?;
+        for port in PORTS {
+            let folder = tempfile::tempdir().unwrap();
+            let certs =
+                NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+            let (near, far) = tokio::io::duplex(1 << 22);
+            let send = async {
+                let connector = TlsConnector::from(certs.for_bearers.clone());
+                let mut client = connector.connect("a".try_into().unwrap(), near).await?;
+                for _ in 0..32 + 50_000 {
+                    client.write_all(&[1]).await?;
+                }
+                client.shutdown().await.map(|()| client)
+            };
+            let (_client, mut server) = tokio::try_join!(send, port.accept(&certs, split(far))).unwrap();
+            let (mut buffer, mut records) = (vec![0; 1 << 20], 0);
+            while let bytes @ 1.. = server.reader.read(&mut buffer).await.unwrap() {
+                assert!(bytes <= 256, "{bytes} records were read before any other task could run");
+                records += bytes;
             }
-            client.shutdown().await.map(|()| client)
-        };
-        let (_client, (mut server, _)) = tokio::try_join!(send, certs.accept(split(far))).unwrap();
-        let (mut buffer, mut records) = (vec![0; 1 << 20], 0);
-        while let bytes @ 1.. = server.reader.read(&mut buffer).await.unwrap() {
-            assert!(bytes <= 256, "{bytes} records were read before any other task could run");
-            records += bytes;
+            assert_eq!(records, 50_000);
         }
-        assert_eq!(records, 50_000);
     }
 
     /// Has a client send its token and then these records, and hang up. Gives why the server stops reading.
-    async fn send_records(records: impl IntoIterator<Item = (ContentType, &[u8])>) -> io::Error {
+    async fn send_records(port: Port, records: impl IntoIterator<Item = (ContentType, &[u8])>) -> io::Error {
         let folder = tempfile::tempdir().unwrap();
         let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
         let mut config = ClientConfig::clone(&certs.for_bearers);
@@ -227,7 +250,7 @@ mod tests {
                 TlsConnector::from(Arc::new(config)).connect("a".try_into().unwrap(), near).await?;
             client.write_all(&[1; 32]).await.map(|()| client)
         };
-        let (client, (mut server, _)) = tokio::try_join!(connect, certs.accept(split(far))).unwrap();
+        let (client, mut server) = tokio::try_join!(connect, port.accept(&certs, split(far))).unwrap();
 
         let (mut near, client) = client.into_inner();
         let suite = client.negotiated_cipher_suite().unwrap().tls13().unwrap();
@@ -246,88 +269,105 @@ mod tests {
     /// TLS would keep the parts until the message is whole, and nothing counts them.
     #[test]
     fn a_client_that_sends_most_of_a_huge_handshake_message_after_its_token_is_not_waited_for() {
-        let key_update = [&[24, 0, 0xfa, 0][..], &[0; 60_000]].concat();
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let error = runtime
-            .block_on(send_records(key_update.chunks(16 << 10).map(|part| (ContentType::Handshake, part))));
-        assert_ne!(error.kind(), io::ErrorKind::UnexpectedEof, "it was all kept, until the client hung up");
+        for port in PORTS {
+            let key_update = [&[24, 0, 0xfa, 0][..], &[0; 60_000]].concat();
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let error = runtime.block_on(send_records(
+                port,
+                key_update.chunks(16 << 10).map(|part| (ContentType::Handshake, part)),
+            ));
+            assert_ne!(
+                error.kind(),
+                io::ErrorKind::UnexpectedEof,
+                "it was all kept, until the client hung up"
+            );
+        }
     }
 
     /// A client may pad every record to the largest size, even one with no data, such as an update of its key.
     #[tokio::test]
     async fn a_padded_record_without_data_may_come_before_a_large_one() {
-        // A record's true type is its last byte that is not zero.
-        let mut padded = vec![0; 16 << 10];
-        padded[0] = ContentType::ApplicationData.into();
-        let records =
-            [(ContentType::Unknown(0), &padded[..]), (ContentType::ApplicationData, &[1; 16 << 10])];
-        assert_eq!(send_records(records).await.kind(), io::ErrorKind::UnexpectedEof);
+        for port in PORTS {
+            // A record's true type is its last byte that is not zero.
+            let mut padded = vec![0; 16 << 10];
+            padded[0] = ContentType::ApplicationData.into();
+            let records =
+                [(ContentType::Unknown(0), &padded[..]), (ContentType::ApplicationData, &[1; 16 << 10])];
+            assert_eq!(send_records(port, records).await.kind(), io::ErrorKind::UnexpectedEof);
+        }
     }
 
     #[tokio::test]
     async fn records_of_the_largest_size_are_taken_between_updates_of_the_key_however_they_are_read() {
-        let folder = tempfile::tempdir().unwrap();
-        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
-        let data = Vec::from_iter((0..1_000_000_u32).map(|it| (it % 251) as u8));
-        for (pipe_bytes, read_bytes) in [(1 << 21, 1 << 20), (1 << 21, 7), (1000, 1 << 20), (5000, 16 << 10)]
-        {
-            let (near, far) = tokio::io::duplex(pipe_bytes);
-            let send = async {
-                let connector = TlsConnector::from(certs.for_bearers.clone());
-                let mut client = connector.connect("a".try_into().unwrap(), near).await?;
-                client.write_all(&[1; 32]).await?;
-                for part in data.chunks(48 << 10) {
-                    client.get_mut().1.refresh_traffic_keys().unwrap();
-                    client.write_all(part).await?;
-                }
-                client.shutdown().await.map(|()| client)
-            };
-            let receive = async {
-                let (mut server, _) = certs.accept(split(far)).await?;
-                let (mut all, mut buffer) = (Vec::<u8>::new(), vec![0; read_bytes]);
-                while let bytes @ 1.. = server.reader.read(&mut buffer).await? {
-                    all.extend(&buffer[..bytes]);
-                }
-                Ok((all, server))
-            };
-            let (_, (received, _)) = tokio::try_join!(send, receive).unwrap();
-            assert!(received == data);
+        for port in PORTS {
+            let folder = tempfile::tempdir().unwrap();
+            let certs =
+                NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+            let data = Vec::from_iter((0..1_000_000_u32).map(|it| (it % 251) as u8));
+            for (pipe_bytes, read_bytes) in
+                [(1 << 21, 1 << 20), (1 << 21, 7), (1000, 1 << 20), (5000, 16 << 10)]
+            {
+                let (near, far) = tokio::io::duplex(pipe_bytes);
+                let send = async {
+                    let connector = TlsConnector::from(certs.for_bearers.clone());
+                    let mut client = connector.connect("a".try_into().unwrap(), near).await?;
+                    client.write_all(&[1; 32]).await?;
+                    for part in data.chunks(48 << 10) {
+                        client.get_mut().1.refresh_traffic_keys().unwrap();
+                        client.write_all(part).await?;
+                    }
+                    client.shutdown().await.map(|()| client)
+                };
+                let receive = async {
+                    let mut server = port.accept(&certs, split(far)).await?;
+                    let (mut all, mut buffer) = (Vec::<u8>::new(), vec![0; read_bytes]);
+                    while let bytes @ 1.. = server.reader.read(&mut buffer).await? {
+                        all.extend(&buffer[..bytes]);
+                    }
+                    Ok((all, server))
+                };
+                let (_, (received, _)) = tokio::try_join!(send, receive).unwrap();
+                assert!(received == data);
+            }
         }
     }
 
     /// The part follows a whole record at once, as it would to keep the buffer of TLS large.
     #[tokio::test]
     async fn the_server_is_told_of_the_part_of_a_record_that_tls_keeps() {
-        let folder = tempfile::tempdir().unwrap();
-        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
-        let (near, far) = tokio::io::duplex(1 << 20);
-        let connect = async {
-            let connector = TlsConnector::from(certs.for_bearers.clone());
-            let mut client = connector.connect("a".try_into().unwrap(), near).await?;
-            client.write_all(&[1; 32]).await.map(|()| client)
-        };
-        let (client, (mut server, _)) = tokio::try_join!(connect, certs.accept(split(far))).unwrap();
-        let ((mut near, mut client), mut two_records) = (client.into_inner(), Vec::new());
-        io::Write::write_all(&mut client.writer(), &[0; 32 << 10]).unwrap();
-        client.write_tls(&mut two_records).unwrap();
-        let (kept_bytes, record_bytes) = (server.kept_bytes.unwrap(), two_records.len() / 2);
-        let mut buffer = vec![0; 1 << 20];
+        for port in PORTS {
+            let folder = tempfile::tempdir().unwrap();
+            let certs =
+                NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+            let (near, far) = tokio::io::duplex(1 << 20);
+            let connect = async {
+                let connector = TlsConnector::from(certs.for_bearers.clone());
+                let mut client = connector.connect("a".try_into().unwrap(), near).await?;
+                client.write_all(&[1; 32]).await.map(|()| client)
+            };
+            let (client, mut server) = tokio::try_join!(connect, port.accept(&certs, split(far))).unwrap();
+            let ((mut near, mut client), mut two_records) = (client.into_inner(), Vec::new());
+            io::Write::write_all(&mut client.writer(), &[0; 32 << 10]).unwrap();
+            client.write_tls(&mut two_records).unwrap();
+            let (kept_bytes, record_bytes) = (server.kept_bytes.unwrap(), two_records.len() / 2);
+            let mut buffer = vec![0; 1 << 20];
 
-        let (first, rest) = two_records.split_at(record_bytes + 3);
-        near.write_all(first).await.unwrap();
-        assert_eq!(server.reader.read(&mut buffer).await.unwrap(), 16 << 10);
-        assert_eq!(kept_bytes.load(Relaxed), 6);
+            let (first, rest) = two_records.split_at(record_bytes + 3);
+            near.write_all(first).await.unwrap();
+            assert_eq!(server.reader.read(&mut buffer).await.unwrap(), 16 << 10);
+            assert_eq!(kept_bytes.load(Relaxed), 6);
 
-        let (most, last) = rest.split_at(rest.len() - 1);
-        near.write_all(most).await.unwrap();
-        tokio::select! {
-            biased;
-            read = server.reader.read(&mut buffer) => panic!("{read:?}"),
-            () = std::future::ready(()) => assert!(kept_bytes.load(Relaxed) > 32 << 10),
+            let (most, last) = rest.split_at(rest.len() - 1);
+            near.write_all(most).await.unwrap();
+            tokio::select! {
+                biased;
+                read = server.reader.read(&mut buffer) => panic!("{read:?}"),
+                () = std::future::ready(()) => assert!(kept_bytes.load(Relaxed) > 32 << 10),
+            }
+
+            near.write_all(last).await.unwrap();
+            assert_eq!(server.reader.read(&mut buffer).await.unwrap(), 16 << 10);
+            assert_eq!(kept_bytes.load(Relaxed), 0);
         }
-
-        near.write_all(last).await.unwrap();
-        assert_eq!(server.reader.read(&mut buffer).await.unwrap(), 16 << 10);
-        assert_eq!(kept_bytes.load(Relaxed), 0);
     }
 }

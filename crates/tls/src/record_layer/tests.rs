@@ -1,11 +1,13 @@
-//! Each test has rustls's own record layer at the other end. Those in `node.rs` do too.
+//! Most of these tests have rustls's own record layer at the other end. Those in `node.rs` do too.
 
 use std::io::{self, IoSlice, Write};
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Waker};
 
 use anabranch_platform::{Socket, TlsLayer};
 use rustls::ClientConnection;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{KEY_UPDATE, OVERHEAD_BYTES, connect};
@@ -166,4 +168,49 @@ async fn a_caller_with_another_authoritys_certificate_is_told_why_it_is_refused(
     let (called, accepted) = tokio::join!(call, certs.accept(split(far)));
     assert!(accepted.is_err());
     assert!(matches!(called.unwrap_err().downcast(), Ok(rustls::Error::AlertReceived(_))));
+}
+
+/// Passes bytes on, with one of them changed.
+async fn relay(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    (at, change): (usize, u8),
+) -> io::Result<()> {
+    for place in 0.. {
+        to.write_u8(from.read_u8().await? ^ if place == at { change } else { 0 }).await?;
+    }
+    Ok(())
+}
+
+/// A changed length can leave both ends waiting, which their callers' timeouts end. A few bytes are ignored by design.
+#[test]
+fn a_changed_byte_in_a_handshake_brings_no_panic_and_no_wrong_data() {
+    let (certs, mut rng, mut intact) = (certs(), fastrand::Rng::with_seed(0), 0);
+    let places = 800;
+    for (at, is_from_caller) in (0..places).chain([usize::MAX]).flat_map(|at| [(at, false), (at, true)]) {
+        let ((caller, near), (far, server)) = (tokio::io::duplex(1 << 16), tokio::io::duplex(1 << 16));
+        let (near, far, change) = (split(near), split(far), rng.u8(1..));
+        let relays = async {
+            tokio::join!(
+                relay(near.reader, far.writer, (at, change * u8::from(is_from_caller))),
+                relay(far.reader, near.writer, (at, change * u8::from(!is_from_caller)))
+            )
+        };
+        let call = async {
+            let mut socket =
+                connect(split(caller), certs.credentials().config, "a".try_into().unwrap()).await?;
+            socket.writer.write_u64(42).await.map(|()| socket)
+        };
+        let serve = async {
+            let (mut socket, who) = certs.accept(split(server)).await?;
+            if !matches!(who, anabranch_platform::Caller::Stranger) {
+                assert_eq!(socket.reader.read_u64().await?, 42);
+                intact += 1;
+            }
+            io::Result::Ok(())
+        };
+        let mut all = pin!(async { tokio::join!(call, relays, serve) });
+        (0..20).any(|_| all.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready());
+    }
+    assert!((2..20).contains(&intact), "{intact} handshakes succeeded");
 }

@@ -98,6 +98,9 @@ impl Inbox {
             match Frame::decode(&mut self.buffer)? {
                 Decoded::Frame(frame) => {
                     let frame = self.detach(frame);
+                    if self.seat.is_some() {
+                        self.shrink(0);
+                    }
                     self.settle();
                     return Ok(frame);
                 }
@@ -172,12 +175,16 @@ impl Inbox {
         let read = pin!(self.reader.read_buf(&mut room)).poll(cx);
         if read.is_pending() {
             self.bytes_since_yield = 0;
-            if !self.buffer.is_empty() && self.buffer_bytes > 2 * self.fitting_bytes(missing_bytes) {
-                self.move_to_buffer_of(self.fitting_bytes(missing_bytes));
-            }
+            self.shrink(missing_bytes);
             self.settle();
         }
         read
+    }
+
+    fn shrink(&mut self, missing_bytes: usize) {
+        if !self.buffer.is_empty() && self.buffer_bytes > 2 * self.fitting_bytes(missing_bytes) {
+            self.move_to_buffer_of(self.fitting_bytes(missing_bytes));
+        }
     }
 
     /// Before any wait, lets go of an empty buffer, and charges the seat for what is kept.
@@ -193,3 +200,6 @@ impl Inbox {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
