@@ -135,7 +135,12 @@ impl Env {
     /// For periodic work. It may end up to 25 ms early or late, so as to share a wake-up with the process's other such
     /// timers. Wake-ups are most of what an idle node costs. In a loop, the errors do not add up.
     pub fn sleep_roughly(&self, span: Duration) -> BoxFuture<'static, ()> {
-        self.sleep_until(self.platform.rough_deadline(span.min(LONGEST_SLEEP)))
+        self.sleep_until(self.rough_deadline(span))
+    }
+
+    /// When [`Env::sleep_roughly`] would end.
+    pub fn rough_deadline(&self, span: Duration) -> Instant {
+        self.platform.rough_deadline(span.min(LONGEST_SLEEP))
     }
 
     /// For nodes that must act together. It shares no wake-up with other timers, and may cost one even if dropped.

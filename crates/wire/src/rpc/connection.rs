@@ -16,14 +16,18 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use super::branch::branch;
 use super::frame::{CallId, DEFERRAL_SLOWS_BY, Frame, Header, Kind};
 use super::hello::Hello;
 use super::inbox::{Broken, Inbox};
 use super::outbox::{Head, Outbox};
+use super::ticker::Ticker;
 use super::{ClusterPin, PeerSettings, Registration};
 
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
 const TICKS_PER_TIMEOUT: u32 = 4;
+/// More ticks than a deferrable call's heartbeats are ever apart.
+const OVERDUE_SILENCE: u32 = DEFERRAL_SLOWS_BY + 2;
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum CallerRole {
@@ -51,6 +55,7 @@ pub(super) struct Connection {
     outbox: Outbox,
     calls: Mutex<Calls>,
     called: Notify,
+    ticker: Ticker,
     heard: AtomicBool,
     pub is_mid_frame: AtomicBool,
     pub has_missed_heartbeat: AtomicBool,
@@ -66,6 +71,12 @@ struct Calls {
     last_id: CallId,
     waiting: FxHashMap<CallId, Waiting>,
     closed: Option<Error>,
+}
+
+impl Calls {
+    fn are_all_deferrable(&self) -> bool {
+        self.waiting.values().all(|call| call.is_deferrable)
+    }
 }
 
 struct Waiting {
@@ -93,6 +104,7 @@ impl Connection {
             outbox: Outbox::starting_with(&hello, None),
             calls: Mutex::default(),
             called: Notify::new(),
+            ticker: Ticker::default(),
             heard: AtomicBool::new(false),
             is_mid_frame: AtomicBool::new(false),
             has_missed_heartbeat: AtomicBool::new(false),
@@ -133,6 +145,7 @@ impl Connection {
             Err(error) => waiter.finish(Err(error)),
         }
         self.called.notify_one();
+        self.ticker.interrupt();
         header.id
     }
 
@@ -144,6 +157,7 @@ impl Connection {
     pub fn cancel(&self, id: CallId) {
         if self.calls.lock().waiting.remove(&id).is_some() {
             self.outbox.push_signal(Header::new(Kind::Cancel, id));
+            self.ticker.interrupt();
         }
     }
 
@@ -202,14 +216,17 @@ impl Connection {
         };
         tokio::select! {
             biased;
-            broken = read => broken,
+            broken = branch(read) => broken,
             error = self.outbox.write_to(env, socket.writer, || ()) => Err(error.into()),
         }
     }
 
     async fn read_replies(&self, address: &Address, inbox: &mut Inbox) -> Result<Infallible, Broken> {
         loop {
-            let on_bytes = || [&self.heard, &self.is_mid_frame].iter().for_each(|it| it.store(true, Relaxed));
+            let on_bytes = || {
+                [&self.heard, &self.is_mid_frame].iter().for_each(|it| it.store(true, Relaxed));
+                self.ticker.interrupt();
+            };
             let frame = inbox.next(on_bytes).await?;
             self.is_mid_frame.store(inbox.has_bytes(), Relaxed);
             let Header { kind, id, .. } = frame.header;
@@ -246,12 +263,17 @@ impl Connection {
                 silence = 0;
                 self.called.notified().await;
             }
-            env.sleep_roughly(rpc_timeout / TICKS_PER_TIMEOUT).await;
-            let waiting = &self.calls.lock().waiting;
-            let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
-            let tick = if waiting.values().all(|call| call.is_deferrable) { 1 } else { DEFERRAL_SLOWS_BY };
-            silence = if excused { 0 } else { silence + tick };
-            self.has_missed_heartbeat.store(silence > DEFERRAL_SLOWS_BY + 1, Relaxed);
+            // A long sleep may have been a pause of this process, so every tick counts alone once a heartbeat is overdue.
+            let most_ticks = || match !self.heard.load(Relaxed) && self.calls.lock().are_all_deferrable() {
+                true => OVERDUE_SILENCE.saturating_sub(silence),
+                false => 1,
+            };
+            let ticks = self.ticker.sleep(env, rpc_timeout / TICKS_PER_TIMEOUT, most_ticks).await;
+            let calls = self.calls.lock();
+            let excused = self.heard.swap(false, Relaxed) || calls.waiting.is_empty();
+            let last_tick = if calls.are_all_deferrable() { 1 } else { DEFERRAL_SLOWS_BY };
+            silence = if excused { 0 } else { silence + (ticks - 1) + last_tick };
+            self.has_missed_heartbeat.store(silence >= OVERDUE_SILENCE, Relaxed);
         }
         rpc_timeout / TICKS_PER_TIMEOUT * (silence / DEFERRAL_SLOWS_BY)
     }

@@ -27,6 +27,7 @@ mod responder;
 mod server;
 mod service;
 mod session;
+mod ticker;
 
 pub use connection_limits::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};

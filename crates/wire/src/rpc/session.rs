@@ -20,6 +20,7 @@ use super::connection_limits::ConnectionPermit;
 use super::frame::{CallId, DEFERRAL_SLOWS_BY, Frame};
 use super::heartbeats::Heartbeats;
 use super::outbox::Outbox;
+use super::ticker::Ticker;
 
 /// With this much unanswered, or unsent, a connection's further requests stay in the socket.
 const MAX_UNANSWERED_BYTES: usize = 64 << 20;
@@ -78,6 +79,7 @@ pub(super) struct Session {
     debts: Mutex<PendingReplies>,
     answered: Notify,
     heard: Notify,
+    ticker: Ticker,
     /// Part of a frame has come.
     is_receiving: AtomicBool,
     wrote: AtomicBool,
@@ -113,6 +115,7 @@ impl Session {
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),
+            ticker: Ticker::default(),
             is_receiving: false.into(),
             wrote: false.into(),
             is_write_timed: false.into(),
@@ -224,11 +227,17 @@ impl Session {
 
     pub fn note_heard(&self) {
         self.heard.notify_one();
+        self.ticker.interrupt();
+    }
+
+    fn note_written(&self) {
+        self.wrote.store(true, Relaxed);
+        self.ticker.interrupt();
     }
 
     /// Writes whatever is queued, until the socket fails.
     pub async fn write_to(&self, env: &Env, writer: impl AsyncWrite + Unpin) -> io::Error {
-        let mut write = pin!(self.outbox.write_to(env, writer, || self.wrote.store(true, Relaxed)));
+        let mut write = pin!(self.outbox.write_to(env, writer, || self.note_written()));
         poll_fn(|cx| {
             let began = self.is_write_timed.swap(false, Relaxed).then(|| env.now());
             let polled = write.as_mut().poll(cx);
@@ -267,11 +276,14 @@ impl Session {
             if self.debts.lock().calls == 0 {
                 self.heard.notified().await;
             }
-            env.sleep_roughly(self.seat.as_ref().map_or(interval, |seat| seat.heartbeat_interval(interval)))
-                .await;
-            silent_intervals = if self.wrote.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
-            let longest_silence = if self.is_deferrable() { DEFERRAL_SLOWS_BY } else { 1 };
-            if silent_intervals >= longest_silence && self.may_be_awaited() {
+            let interval = self.seat.as_ref().map_or(interval, |seat| seat.heartbeat_interval(interval));
+            let longest_silence = || if self.is_deferrable() { DEFERRAL_SLOWS_BY } else { 1 };
+            let most_ticks = || {
+                if self.wrote.load(Relaxed) { 1 } else { longest_silence().saturating_sub(silent_intervals) }
+            };
+            let ticks = self.ticker.sleep(env, interval, most_ticks).await;
+            silent_intervals = if self.wrote.swap(false, Relaxed) { 0 } else { silent_intervals + ticks };
+            if silent_intervals >= longest_silence() && self.may_be_awaited() {
                 silent_intervals = 0;
                 let send = || self.is_write_timed.store(self.outbox.push_heartbeat(), Relaxed);
                 match self.heartbeats() {

@@ -1,6 +1,7 @@
 //! Calls over simulated connections.
 
 mod calls;
+mod deferrable;
 mod fairness;
 mod raw;
 mod reserve;
