@@ -24,6 +24,12 @@ After a slow write, and for one of over 2 MiB, a pool thread writes as before, s
 The file store now looks for the witness in the trip that creates the draft, and writes the last block in the trip that publishes it. It writes a last part of a page through the page cache, where it used to pad it and truncate,
 which waited for the disk once more. A listing looks at each file through the open folder, and no longer walks a path through `/proc`. Before, those were 0.9 µs an event for hand-overs, 0.2 for truncating and 0.7 for looking at files, of 8.2. The gain was not measured alone.
 
+## Kept: waiting connections sleep through quiet ticks
+
+On 80 machines, a client machine's workers spent 0.2 to 0.3 of a core on 3,000 connections that mostly waited. Each end woke each of them every 250 ms, to count silence or to consider a heartbeat, and the caller then also tried to read.
+While all its calls are deferrable, an end now sleeps until a heartbeat is due or overdue. Any call, reply or heartbeat cuts the sleep short at the end of the current tick, so every timeout falls where it did.
+That leaves one timer in eight, by counting. The last line of `cargo run --release -p anabranch-tls --example call_cost` measures it.
+
 ## What lost
 
 Commit a64218d0 has these trials, and 5a064d69 removes them.
