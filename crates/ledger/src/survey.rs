@@ -8,6 +8,7 @@ use anabranch_model::{LogId, NodeName};
 use anabranch_registry::records::{LogServerRecord, Member};
 use anabranch_wire::calls::health::{Component, PROBE_PADDING};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
+use anabranch_wire::links::ABANDONED_AFTER;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -133,6 +134,8 @@ impl LogClient {
 
     /// Keeps timing the links that a verdict has left idle, so that it is lifted only once they are good. Those lead to
     /// the preferred servers that are avoided, or to all the preferred ones if this process `is_sick`.
+    ///
+    /// A log may also leave a silent server before any verdict. That server is probed too, or it would never get one.
     pub async fn probe_idle_links(self, is_sick: bool) -> Infallible {
         let probe = async |server: LogServerRecord| {
             let Ok(peer) = self.prompt_peer(&server.name) else { return };
@@ -145,8 +148,17 @@ impl LogClient {
                 Err(_) => sample.fail(),
             }
         };
+        let mut avoided = self.avoided.subscribe();
         loop {
-            let idle = self.preferred_servers().into_iter().filter(|it| is_sick || self.is_avoided(&it.name));
+            let abandoned = self.links.abandoned();
+            if !is_sick && avoided.borrow_and_update().is_empty() && abandoned.is_empty() {
+                self.env.timeout(ABANDONED_AFTER, avoided.changed()).await;
+                continue;
+            }
+            let idle = self
+                .preferred_servers()
+                .into_iter()
+                .filter(|it| is_sick || self.is_avoided(&it.name) || abandoned.contains(&it.name));
             join_all(idle.map(probe)).await;
             self.links.pause().await;
         }

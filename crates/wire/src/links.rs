@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_model::NodeName;
 use anabranch_platform::Env;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ const IDLE_SLOWER_BY: u32 = 4;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A link that has not been used for this long says nothing about the present.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
+/// A log has left a server that has failed for this long. Such links are looked for as often, and so before they are forgotten.
+pub const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Links(Arc<Shared>);
@@ -152,6 +155,18 @@ impl Links {
     /// For a subject that is no longer watched. What was measured would otherwise be held against its next life.
     pub fn forget(&self, subject: &Component) {
         self.0.links.lock().remove(subject);
+    }
+
+    /// The log servers whose calls have been failing for some time.
+    pub fn abandoned(&self) -> Vec<NodeName> {
+        let (links, now) = (self.0.links.lock(), self.0.env.now());
+        let failing =
+            links.iter().filter(|(_, link)| link.failed.is_some_and(|at| now >= at + ABANDONED_AFTER));
+        let name = |(subject, _): (&Component, _)| match subject {
+            Component::LogServer(name) => Some(name.clone()),
+            _ => None,
+        };
+        failing.filter_map(name).collect()
     }
 
     /// Waits until an answer shows that another link is overdue.

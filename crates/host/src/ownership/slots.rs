@@ -171,9 +171,8 @@ impl Host {
         self.probes.gauge.set_containers(own.len());
         self.logs.avoid(assign.sick_log_servers.clone());
         self.probes.follow_ring(&self.name, &assign.hosts);
-        let is_wanted = is_sick || !assign.sick_log_servers.is_empty();
-        slots.log_probes.take_if(|(was_sick, _)| !is_wanted || *was_sick != is_sick);
-        if is_wanted && slots.log_probes.is_none() {
+        slots.log_probes.take_if(|(was_sick, _)| *was_sick != is_sick);
+        if slots.log_probes.is_none() {
             slots.log_probes = Some((is_sick, self.env.spawn(self.logs.clone().probe_idle_links(is_sick))));
         }
         for (id, epoch) in own {
