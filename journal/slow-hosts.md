@@ -29,7 +29,7 @@ A flag would have made every loss at a mildly slow host cost a second, so the ne
 - The two bytes made the encrypted answer to a probe larger than the probe, in a cluster with a very high version of the routes. Probes are now padded.
 
 **A write that follows an unanswered one goes by a connection,** so a late host turned its datagrams into relayed calls. A light writer now holds such writes back while the container is late.
-With that and the delays, the simulated cluster recovers from ten times its capacity. The two were not measured apart.
+The guess was that those calls kept the simulated cluster from recovering from ten times its capacity. But it now recovers with this rule switched off too.
 
 ## Why containers moved
 

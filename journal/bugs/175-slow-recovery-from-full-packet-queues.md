@@ -9,6 +9,6 @@
 
 | mended case | cause | rule now |
 | --- | --- | --- |
-| Six simulated hosts never recovered from ten times their capacity, and changed their leader at four times | Late writes drew enquiries, and the writes behind them went by connections | [Clients are told which containers are late](../slow-hosts.md), and hold such writes back. The change of leader was not traced, and went with that |
+| Six simulated hosts never recovered from ten times their capacity, and changed their leader at four times | Probably that late writes drew enquiries, and then went by connections | [Clients are told which containers are late](../slow-hosts.md), and keep to datagrams there. The change of leader was not traced, and went with that |
 | A choked standby deposed the leader | A call that joined a silent connection just before its timeout failed at once, which passed for a closed port | Only a new connection shows that. A standby whose own network is slow also gives the leader six last chances |
 | A flooded host no longer counted as overloaded after 30 s, if one observer could not reach it | It forgot that observer | No observer is forgotten while another finds the node late |

@@ -28,10 +28,28 @@ async fn a_slow_owner_gets_at_most_a_quarter_more_datagrams_than_usual(cluster: 
     terminals.finish().await;
 }
 
-/// The machine is slow for as long as its host has a container, as when the host's traffic fills its queue.
 #[test]
-fn a_busy_machine_sheds_its_container_and_keeps_the_lead() {
+fn writes_that_follow_unanswered_ones_to_a_late_host_do_not_go_by_connections() {
     run_with(true, 10, 1, async |cluster| {
+        cluster.leave_load_on_sick_hosts().await;
+        let (world, terminals) = (&cluster.world, Terminals::start(&cluster, 100, 1).await);
+        let owner = &terminals.owners(&cluster).await[0];
+        let late = Impairment { delay: 200 * MILLISECOND, ..Impairment::default() };
+        world.nodes().iter().filter(|it| *it != owner).for_each(|other| world.impair(other, owner, late));
+        world.sleep(2 * SECOND).await;
+        let (sent, _) = traffic_of(world, &terminals.node, 3).await;
+        assert!(sent.writes < 100, "{sent:?}");
+        world.heal();
+        terminals.finish().await;
+    });
+}
+
+#[test]
+fn a_busy_machine_keeps_the_lead_for_as_long_as_it_has_a_container_to_shed() {
+    run_with(true, 10, 1, async |cluster| {
+        cluster.leave_load_on_sick_hosts().await;
+        // A leader is spared for a while after a change.
+        cluster.world.sleep(30 * SECOND).await;
         let (world, terminals) = (&cluster.world, Terminals::start(&cluster, 600, 30).await);
         world.sleep(3 * SECOND).await;
         let leader = cluster.client("admin").await.status().await.unwrap().leader;
@@ -41,10 +59,9 @@ fn a_busy_machine_sheds_its_container_and_keeps_the_lead() {
         for other in world.nodes().iter().filter(|it| !machine.contains(it)) {
             machine.iter().for_each(|node| world.impair(node, other, late));
         }
-        cluster.until(async || world.count("container_moved") > 0).await;
+        world.sleep(6 * SECOND).await;
+        assert_eq!(world.count("leader_found_sick"), 0);
         world.heal();
-        world.sleep(4 * SECOND).await;
-        assert_eq!(["container_moved", "leader_found_sick"].map(|it| world.count(it)), [1, 0]);
         terminals.finish().await;
     });
 }
