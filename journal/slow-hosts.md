@@ -71,6 +71,7 @@ Most of the wake-ups that are left find no socket ready, so they are timers. Eac
 - A cluster of under twelve hosts has no remedy for a busy host that is less than 24 times as slow as usual.
 - A new leader forgets the stragglers, and gives them segments until it has found them again.
 - A host that is over two thirds busy on its CPU has its delay excused, so it is neither announced as late nor found to lag.
+- On 80 machines, a host that had lost 0.7 of a core was never shed, and a container that went home to a restarted host at the peak gave 0.5% of all acknowledgements over 50 ms. Neither is traced. The delay with no excuse for work may be the better measure of a straggler.
 - A worker's polls each take their own packets at the leader: 900 a second for 3,000 workers.
 - Every host keeps a connection to every other, and every assignment lists all hosts. A host that skips an assignment announces new routes even if none has changed.
 - `make bench-overload` has not been run with these changes.

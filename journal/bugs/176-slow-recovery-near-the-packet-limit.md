@@ -16,6 +16,8 @@ Watches were the largest part of the clients' extra traffic, at up to 4,000 a se
 
 A call that waits for a leader costs 3.4 messages a second, where the aim is under 3. Two are its renewals, and most of the rest are dials to other gateways.
 
+Only answers to datagrams tell of delays. So a writer of one segment that has turned to its connection before it heard stays there while the host is late. In the simulator 6 of 100 did.
+
 These cases are mended in the simulator:
 
 | case | aim | before | now | rule |
