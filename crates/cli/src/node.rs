@@ -44,7 +44,7 @@ pub struct NodeArgs {
     insecure: bool,
 
     /// The most threads that serve requests. By default a host has one for each core, up to 8 and to one for every
-    /// 250MB of --memory, and uses more than two only while it needs them. Other roles have one
+    /// 500MB of --memory, and uses more than one only while it needs them. Other roles have one
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }

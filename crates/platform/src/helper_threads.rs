@@ -6,17 +6,18 @@
 //! thread, and its main thread is without rest only once every helper is.
 #![expect(clippy::disallowed_methods, reason = "this times real work")]
 
+use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinHandle;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 /// Handing a poll over and back costs about a third of this.
 const LONG_POLL: Duration = Duration::from_micros(60);
@@ -25,8 +26,12 @@ const BUSY_SHARE: f64 = 0.7;
 /// That is measured over this long. A shorter burst is cheaper to sit out, since what is urgent has its own thread.
 const BUSY_SPAN: Duration = Duration::from_millis(50);
 
+/// Its thread ends when this is dropped.
+type Helper = mpsc::Sender<Box<dyn FnOnce() + Send>>;
+
+/// The allocator keeps about 100 MB for each busy thread. So their number is fixed, and the last to finish is the next to work.
 pub(crate) struct HelperThreads {
-    free: Arc<Semaphore>,
+    free: Mutex<Vec<Helper>>,
     demand: Mutex<Demand>,
 }
 
@@ -37,9 +42,18 @@ struct Demand {
 }
 
 impl HelperThreads {
-    pub fn new(count: usize) -> Arc<Self> {
+    pub fn start(count: usize) -> io::Result<Arc<Self>> {
+        let start = |_| {
+            let ((helper, jobs), runtime): ((Helper, _), _) = (mpsc::channel(), Handle::current());
+            let work = move || {
+                let _entered = runtime.enter();
+                jobs.into_iter().for_each(|job| job());
+            };
+            std::thread::Builder::new().name("helper".into()).spawn(work).map(|_| helper)
+        };
+        let free = Mutex::new((0..count).map(start).collect::<io::Result<_>>()?);
         let demand = Demand { since: Instant::now(), worked: Duration::ZERO, was_busy: false };
-        Arc::new(Self { free: Arc::new(Semaphore::new(count)), demand: demand.into() })
+        Ok(Arc::new(Self { free, demand: demand.into() }))
     }
 
     /// What it gives must be spawned as a task of its own.
@@ -47,8 +61,8 @@ impl HelperThreads {
         Helped { helpers: self.clone(), place: Place::Here(task), waker: None, usual_poll: Duration::ZERO }
     }
 
-    fn take_if_busy(&self) -> Option<OwnedSemaphorePermit> {
-        self.demand.lock().was_busy.then(|| self.free.clone().try_acquire_owned().ok())?
+    fn take_if_busy(&self) -> Option<Helper> {
+        self.demand.lock().was_busy.then(|| self.free.lock().pop())?
     }
 
     fn poll_timed(&self, task: &mut BoxFuture<'static, ()>, waker: &Waker) -> (Poll<()>, Duration) {
@@ -75,7 +89,7 @@ struct Helped {
 enum Place {
     Here(BoxFuture<'static, ()>),
     /// The helper gives the task back, unless that has ended.
-    Away(JoinHandle<(Option<BoxFuture<'static, ()>>, Duration)>),
+    Away(oneshot::Receiver<(Option<BoxFuture<'static, ()>>, Duration)>),
 }
 
 /// Tells a wake-up of the task from the helper's word that it has finished, which needs no further poll.
@@ -114,11 +128,13 @@ impl Future for Helped {
                     };
                     let mut task = std::mem::replace(task, std::future::pending().boxed());
                     let (helpers, waker) = (helpers.clone(), waker.clone());
-                    *place = Place::Away(tokio::task::spawn_blocking(move || {
+                    let ((done, polled), freed) = (oneshot::channel(), helper.clone());
+                    _ = helper.send(Box::new(move || {
                         let (poll, took) = helpers.poll_timed(&mut task, &waker);
-                        drop(helper);
-                        (poll.is_pending().then_some(task), took)
+                        helpers.free.lock().push(freed);
+                        _ = done.send((poll.is_pending().then_some(task), took));
                     }));
+                    *place = Place::Away(polled);
                 }
                 Place::Away(polled) => match ready!(polled.poll_unpin(cx)) {
                     Ok((Some(task), took)) => {
@@ -128,7 +144,6 @@ impl Future for Helped {
                         }
                         break (Poll::Pending, took);
                     }
-                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                     Ok((None, _)) | Err(_) => return Poll::Ready(()),
                 },
             }

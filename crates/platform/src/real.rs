@@ -53,7 +53,7 @@ impl Env {
         let env = Self::new(Real {
             runtime: Handle::current(),
             urgent: (threads.get() > 1).then(UrgentThread::start).transpose()?,
-            helpers: (threads.get() > 2).then(|| HelperThreads::new(threads.get() - 2)),
+            helpers: (threads.get() > 2).then(|| HelperThreads::start(threads.get() - 2)).transpose()?,
             express,
             rng,
             alarms: Alarms::default(),

@@ -16,7 +16,7 @@ const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
 const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
 /// The allocator keeps free memory for each thread, so a small host has few by default.
-const MEMORY_BYTES_PER_THREAD: u64 = 250_000_000;
+const MEMORY_BYTES_PER_THREAD: u64 = 500_000_000;
 /// One thread schedules the others' work, and cannot keep more of them busy.
 const MOST_THREADS: u64 = 8;
 
