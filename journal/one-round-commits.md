@@ -18,11 +18,13 @@ Only the first and the last were built. The others were ruled out by arithmetic.
 
 ## The cut-off
 
-A worker takes no input for the last 950 ms before its tick. It does so only if it commits every 9.5 s or less often, spent under half of that on its batches, and has 512 KB of output, with 16 KB for each container. So a busy stage loses no throughput, and a small one no time. The output leaves in eight steps, 20 ms apart, since 3 MB at once would hold up terminals on the same machine for about 15 ms.
+A worker takes no input for the last 950 ms before its tick. It does so only if it commits every 9.5 s or less often, spent under half of that on its batches, and has 512 KB of output, with 16 KB for each container. So a busy stage loses no throughput, and a small one no time. The output leaves in sixteen steps, 28 ms apart. Eight steps of 20 ms were tried first, but a client machine there spends about 27 ms of CPU on each MB, and is held up whenever it passes its quota.
 
 **This moves the flush from after the tick to before it.** The benchmark times a commit from the tick, so part of the gain in that figure is only a shift. The end-to-end time pays for it: 0.95 s more at each stage, on average.
 
 A cut-off of 750 ms was tried first. It changed when plain transactions send, and left objects near their smallest size, for 0.2 s. Halving the smallest call that may wait, to 8 KB, doubled the calls of workers that tick together, and was undone. The smallest object for such appends went from 1 MB to 512 KB.
+
+The test of this found an older waste. A call is cut at 1 MB, and a remainder under 16 KB could not wait, which sent the whole megabyte before it through the log.
 
 **Deliveries** to a worker are gathered for up to a second while its tick is far off, and for a third of the time that is left as it nears. They were 200 ms apart throughout.
 

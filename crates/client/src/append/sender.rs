@@ -199,6 +199,8 @@ impl<A: Appender> AppendSender<A> {
     ) {
         outgoing_appends.sort_by_key(|outgoing| outgoing.ticket.append.container);
         let mut outgoing_appends = outgoing_appends.into_iter().peekable();
+        let (least_bytes, mut last_container) =
+            (self.map_cache.hosts.settings.leisurely_call_bytes as usize, None);
         while let Some(OutgoingAppend { ticket, mut body, mut max_defer }) = outgoing_appends.next() {
             let (container, mut bytes, mut tickets) =
                 (ticket.append.container, ticket.append.bytes as usize, vec![ticket]);
@@ -211,6 +213,11 @@ impl<A: Appender> AppendSender<A> {
                 max_defer = max_defer.min(outgoing.max_defer);
                 tickets.push(outgoing.ticket);
                 body.extend(outgoing.body);
+            }
+            // A call that may not wait sends those before it through the log too, so a full call's remainder may.
+            let is_remainder = last_container.replace(container) == Some(container);
+            if bytes < least_bytes && !is_remainder && max_defer != Write::LOG_ONLY {
+                max_defer = Duration::ZERO;
             }
             flights.push(self.fly(now, tickets, body, max_defer));
         }
@@ -356,8 +363,7 @@ fn call(
         return Either::Left(answer);
     }
     let is_log_only = max_defer == Write::LOG_ONLY;
-    let is_large = !is_log_only && bytes >= hosts.settings.leisurely_call_bytes as usize;
-    let max_defer_ms = if is_large { max_defer.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+    let max_defer_ms = if is_log_only { 0 } else { max_defer.as_millis().try_into().unwrap_or(u16::MAX) };
     let timer = appends[0]
         .shadow()
         .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(max_defer_ms.into())));
