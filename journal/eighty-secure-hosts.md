@@ -100,3 +100,7 @@ The build had the cut-off, orders in bursts, no segments on the controllers' mac
 Only the acknowledgements missed. Of bare round trips, 1.2% took over 30 ms. That share was 1.1% from the median storage machine, and 11% from one that lost 0.7 of a core. One client machine lost 0.6 of its two cores, and has 1.25% of the events, so it probably explains the 1.1%. A single starved machine of either kind can thus decide the p99.
 
 The next questions: do the cheaper client and TLS leave starved client machines enough room, how much of their work is the generator's waking for each event, and what breaks in the job's other shapes?
+
+Client machines used 86 to 101% of their quota, as measured from outside. 4.6% of acknowledgements took over 50 ms: 0.9 to 1.3% on the best client machine, 3.2% on the median, and 17% on the worst. Waking the generator once a millisecond, with hosts on one thread, gave 3.2% and was not kept, since it changes the load. The clients' profile is flat. With one stage in a shared transaction it was 10%, and the cluster kept up through the leader's crash in a scale.
+
+The next question: with sends spread out, and slow hosts shedding their segments, which hosts give the late acknowledgements?
