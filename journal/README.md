@@ -82,6 +82,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
 - [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.
+- [zones](zones.md): how copies and observers spread over zones, and what a zone's loss costs.
+- [packing](packing.md): putting a thin load on few machines, which gained 1.4 times and was not kept; and sparing the controllers' machines.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
 - [fresh-memory](fresh-memory.md): page faults and other stalls of a host's thread.

@@ -18,7 +18,7 @@ After the first fix, three runs were started together 40 times, with 5 to 90,000
   `a_named_writer_that_is_killed_and_run_again_stores_each_line_once` requires such a run to succeed, and a comparison would need a hash for each event.
 - From reading alone: a run without `--resume` replaces the digest of one that has stored nothing yet. If it then stores first, the other skips its own lines.
   Both have since been fixed: such runs are refused, unless they have `--unchecked`. Searching the stream for the skipped lines was considered, but events do not carry their numbers, so an input that is off by one line would have passed.
-- With etcd full and the only controller restarted, `status` and `node wait` say only that they lost a connection, and the page that the leader does not answer. The `/readyz` of the controller and of a host name the cause.
+- With etcd full and the only controller restarted, `status` and `node wait` say only that they lost a connection, and the page that the leader does not answer. The `/readyz` of the controller and of a host name the cause. (Since mended: all three now ask the registry.)
 - Two seconds after the registry was frozen, `node wait --wait 5s` failed without a cause. Later it named it.
 - Two seconds after storage was frozen in an idle cluster, `node wait` said "whole". Fifteen seconds later it named the storage.
 - `cannot_read` and `cannot_delete` are shown for a while after their cause has gone.
