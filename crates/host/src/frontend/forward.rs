@@ -13,7 +13,7 @@ use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, 
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_wire::calls::control::{GetMap, GetOutcome, GetPending, GetStatus};
+use anabranch_wire::calls::control::{GetCheckedStatus, GetMap, GetOutcome, GetPending, GetStatus};
 use anabranch_wire::rpc::{
     Call, Encoded, Inbound, OwnRegistration, Peer, PeerSettings, Registration, Unparsed,
 };
@@ -150,7 +150,8 @@ impl Forwarder {
             let Err((returned, error)) = forwarded else { return self.leader_answered.notify_waiters() };
             if !self.finds_leader_after(env, &error, deadline).await {
                 // People make these calls, and seldom, so the registry can be asked on their behalf.
-                let is_for_operator = [GetStatus::METHOD, GetPending::METHOD].contains(&returned.method());
+                let is_for_operator = [GetStatus::METHOD, GetCheckedStatus::METHOD, GetPending::METHOD]
+                    .contains(&returned.method());
                 let error =
                     if is_for_operator { registry.explain_missing_leader(error).await } else { error };
                 return returned.fail(&error);
