@@ -48,8 +48,7 @@ pub(crate) fn ring<'a>(
         (*machine != owner.machine, *zone != owner.zone, *machine < owner.machine, machine)
     };
     let nearest = (0..ring.len()).min_by_key(distance).unwrap_or_default();
-    let cell = std::env::var("X_CELL").map_or(usize::MAX, |it| it.parse().unwrap()).min(ring.len());
-    ring[..cell].rotate_left(if nearest < cell { nearest } else { 0 });
+    ring.rotate_left(nearest);
     let reserved = reserved(roster.values().map(|server| &server.machine), with_controllers);
     ring.sort_by_key(|server| server.machine != owner.machine && reserved.contains(&server.machine));
     ring

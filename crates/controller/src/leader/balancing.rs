@@ -38,11 +38,6 @@ impl Leader {
         if in_use.iter().any(keeps_up) {
             in_use.retain(keeps_up);
         }
-        if let Ok(most) = std::env::var("X_PACK") {
-            in_use.sort_by_key(|it| home(it).cloned());
-            in_use.truncate(most.parse().unwrap());
-            in_use.sort();
-        }
         let targets = Vec::from_iter(in_use.iter().copied().filter(|&it| placement.is_at_preferred_host(it)));
         let lacking = targets.iter().copied().filter(|it| !placement.spread_over.contains(it)).collect();
         Containers { in_use, targets, lacking }
