@@ -218,6 +218,10 @@ impl Scene {
         let detours = Receipt { detours: vec![detour], ..empty.clone() };
         let advance = Advance { member: self.member.clone(), from: self.head.clone(), to: self.head.clone() };
         let advances = Receipt { advances: vec![advance], ..empty.clone() };
+        let commit_and_begin = |receipt, member| {
+            let next = Begin { attempt, timeout: AN_HOUR, member, round: None };
+            Request::of(CommitAndBegin { commit: Commit { txn, receipt, voucher, participants: None }, next })
+        };
         vec![
             (Request::of(Begin { attempt, timeout: AN_HOUR, member: None, round: None }), BEGINNERS),
             (
@@ -239,6 +243,9 @@ impl Scene {
                 &[Writer, Root],
             ),
             (Request::of(Commit { txn, receipt: None, voucher, participants: None }), OF_TXN),
+            (commit_and_begin(None, None), OF_TXN),
+            (commit_and_begin(Some(writes.clone()), None), &[Writer, Root]),
+            (commit_and_begin(None, Some(self.member.clone())), &[Reader, Root]),
             (
                 Request::of(Commit { txn, receipt: Some(writes), voucher, participants: None }),
                 &[Writer, Root],
