@@ -86,7 +86,7 @@ lint:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 # Commits to 300 segments at 18,000 a minute, and then the most commits a second within 25 ms. It fails over 10 ms at p99,
-# or under 5,000 narrow commits a second. HOSTS is 3 unless given.
+# under 5,000 narrow commits a second, or under 30,000 of 30 segments. HOSTS is 3 unless given.
 bench-commit:
 	cargo bench --locked -p anabranch-cli --bench commit -- $(HOSTS)
 
