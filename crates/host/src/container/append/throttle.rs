@@ -33,6 +33,8 @@ pub(crate) struct Throttle {
     bytes_per_s: Option<f64>,
     /// By class.
     saved_bytes: [f64; 2],
+    /// No bulk append has been answered since limiting began. One that waited now would not know why, and would make a detour.
+    is_unannounced: bool,
     updated: Instant,
     pub is_pull_waiting: bool,
     pub upload_time: Duration,
@@ -43,6 +45,7 @@ impl Throttle {
         Self {
             bytes_per_s: None,
             saved_bytes: [0.0; 2],
+            is_unannounced: false,
             updated: now,
             is_pull_waiting: false,
             upload_time: Duration::ZERO,
@@ -57,8 +60,10 @@ impl Throttle {
             (self.upload_time * UPLOADS_PER_HORIZON).clamp(SHORTEST_HORIZON, LONGEST_HORIZON),
         );
         match rate {
-            // Limiting begins with full savings. A sender that waited before an answer had told it why would make a detour.
-            Some(rate) if !self.is_limiting() => self.earn(rate, Duration::MAX, wanted),
+            Some(rate) if !self.is_limiting() => {
+                self.is_unannounced = true;
+                self.earn(rate, Duration::MAX, wanted);
+            }
             Some(rate) => self.earn(rate, now - self.updated, wanted),
             None => self.saved_bytes = [0.0; 2],
         }
@@ -98,7 +103,9 @@ impl Throttle {
     }
 
     pub fn allows(&self, class: Class, bytes: u64) -> bool {
-        !self.is_limiting() || (!self.is_stopped() && self.saved_bytes[class as usize] >= bytes as f64)
+        let is_free = self.is_unannounced && class == Class::Bulk;
+        !self.is_limiting()
+            || (!self.is_stopped() && (is_free || self.saved_bytes[class as usize] >= bytes as f64))
     }
 
     /// When to look again, unless no append is waiting for time to pass.
@@ -111,6 +118,7 @@ impl Throttle {
     }
 
     pub fn spend(&mut self, class: Class, bytes: usize) {
+        self.is_unannounced &= class != Class::Bulk;
         let saved_bytes = &mut self.saved_bytes[class as usize];
         *saved_bytes = (*saved_bytes - bytes as f64).max(0.0);
     }
