@@ -32,6 +32,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
+- [storage-requests](storage-requests.md): tiering, reading and deleting quickly when storage is far away, in few requests.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
