@@ -102,7 +102,7 @@ It requires that nothing is lost and no write waits over 250 ms, that the gated 
 
 ## What exists
 
-Built: frozen schemas and their hashes, reading by name, logs with entries of two versions, the snapshot that retires old entries, recorded replays, and typed denials on connections.
+Built: frozen schemas and their hashes, reading by name, logs with entries of two versions, the snapshot that retires old entries, recorded replays, typed denials on connections, and flags in events.
 
 To build, in this order. The first two must be in 0.2.0, or 0.3.0 cannot roll from it. The rest is needed first by 0.3.0, and by the test.
 
