@@ -81,6 +81,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [terminals-first](terminals-first.md): leaving transactions and pulls only what writers do not use, of a log's speed and of its room.
 - [gather-time](gather-time.md): how long a batch is gathered, and where its appends wait.
 - [logs-per-host](logs-per-host.md): one log a host, or several.
+- [host-threads](host-threads.md): how a host uses more cores without more wake-ups, and what that did to its memory.
+- [terminals-path](terminals-path.md): a beat that follows the stages, datagrams in batches, and why clients are still costly.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
 - [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.

@@ -93,9 +93,7 @@ impl Host {
         // A call that follows a datagram must find it submitted, even if another thread has just taken it from the socket.
         let _taking = datagrams.taking.lock();
         let mut take = |packet: &mut [u8], address| {
-            if packet.len() > MAX_DATAGRAM_BYTES {
-                return;
-            }
+            let (packet, _excess) = packet.split_at_mut(packet.len().min(MAX_DATAGRAM_BYTES));
             let (bearer, bytes) = match &self.tickets {
                 Some(tickets) => match tickets.decrypt(packet) {
                     Some((bearer, bytes)) => (Some(bearer), bytes),
