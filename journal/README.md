@@ -27,11 +27,13 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 ## Streams and transactions
 
 - [keyed-state](keyed-state.md): the design, not yet built, of state in stages and of compacted streams.
+- [compaction](compaction.md): how compacted streams were built, how a time is found, and what made HTTP pages and `async for` slow.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.
 - [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
+- [storage-requests](storage-requests.md): tiering, reading and deleting quickly when storage is far away, in few requests.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
@@ -43,6 +45,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [carrying-ahead](carrying-ahead.md): keeping commits and terminals from waiting for a scale or a burst.
 - [pull-after-decision](pull-after-decision.md): why a commit waits for no host, which replaced the two designs above.
 - [detours](detours.md): when a client gives up waiting for a host, and how it tells a slow host from a slow cluster.
+- [short-commits](short-commits.md): spare transactions, overlapping commits and merges that are read before they are logged, with what is still missed.
 - [commit-model](commit-model.md): what models of commits, detours, scales and cuts found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
 - [request-ids](request-ids.md): making a copy of an administrative call harmless however late it arrives.
@@ -78,10 +81,14 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [terminals-first](terminals-first.md): leaving transactions and pulls only what writers do not use, of a log's speed and of its room.
 - [gather-time](gather-time.md): how long a batch is gathered, and where its appends wait.
 - [logs-per-host](logs-per-host.md): one log a host, or several.
+- [host-threads](host-threads.md): how a host uses more cores without more wake-ups, and what that did to its memory.
+- [terminals-path](terminals-path.md): a beat that follows the stages, datagrams in batches, and why clients are still costly.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
 - [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.
+- [zones](zones.md): how copies and observers spread over zones, and what a zone's loss costs.
+- [packing](packing.md): putting a thin load on few machines, which gained 1.4 times and was not kept; and sparing the controllers' machines.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
 - [fresh-memory](fresh-memory.md): page faults and other stalls of a host's thread.
