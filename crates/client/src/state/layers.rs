@@ -114,7 +114,7 @@ impl Layers {
         self.sealed.push_back(Sealed { txn, is_committed: false, changes: std::mem::take(&mut self.open) });
     }
 
-    /// The latest transaction that has changes, and whose outcome has not been told.
+    /// The latest transaction that has used state, and whose outcome has not been told.
     pub fn undecided(&self) -> Option<TxnId> {
         self.sealed.iter().rfind(|it| !it.is_committed).map(|it| it.txn)
     }

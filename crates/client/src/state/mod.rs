@@ -5,8 +5,9 @@
 //!
 //! 1. A key is used only once it has been restored, up to a cut that was taken after the key was granted.
 //! 2. A transaction's changes reach the cache only once it is known to have committed.
-//! 3. After a rollback, every transaction that has changes is settled before the worker asks for its position, restores
-//!    or releases anything. A position alone would not show a late commit, since a timer's moves none.
+//! 3. After a rollback, every transaction that has used state is settled before the worker asks for its position, restores
+//!    or releases anything. A position alone would not show a late commit, since a timer's moves none, and another source's
+//!    moves only its own.
 //! 4. Keys are dropped before their release is asked for. Another worker may have had them by the time it is answered.
 //! 5. If the cache fails, all of it is dropped and the open transaction is given up.
 
@@ -50,6 +51,8 @@ pub struct StateStore {
     changelog: Changelog,
     /// Whether any key may have committed state.
     has_changelog: bool,
+    /// Whether any output may have been made from state.
+    has_been_read: bool,
     layers: Layers,
     folder: PathBuf,
     /// The hashes that the worker holds, and those of them whose state it has.
@@ -76,6 +79,7 @@ impl StateStore {
         Self {
             changelog: Changelog::new(hosts, member),
             has_changelog: false,
+            has_been_read: false,
             layers: Layers::new(folder.clone(), options.state_memory_bytes),
             folder,
             granted: RangeSet::new(),
@@ -88,12 +92,14 @@ impl StateStore {
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let key = self.require_held(key)?;
+        self.has_been_read = true;
         self.value_of(&key)
     }
 
     /// The next key that has a value, in the order of their hashes.
     pub fn next_after(&mut self, key: Option<&[u8]>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
         self.require_usable()?;
+        self.has_been_read = true;
         let mut from = key.map_or(Bound::Unbounded, |key| Bound::Excluded(SortKey::hashed(key)));
         while let Some(key) = self.on_layers(|layers| layers.first_key(from.as_ref()))? {
             if self.restored.contains(&key.number)
@@ -192,12 +198,16 @@ impl StateStore {
 
     /// Writes each changed key's last state. If this fails or is cancelled, the next call writes them all again.
     pub async fn write_changes(&mut self, transaction: &mut Transaction) -> Result<()> {
+        // Usually the last step has done this, but a stage can commit without taking any.
+        self.fold_committed()?;
         if !self.has_changes() {
+            // It must be settled too, or it could commit after a change of what it has read.
+            if self.has_been_read {
+                self.layers.seal(transaction.id());
+            }
             return Ok(());
         }
         self.has_changelog = true;
-        // Usually the last step has done this, but a stage can commit without taking any.
-        self.fold_committed()?;
         let (stream, mut buffer) = (self.changelog.open().await?, BytesMut::new());
         for (key, entry) in self.layers.changes() {
             if buffer.capacity() < ENCODING_BLOCK_BYTES / 8 {
@@ -227,7 +237,7 @@ impl StateStore {
         _ = self.on_layers(Layers::drop_changes);
     }
 
-    /// Ends every transaction that has changes, and keeps those of the ones that had committed. Safe to cancel.
+    /// Ends every transaction that has used state, and keeps the changes of those that had committed. Safe to cancel.
     pub async fn settle(&mut self) -> Result<()> {
         let hosts = self.changelog.hosts.clone();
         while let Some(txn) = self.layers.undecided() {

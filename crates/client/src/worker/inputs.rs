@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use anabranch_model::{KeyRange, Position, Result, StreamId, StreamName};
-use anabranch_wire::calls::control::{Advance, Membership, Share};
+use anabranch_wire::calls::control::{Advance, GroupDescription, Membership, Share};
 use futures::future::select_all;
 
 use super::WorkerOptions;
@@ -19,13 +19,23 @@ impl Positions {
         Self([&share.position].into_iter().chain(&share.other_positions).cloned().collect())
     }
 
+    pub fn of_group(group: &GroupDescription) -> Self {
+        Self(group.sources().into_iter().map(|source| source.position).collect())
+    }
+
     /// These, and `other` for the keys that these lack.
     pub fn extended(&self, other: &Self) -> Self {
         Self(self.0.iter().map(|own| position::extended(own, other.of_stream(own.stream))).collect())
     }
 
-    pub fn is_behind(&self, other: &Self) -> bool {
-        self.0.iter().any(|own| position::is_behind(own, other.of_stream(own.stream)))
+    /// Whether these have read less than `other` of any key, or lack any of its keys.
+    pub fn may_be_behind(&self, other: &Self) -> bool {
+        other.0.iter().any(|other| {
+            self.0.iter().find(|own| own.stream == other.stream).is_none_or(|own| {
+                position::is_behind(own, other)
+                    || position::extended(own, other).places.len() > own.places.len()
+            })
+        })
     }
 
     /// One for each source in which `to` differs.

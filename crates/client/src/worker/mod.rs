@@ -99,7 +99,7 @@ pub struct Worker {
     spares: Spares,
     /// The batch that the stage is working on.
     batch: Option<Given>,
-    /// Commits that were lost without the caller's being told so, and whose input has not all been committed since.
+    /// Commits that were lost without the caller's being told so, and whose input is not known to be committed.
     owed: Vec<Owed>,
     /// What an abort has left to do, until the worker takes its next step.
     aborted: Option<Aborted>,
@@ -469,7 +469,7 @@ impl Worker {
         let position = Positions::of(&share);
         self.reader.seek(&position);
         self.state.grant(&position::keys(&share.position), share.has_state);
-        self.owed.retain(|owed| position.is_behind(&owed.read_to));
+        self.owed.retain(|owed| position.may_be_behind(&owed.read_to));
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(position));
     }
 

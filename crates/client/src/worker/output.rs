@@ -4,7 +4,7 @@
 //! incomplete, and [`Worker::prepare`], which every commit goes through, aborts it.
 
 use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result, TxnId};
-use anabranch_wire::calls::control::{Begin, Enlisted};
+use anabranch_wire::calls::control::{Begin, Enlisted, ListGroups};
 
 use super::batch_size::{Overrun, Timed};
 use super::overlap::{InFlight, PendingCommit, Request, Settled, is_lost};
@@ -184,7 +184,7 @@ impl Worker {
         self.state.on_commit(txn);
         (self.silent_redos, self.may_overlap) = (0, !was_throttled);
         if let Some(position) = position {
-            self.owed.retain(|owed| position.is_behind(&owed.read_to));
+            self.owed.retain(|owed| position.may_be_behind(&owed.read_to));
         }
     }
 
@@ -253,11 +253,23 @@ impl Worker {
             Err(error) if !error.is_refusal() => return Err(error),
             settled => settled,
         };
+        if committed.is_ok() && !self.owed.is_empty() {
+            Box::pin(self.forget_what_others_committed()).await;
+        }
         let left = self.member.leave().await;
         let has_committed = committed?.is_some();
         match self.owed.pop() {
             Some(owed) => Err(owed.error),
             None => left.map_err(|error| if has_committed { error.in_doubt() } else { error }),
+        }
+    }
+
+    /// Only the controller knows how far keys have come since they went to other workers.
+    async fn forget_what_others_committed(&mut self) {
+        let request = ListGroups { only: Some(self.member.membership.group.clone()) };
+        if let Ok([group]) = self.source.hosts().query(&request).await.as_deref() {
+            let committed = Positions::of_group(group);
+            self.owed.retain(|owed| committed.may_be_behind(&owed.read_to));
         }
     }
 
@@ -299,7 +311,7 @@ impl Worker {
 
     /// The reader can still tell `read_to` after a rewind, since it goes back only once the controller has said where to.
     fn owe(&mut self, error: &Error, read_to: Positions) {
-        self.owed.retain(|owed| read_to.is_behind(&owed.read_to));
+        self.owed.retain(|owed| read_to.may_be_behind(&owed.read_to));
         self.owed.push(Owed { error: error.clone(), read_to });
     }
 

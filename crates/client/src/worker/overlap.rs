@@ -95,7 +95,7 @@ impl InFlight {
             unreachable!("only a commit that has been answered is settled")
         };
         match outcome {
-            Err(error) if !is_lost(&error) && !error.is_refusal() => {
+            Err(error) if is_open(&error) => {
                 self.progress = Progress::Trying(env.spawn(try_once(request)));
                 Err(error)
             }
@@ -113,7 +113,12 @@ async fn try_once(mut request: Box<Request>) -> (Box<Request>, Outcome) {
     if outcome.as_ref().is_err_and(|error| error.is_refusal() && !is_lost(error)) {
         _ = Box::pin(transaction.abort()).await;
     }
-    (request, outcome)
+    // It will be tried again unasked, so it must not be called not applied.
+    (request, outcome.map_err(|error| if is_open(&error) { error.in_doubt() } else { error }))
+}
+
+fn is_open(error: &Error) -> bool {
+    !is_lost(error) && !error.is_refusal()
 }
 
 /// Whether a commit's error leaves nothing to do but to go back to the committed position.

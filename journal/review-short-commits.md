@@ -1,0 +1,25 @@
+# A review of short commits
+
+An independent check read the commit path as of 296b632c, for ways to lose, repeat or reorder an event, or to give a wrong outcome. It found three bugs, showed each in the simulator, and fixed them: [220](bugs/220-output-from-outdated-state.md), [221](bugs/221-leave-after-a-rejoin.md) and [222](bugs/222-retried-commit-called-not-applied.md).
+
+## Attacks that failed
+
+These were judged only by reading.
+
+| attack | why it fails |
+| --- | --- |
+| A spare's id is answered before its record is durable, and the next leader uses the id again. | An answer that carries a spare always waits for the log. |
+| A late `CommitAndBegin` begins its spare twice. | The member's latest attempt turns it away. |
+| A dead letter clears the mark that a failed commit left on the next work. | Giving work up also drops its savepoint. |
+| State from before a rejoin is committed. | Every commit goes through `prepare`, which gives up stale work. |
+| A merge is shown early behind a pull that bypassed the log. | Both ways of storing a pull note it in `answer_at`. |
+| A reader is ahead of a new owner that lacks the merge. | The owner has it wait. A seal comes only after that merge. |
+| A pipelined order overtakes another. | A container takes only the next number. |
+| A restore's cut overtakes a merge that lingers. | Both are in one queue. |
+| A reader misses a wake-up from another thread. | It registers under the container's lock. |
+
+## Left open
+
+A sink resolves `Start::Tail` anew in each process. If its first process dies before the database has any row, the next starts at a later tail, and skips what was written between. A stage's start is fixed when its group is made. This was read, and not run.
+
+The simulator has one thread, so it cannot show a race between a host's threads. Only the container's driver, orders, tails and fetches were read for that. Datagrams, tiering, the log's replicators, the compactor and the Python half of the bindings were not read.
