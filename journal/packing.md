@@ -11,7 +11,7 @@ At 80 machines each other one takes 3.9% more. The idle hosts are also the first
 ## Packing a thin load
 
 Each busy log costs three calls and a share of three syncs in every beat, however little it carries. So `ten-hosts.toml` should be cheaper on fewer logs.
-A trial (added in TRIAL_ADDED, removed in TRIAL_REMOVED) put all segments on the first `X_PACK` machines, and all logs on the first `X_CELL`.
+A trial (added in fc26fc2b, removed in a242654c) put all segments on the first `X_PACK` machines, and all logs on the first `X_CELL`.
 Each row is one run with TLS on etcd, on 10 cores of a machine that ran two other benchmarks, so differences under 10% mean little.
 
 | machines with segments | with busy logs | score | gain | ack p50 | ack p99 | storage requests for each GB |

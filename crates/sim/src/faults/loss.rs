@@ -97,6 +97,10 @@ pub async fn old_copy(mut strike: Strike) {
         strike.losses.auditor.wait_for_marks(&victim.name(), MARKS_TO_BE_PAST_A_COPY).await;
         "loss_by_copy_behind_its_mark"
     };
+    // In an empty folder the copy would let the others join on theirs, and all three disks would then be taken away.
+    while !strike.cluster.unmounted.lock().is_empty() {
+        strike.cluster.world.sleep(Duration::from_millis(10)).await;
+    }
     strike.tamper(&victim, event, || victim.node.disk().restore(&copy)).await;
     strike.release_once_made_good(&victim).await;
 }
