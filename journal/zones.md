@@ -45,11 +45,27 @@ A wrong guess was that distance needed a measured baseline for each pair of zone
 | 3 | 2.5 s | 0.23 s | 16 ms | passed |
 | 4 | 2.0 s | 0.22 s | 19 ms | passed |
 
+After those changes it ran at ten seeds, and every event was verified in each. Seeds 1 to 9 ran three at a time, on 10 or 11 cores each, and seed 10 had 16 cores.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| longest stall, s | 2.2 | 2.2 | 1.9 | **5.4** | **3.2** | 2.1 | 2.2 | **4.6** | 2.5 | 2.8 |
+| of a commit, s | 0.6 | 1.1 | 0.5 | 5.4 | 0.3 | 0.4 | 0.3 | 3.3 | 0.2 | 2.2 |
+| ack p99, ms | **107** | **63** | **77** | **37** | 19 | **38** | **34** | **32** | 21 | 14 |
+
+So only seeds 9 and 10 passed. The crowding probably explains the percentiles. The three long stalls were not traced.
+
+Another trial had two hosts in each zone and a trickle of writes, and killed or froze the zone of etcd's leader. Writes resumed unaided in all 40 runs: after 1.0 to 3.1 s with etcd's usual election timeout,
+and after 2.6 to 7.2 s with one of 2.5 s. But `anabranch status --wait 5s` then printed no status in 12 of the 20 runs with a frozen zone. That was not traced either.
+
+With six machines as network namespaces and 500 events a second, a zone that was cut off stalled writes for 2.7 s.
+
 No takeover can begin until etcd has a leader, which takes 1 to 2 s with its defaults, and as long again after a split vote. In one traced freeze, the standby claimed the log 0.5 s after etcd's election,
 and the last container was served 1.1 s after it. So the limit of 3 s has little slack. A shorter election timeout would give more, but has not been tried on overloaded machines.
 
 ## What is left
 
+- The stalls of over 3 s above, and the status while a zone is frozen. The leader waits for the frozen log servers, standby and hosts, and should do so for all at once.
 - Why the standby and the takeovers take a second after a real etcd's election, and 60 ms in the simulator.
 - The three open cases of [bug 67](bugs/67-slow-failovers.md). None is a zone's loss: they need links that are broken among nodes that are all up.
 - An even load where zones differ in size by one.
