@@ -60,6 +60,7 @@ The likely cause is that the pool grows past the number in use, and that the all
 
 It has one thread, so it finds no race and no deadlock between threads. For deadlocks, a trial build recorded each pair of mutexes that a thread held together, by type, during about 260 simulated tests and 21 of real hosts' faults.
 There were 199 pairs, and no cycle between different types. The locks inside `watch` channels were not recorded.
+An independent check then found [five bugs](bugs/225-races-between-a-hosts-threads.md) by reading, one of them a deadlock through such a lock.
 
 ## What is left
 

@@ -10,3 +10,10 @@ An object used to count only once the registry's manifest named it. It now count
 | `what_is_paged_out_to_the_log_is_read_merged_and_tiered_by_the_same_owner_or_the_next` | It is now `what_is_written_without_the_registry_…`, with the same load and audits. It requires objects where it required pages, and its late power cut follows the first manifest, where it followed the first object. | Nothing writes pages to the log. `cargo test -p anabranch-host --lib log_pages` and the upgrade's `paged-log` fixture still read them. |
 
 `an_object_that_is_listed_long_after_a_copy_without_it_was_swapped_in_does_not_count` is unchanged, but a cut from the registry no longer delays a listing. `an_object_whose_listing_becomes_durable_long_after_…` delays it with a cut from the log servers.
+
+## An independent check
+
+The two tests whose fault comes later are as strict as before. The other rows are each **weaker in one respect**.
+
+- The tests of an unfinished copy have a stricter main assertion, which could hold vacuously before. They no longer show that every event survives the loss of the objects that were put without the registry. The product has given that up.
+- `what_is_written_without_the_registry_…` is as strict for what is written today. But pages that 0.1.0 left in a log are still read, and this test no longer takes them through merges and power cuts.

@@ -10,3 +10,7 @@ The new `a_named_writers_call_that_finds_no_room_is_refused_and_never_stored` ho
 
 Since one packet can answer several writes, the fuzz target for datagrams accepts such a packet. Each answer in it must have been asked for, and the packet may be at most six times its requests together.
 Two mutants of `host-frontend.toml` were refitted to the new text, one of them to `datagram_answers.rs`, which now has the limit on an answer's size.
+
+## An independent check
+
+The named writer's test is stricter: it has 41 seeds for one, and counts what is stored. The fuzz target bounds a shared packet by the same factor as a single answer.

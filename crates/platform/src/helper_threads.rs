@@ -45,10 +45,8 @@ impl HelperThreads {
     pub fn start(count: usize) -> io::Result<Arc<Self>> {
         let start = |_| {
             let ((helper, jobs), runtime): ((Helper, _), _) = (mpsc::channel(), Handle::current());
-            let work = move || {
-                let _entered = runtime.enter();
-                jobs.into_iter().for_each(|job| job());
-            };
+            // Only `block_on` gives a poll the budget that makes a task yield though it is always ready.
+            let work = move || jobs.into_iter().for_each(|job| runtime.block_on(async { job() }));
             std::thread::Builder::new().name("helper".into()).spawn(work).map(|_| helper)
         };
         let free = Mutex::new((0..count).map(start).collect::<io::Result<_>>()?);
@@ -150,5 +148,23 @@ impl Future for Helped {
         };
         *usual_poll = (*usual_poll * 3 + took) / 4;
         poll
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_task_that_is_always_ready_has_to_yield_on_a_helper_too() {
+        let helper = HelperThreads::start(1).unwrap().free.lock().pop().unwrap();
+        let steps = async {
+            for _ in 0..10_000 {
+                tokio::task::coop::consume_budget().await;
+            }
+        };
+        let (done, polled) = oneshot::channel();
+        helper.send(Box::new(move || _ = done.send(steps.now_or_never()))).unwrap();
+        assert_eq!(polled.await, Ok(None), "it took all its steps in one poll");
     }
 }

@@ -29,7 +29,6 @@ impl Container {
 
     fn accept(&self, obey: ApplyOrders) -> impl Future<Output = Result<OrdersApplied>> + use<> {
         let is_unnumbered = self.is_read_only && obey.first == ApplyOrders::UNNUMBERED;
-        self.merges_accepted.notify_one();
         // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
         let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
         let is_urgent = obey.is_urgent || accepted.map(|(order, _)| order).any(Order::frees_room);
@@ -44,6 +43,8 @@ impl Container {
             };
             (core.state().results(), core.barrier_with(space_class, !is_shown))
         });
+        // The puller may run at once, on another thread, so it is woken only when the merges are in the state.
+        self.merges_accepted.notify_one();
         self.after_barrier(begun)
     }
 

@@ -28,6 +28,7 @@ type Map = (Epoch, Encoded<GetMap>);
 pub(crate) struct Forwarder {
     own: Registration,
     leader: Mutex<Option<(Peer, BootId)>>,
+    /// It is held while `leader` is changed, so that the two agree.
     leader_epoch: Mutex<OwnerEpoch>,
     leader_heard: Mutex<Option<BootId>>,
     /// Told whenever a leader answers anything.
@@ -82,7 +83,9 @@ impl Forwarder {
                 .filter(|it| it.value.has_owner())
                 .map(|found| found.value.owner.clone());
             if let Some(Owner { epoch, address, boot, .. }) = owner.filter(|_| log.view().is_current()) {
-                self.set_leader(env, epoch, (address != *own_address).then_some((address, boot)), settings);
+                let mut known = self.leader_epoch.lock();
+                *known = epoch;
+                self.set_leader(env, (address != *own_address).then_some((address, boot)), settings);
             }
         }
     }
@@ -96,19 +99,14 @@ impl Forwarder {
         settings: PeerSettings,
     ) {
         *self.leader_heard.lock() = Some(leader.1);
-        if epoch > *self.leader_epoch.lock() {
-            self.set_leader(env, epoch, Some(leader), settings);
+        let mut known = self.leader_epoch.lock();
+        if epoch > *known {
+            *known = epoch;
+            self.set_leader(env, Some(leader), settings);
         }
     }
 
-    fn set_leader(
-        &self,
-        env: &Env,
-        epoch: OwnerEpoch,
-        new: Option<(Address, BootId)>,
-        settings: PeerSettings,
-    ) {
-        *self.leader_epoch.lock() = epoch;
+    fn set_leader(&self, env: &Env, new: Option<(Address, BootId)>, settings: PeerSettings) {
         let leader = &mut *self.leader.lock();
         if leader.as_ref().map(|(peer, boot)| (peer.address().clone(), *boot)) != new {
             let connect = |(address, boot)| {

@@ -344,6 +344,8 @@ impl Host {
 
     pub fn host_report(&self) -> HostReport {
         let slots = self.slots.lock();
+        // Containers read it under their own locks, so it must not be borrowed while one of those is waited for.
+        let continuity = *self.context.continuity.borrow();
         let containers =
             slots.own.iter().map(|(&container, ContainerSlot { epoch, tenant, .. })| match tenant {
                 Tenant::Serving(container) => container.report(),
@@ -379,7 +381,7 @@ impl Host {
             boot: self.boot,
             assigned: slots.assigned.version,
             former_leader: OwnerEpoch::default(),
-            continuity: *self.context.continuity.borrow(),
+            continuity,
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),
             out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),

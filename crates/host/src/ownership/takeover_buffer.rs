@@ -51,8 +51,10 @@ impl Host {
         let is_open = || {
             self.slots.lock().buffer_if_absent(id).is_some_and(|takeover_buffer| !takeover_buffer.is_closed)
         };
-        while is_open() {
-            self.env.timeout(self.settings.rpc_timeout, self.context.report_due.notified()).await;
+        while let changed = self.context.report_due.notified()
+            && is_open()
+        {
+            self.env.timeout(self.settings.rpc_timeout, changed).await;
         }
     }
 

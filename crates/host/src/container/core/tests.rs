@@ -1,5 +1,7 @@
 //! A core on real log servers, stepped by hand.
 
+mod wake_ups;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use anabranch_world::World;
 use tokio::sync::watch;
 
 use super::Core;
-use crate::state::{ObjectNumber, Record};
+use crate::state::{ObjectNumber, Record, State};
 
 const BUDGET_BYTES: u64 = 256 << 10;
 const STREAM: StreamId = StreamId(1);
@@ -50,13 +52,17 @@ async fn log_client(world: &World) -> LogClient {
     LogClient::new(&env, &registry, registry.cluster().await.unwrap(), node, settings)
 }
 
-async fn start(world: &World) -> Core {
-    let (client, env) = (log_client(world).await, world.env());
+async fn take_over(world: &World) -> Replicated<State> {
+    let client = log_client(world).await;
     let log =
         Log::take_over(&client, LogId::Container(SEGMENT.container), OwnerEpoch(1), IfMissing::Create, &drop)
             .await
             .unwrap();
-    let machine = Replicated::recover(log, &drop).await.unwrap();
+    Replicated::recover(log, &drop).await.unwrap()
+}
+
+async fn start(world: &World) -> Core {
+    let (machine, env) = (take_over(world).await, world.env());
     Core::new(
         SEGMENT.container,
         machine,

@@ -372,10 +372,11 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duratio
         let mut core = container.core.lock();
         core.bypass.note_upload_time(took);
         core.note_tiered(tiered);
+        // Under the same lock, or a manifest could name an object that the collector has already found unused.
+        object.inspect(|object| _ = core.listings.unrecorded.remove(object));
     }
     if let Some(object) = object {
         container.sample.lock().note_recorded(object);
-        container.core.lock().listings.unrecorded.remove(&object);
     }
     container.work.notify_one();
 }

@@ -112,11 +112,16 @@ impl OwnMakers {
             container.claim.require_puts(object).await?;
             self.log(&mut *container.serving()?, SpaceClass::Reclaim);
         }
-        let logged_in = *self.logged_in.lock();
-        if container.core.lock().durable() > logged_in {
+        if self.is_durable(&container.core.lock()) {
             return Ok(());
         }
         container.durably(SpaceClass::Reclaim, |_| Ok(())).await
+    }
+
+    /// Only the core's lock shows that no other thread is halfway through [`OwnMakers::log`].
+    fn is_durable(&self, core: &Core) -> bool {
+        let logged_in = *self.logged_in.lock();
+        core.durable() > logged_in
     }
 
     /// `None` between two leaders.
