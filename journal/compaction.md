@@ -10,7 +10,7 @@
 | Who writes it? | A client beside each host, on its own thread | The container, as bulk work | After a scale, a range's events lie on several hosts, and the client already reads through failovers |
 | How much is one pass? | The whole stream, in one part for each segment | One key range | The head stays a cut, so truncation and forgetting are retention's code. The price is that one absent container holds up the pass, and cold ranges are rewritten with hot ones |
 | What if a part is written twice? | Its bytes follow from the pass, and only the first copy is read | Leases | Nothing to expire or to fence |
-| How is a fresh reader told from one that has missed a tombstone? | A place in the base notes the pass on which its reader began, in the unused container number | A new format of positions | Saved positions stay valid. Groups need no such note, since tombstones wait for them |
+| How is a fresh reader told from one that has missed a tombstone? | A place in the base notes the pass on which its reader began, in the unused container number | A new format of positions | Saved positions stay valid. Tombstones wait for groups, but [not for copies of their positions](bugs/232-saved-group-position-misses-a-deletion.md) |
 | Where is the setting? | A call of its own | `StreamSettings` | `configure` replaces all settings, so an older program would have switched compaction off |
 
 **A read up to an old cut** was the case that the design had missed. A key that was written again after the cut has lost its earlier event, so leaving out later events leaves out the key.

@@ -46,7 +46,7 @@ pub struct Settings {
     pub outcome_memory: Duration,
     /// How often a stream with a retention limit is cut and truncated.
     pub retention_interval: Duration,
-    /// How long events are kept past their age, for a reader group that has not committed them.
+    /// How long events are kept past their age, or from compaction, for a reader group that has not committed them.
     pub retention_patience: Duration,
     pub segment_memory: SegmentMemory,
     pub compaction: crate::CompactionPace,

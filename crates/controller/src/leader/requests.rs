@@ -78,10 +78,7 @@ impl Leader {
         part: Option<StreamPart>,
         admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
     ) -> Result<()> {
-        let subject = match self.state().streams.get(stream) {
-            Ok(base) if base.base_of.is_some() => {
-                return self.refuse_for_good(id, Error::NotFound(format!("stream {stream}")));
-            }
+        let subject = match self.state().streams.get_unless_base(stream) {
             Ok(stream) => Subject::Stream(stream.name.clone(), part),
             Err(gone) => return self.refuse_for_good(id, gone),
         };

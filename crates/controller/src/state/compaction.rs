@@ -4,8 +4,13 @@
 //! crash leaves the stream as it was. That last record moves the head to the pass's cut, and deletes the old base. What
 //! lies before the head is then truncated and forgotten as it is under retention.
 //!
+//! A group's position means a place in the base as soon as there is one. So a pass's parts are given out only once every
+//! group has passed its cut, or has had its time to.
+//!
 //! A tombstone is in at least one base, without its key's values. It goes in a later pass, once it is old enough and every
 //! group has passed it.
+
+use std::time::Duration;
 
 use anabranch_model::{
     Compaction, Error, EventId, KeyRange, NodeName, Offset, Place, Position, Result, SegmentId, StreamId,
@@ -59,6 +64,7 @@ struct Pass {
     new_base: StreamId,
     cut_id: CutId,
     cut: Option<Position>,
+    /// It gets its time with the cut.
     opening: Milestone,
     parts: Vec<Option<PartContents>>,
 }
@@ -81,10 +87,16 @@ impl Compacted {
         self.base.iter().flat_map(|base| &base.parts).map(|part| part.length.0).sum()
     }
 
-    /// The place in the base that this spot stands for, unless it is past the base. It is for the head, or for a group, and
-    /// neither can have missed a deletion.
+    /// The start of the base. A reader from there sees no value that has been deleted so far.
+    pub(super) fn head(&self) -> Option<Place> {
+        self.has_base().then(|| Place::compacted(KeyRange::ALL, EventId::default(), self.passes))
+    }
+
+    /// The place in the base that a group's spot stands for, unless it is past the base. The group needs none of the
+    /// tombstones that may be gone by now. A saved copy of its position needs all the others.
     pub(super) fn place(&self, range: KeyRange, Spot { segment, offset }: Spot) -> Option<Place> {
-        Some(Place::compacted(range, EventId { segment, offset }, self.passes)).filter(|it| self.contains(it))
+        Some(Place::compacted(range, EventId { segment, offset }, self.horizon.pass))
+            .filter(|it| self.contains(it))
     }
 
     /// Whether a place is before the base's cut with all its keys.
@@ -202,14 +214,18 @@ impl State {
     }
 
     /// A part is written where its segment is, so that its events cross no network on their way to be compacted.
-    pub fn compaction_work(&self, host: &NodeName) -> CompactionWork {
+    pub fn compaction_work(&self, host: &NodeName, now: Uptime, patience: Duration) -> CompactionWork {
         let is_here = |place: &Place| self.placement.seats[&place.segment.container].host == *host;
         let of_stream = |stream: &Stream| {
             let pass = stream.compacted.pass.as_ref()?;
             let new_base = self.streams.get(pass.new_base).ok()?.published.as_ref()?;
-            let places = pass.cut.as_ref()?.places.iter().zip(&pass.parts);
+            let cut = &pass.cut.as_ref()?.places;
+            let places = cut.iter().zip(&pass.parts);
             let mut places = places.filter(|(place, done)| done.is_none() && is_here(place)).peekable();
             places.peek()?;
+            if now.since(pass.opening.at) < patience && !self.have_groups_passed(stream.id(), cut) {
+                return None;
+            }
             let head = self.streams.uncompacted_head(stream).places;
             let work = |(&cut, _): (&Place, _)| PartWork {
                 old_base: self.streams.base(stream, cut.range),
@@ -267,14 +283,15 @@ impl State {
                 && let Some(stream) = self.streams.find_mut(cut.positions[0].stream)
                 && let Some(pass) = stream.compacted.pass.as_mut().filter(|pass| pass.cut_id == *id)
             {
-                pass.cut = Some(cut.positions[0].clone());
+                (pass.cut, pass.opening.at) = (Some(cut.positions[0].clone()), self.clock.uptime);
             }
         }
     }
 
     fn finish_pass(&mut self, id: StreamId, Pass { new_base, cut, opening, parts, .. }: Pass) {
         let (cut, now) = (cut.expect("no part is finished before the cut"), self.clock.uptime);
-        self.move_head(id, opening.advanced_to(&cut, now));
+        let cut_at = opening.at;
+        self.move_head(id, opening.advanced_to(&cut, cut_at));
         let parts = Vec::from_iter(parts.into_iter().flatten());
         assert_eq!(parts.len(), cut.places.len(), "a base has every key");
         let compacted = &mut self.streams.stream_mut(id).compacted;

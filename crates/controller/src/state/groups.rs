@@ -289,7 +289,7 @@ impl State {
         self.require_sources(&request.group, &Vec::from_iter(sources.iter().map(|source| source.0)))?;
         let (mut admitted, mut places, mut is_administrator) = (Vec::new(), 0, true);
         for (id, start) in sources {
-            let (stream, start) = (self.streams.get(id)?, start.filter(|_| existing.is_none()));
+            let (stream, start) = (self.streams.get_unless_base(id)?, start.filter(|_| existing.is_none()));
             let start =
                 start.map(|start| self.admit_start(&request.group, id, &start, bounds)).transpose()?;
             places += start.as_ref().map_or(stream.head_places(), |start| start.places.len());

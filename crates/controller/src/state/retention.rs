@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anabranch_model::{Epoch, KeyRange, Offset, Place, Position, Retention, Segment, SegmentId, StreamId};
+use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, SegmentId, StreamId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub struct Retained {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Milestone {
     /// Every event before it was readable by then.
-    at: Uptime,
+    pub(super) at: Uptime,
     pub(super) epoch: Epoch,
     /// In the epoch's segments, in key order.
     offsets: Vec<Offset>,
@@ -145,7 +145,7 @@ impl Stream {
 
 impl Streams {
     pub fn head(&self, stream: &Stream) -> Position {
-        match stream.compacted.place(KeyRange::ALL, Spot { segment: SegmentId(0), offset: Offset(0) }) {
+        match stream.compacted.head() {
             Some(place) => Position { cluster: None, stream: stream.id(), places: vec![place] },
             None => self.uncompacted_head(stream),
         }

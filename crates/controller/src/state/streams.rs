@@ -148,6 +148,12 @@ impl Streams {
         self.streams.get(&id).ok_or_else(|| Error::NotFound(format!("stream {id}")))
     }
 
+    /// For a client's request. A base is deleted by the next pass, so nothing that lasts may refer to it.
+    pub fn get_unless_base(&self, id: StreamId) -> Result<&Stream> {
+        let stream = self.streams.get(&id).filter(|stream| stream.base_of.is_none());
+        stream.ok_or_else(|| Error::NotFound(format!("stream {id}")))
+    }
+
     pub fn named(&self, name: &StreamName) -> Result<&Stream> {
         self.names.get(name).map(|id| &self.streams[id]).ok_or_else(|| Error::UnknownStream(name.clone()))
     }

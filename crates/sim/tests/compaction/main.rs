@@ -1,5 +1,6 @@
 //! What a stream keeps, and how it is read by time or key, in whole clusters.
 
+mod groups;
 mod in_use;
 mod readers;
 #[expect(dead_code, reason = "it is shared with the pipeline's tests")]

@@ -1,0 +1,110 @@
+//! Reader groups on a compacted stream.
+
+use std::time::Duration;
+
+use anabranch_client::{Error, Event, KeyRange, ReadOptions, Start, Timestamp, Worker, WorkerOptions};
+use anabranch_wire::calls::control::{GetBase, JoinGroup};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND};
+use crate::table::*;
+
+async fn write(rig: &Rig, key: &str, value: &str) {
+    rig.stream.writer().write(key, value).await.unwrap().await.unwrap();
+}
+
+async fn join(rig: &Rig) -> Worker {
+    rig.stream.worker("group", WorkerOptions::default()).await.unwrap()
+}
+
+/// A new worker commits the values up to `last`, and leaves.
+async fn consume(rig: &Rig, last: &str) -> Vec<String> {
+    let (mut worker, mut values) = (join(rig).await, Vec::new());
+    while values.last().is_none_or(|value| value != last) {
+        let batch = rig.deployment.finish("a batch", worker.next_batch()).await;
+        values.extend(batch.into_iter().map(|event| text(event.payload())));
+    }
+    worker.commit().await.unwrap();
+    worker.leave().await.unwrap();
+    values
+}
+
+#[test]
+fn a_group_that_is_a_little_behind_misses_no_event_when_its_worker_is_restarted() {
+    World::run(1, async |world| {
+        let rig = start(&world, Default::default(), AGES).await;
+        join(&rig).await.leave().await.unwrap();
+        for _ in 0..2 {
+            world.sleep(60 * SECOND).await;
+            for value in ["1", "2", "3"] {
+                write(&rig, "a", value).await;
+            }
+            world.sleep(25 * SECOND).await;
+            assert_eq!(consume(&rig, "3").await, ["1", "2", "3"]);
+            world.sleep(3 * SECOND).await;
+            assert_eq!(read(&rig.stream, Default::default()).await.unwrap().0.len(), 1);
+        }
+        // One that stays away does not stop compaction.
+        for value in ["4", "5"] {
+            write(&rig, "a", value).await;
+        }
+        world.sleep(45 * SECOND).await;
+        assert_eq!(consume(&rig, "5").await, ["5"]);
+    });
+}
+
+#[test]
+fn a_position_that_was_saved_from_a_group_misses_no_deletion_in_silence() {
+    World::run(2, async |world| {
+        let rig = start(&world, hasty(), Duration::ZERO).await;
+        write(&rig, "a", "1").await;
+        consume(&rig, "1").await;
+        let tombstone = Event::tombstone(&mut Default::default(), b"a", Timestamp(1)).unwrap();
+        rig.stream.writer().write_event(tombstone).await.unwrap().await.unwrap();
+        await_pass(&rig).await;
+        let from = Start::At(rig.client.group("group").await.unwrap().position);
+        let rest = async || {
+            let rest = read(&rig.stream, ReadOptions { from: from.clone(), ..Default::default() }).await;
+            rest.map(|(events, _)| events.len())
+        };
+        assert_eq!(rest().await, Ok(1));
+
+        consume(&rig, "").await;
+        let is_empty = async || {
+            let (events, _) = read(&rig.stream, Default::default()).await.map_err(|it| it.to_string())?;
+            events.is_empty().then_some(()).ok_or("the tombstone remains".into())
+        };
+        rig.deployment.require("an empty stream", is_empty).await;
+        let rest = rest().await;
+        assert!(matches!(rest, Err(Error::Truncated { .. })), "{rest:?}");
+    });
+}
+
+#[test]
+fn no_group_can_read_a_base_as_a_stream() {
+    World::run(3, async |world| {
+        let rig = start(&world, hasty(), AGES).await;
+        write(&rig, "a", "1").await;
+        await_pass(&rig).await;
+        let address = rig.deployment.host_addresses().swap_remove(0);
+        let host = Peer::new(&world.env(), address, PeerSettings { cluster: None, rpc_timeout: SECOND });
+        let base = host.call(&GetBase { stream: rig.stream.id(), keys: KeyRange::ALL }).await.unwrap();
+        let join = JoinGroup {
+            request_id: rig.client.request_id().await.unwrap(),
+            group: "group".parse().unwrap(),
+            stream: base.unwrap().id,
+            member: "only".parse().unwrap(),
+            start: None,
+            origin: None,
+            other_sources: Vec::new(),
+            rejoin_of: None,
+            timeout: AGES,
+        };
+        let joined = host.call(&join).await;
+        write(&rig, "a", "2").await;
+        await_pass(&rig).await;
+        assert!(rig.client.groups().await.unwrap().is_empty());
+        assert!(matches!(joined, Err(Error::NotFound(_))), "{joined:?}");
+    });
+}
