@@ -57,3 +57,4 @@ The last two changes were not measured apart. Python's own parsing is now about 
 4. Nothing slows writers that outrun the compactors.
 5. Move the reader's handling of bases out of `reader/mod.rs`.
 6. Compacted streams in the audit, and a test that a client with the right to write cannot commit to a base.
+7. Nothing gives up a pass, even when compaction is switched off. By reading, if a part's first copy is damaged before it is read back, every retry commits another whole copy and fails again, 5 s apart. No event is lost, but storage grows.
