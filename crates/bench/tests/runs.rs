@@ -80,7 +80,7 @@ fn with_workload(toml: &str) -> TempDir {
 
 #[test]
 fn stages_keep_every_count_and_sum_through_the_medleys_faults() {
-    let folder = with_workload(&format!("state = true\n{MEDLEY}"));
+    let folder = with_workload(&MEDLEY.replace("client_machines = 2", "state = true"));
     let code = exit_code(bench(&folder, "run workload.toml --dir data --report report.json"));
     let report = report(&folder);
     assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);

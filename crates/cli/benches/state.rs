@@ -24,23 +24,22 @@ fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (keys, updates) = (numbers.next().unwrap_or(1_000_000), numbers.next().unwrap_or(100));
     let site = Site::start(env!("CARGO_BIN_EXE_anabranch"), |plan| plan)?;
-    site.run(async {
-        let create = |name| site.client.create_stream(name, SEGMENTS, StreamSettings::default());
-        let bench =
-            Bench { site: &site, input: create("input").await?, output: create("output").await?, keys };
-        bench.count(1).await?;
-        bench.take_over(1).await?;
-        let events_per_s = (TIMED_UPDATES * keys) as f64 / bench.count(TIMED_UPDATES).await?.as_secs_f64();
-        println!("one worker counts {events_per_s:.0} events a second");
-        bench.update(TIMED_UPDATES + 2..=updates).await?;
-        bench.take_over(updates.max(TIMED_UPDATES + 1)).await?;
-        let status = std::fs::read_to_string("/proc/self/status")?;
-        println!(
-            "peak memory: {}",
-            status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim()
-        );
-        anyhow::Ok(())
-    })
+    let create = |name| site.run(site.client.create_stream(name, SEGMENTS, StreamSettings::default()));
+    let bench = Bench { site: &site, input: create("input")?, output: create("output")?, keys };
+    site.run(bench.count(1))?;
+    site.run(bench.take_over(1))?;
+    let events_per_s = (TIMED_UPDATES * keys) as f64 / site.run(bench.count(TIMED_UPDATES))?.as_secs_f64();
+    println!("one worker counts {events_per_s:.0} events a second");
+    let (mut worker, _) = site.run(bench.restore())?;
+    (TIMED_UPDATES + 2..=updates).try_for_each(|count| site.run(bench.update(&mut worker, count)))?;
+    drop(worker);
+    site.run(bench.take_over(updates.max(TIMED_UPDATES + 1)))?;
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    println!(
+        "peak memory: {}",
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim()
+    );
+    Ok(())
 }
 
 fn key(number: u64) -> String {
@@ -83,29 +82,28 @@ impl Bench<'_> {
         Ok(began.map_or(Duration::ZERO, |began| self.site.env.now() - began))
     }
 
-    async fn update(&self, counts: impl Iterator<Item = u64>) -> Result<()> {
-        self.input.writer().write("probe", "").await?.await?;
-        let mut worker = self.join().await?;
-        worker.next_batch().await?;
-        worker.finish_batch();
-        for count in counts {
-            for number in 0..self.keys {
-                worker.state().put(key(number), count.to_le_bytes())?;
-                if (self.keys - number) % 200_000 == 1 {
-                    worker.commit().await?;
-                }
+    async fn update(&self, worker: &mut Worker, count: u64) -> Result<()> {
+        for number in 0..self.keys {
+            worker.state().put(key(number), count.to_le_bytes())?;
+            if (self.keys - number) % 200_000 == 1 {
+                worker.commit().await?;
             }
         }
         Ok(())
     }
 
-    async fn take_over(&self, updates: u64) -> Result<()> {
+    async fn restore(&self) -> Result<(Worker, Duration)> {
         self.input.writer().write("probe", "").await?.await?;
+        let began = self.site.env.now();
+        let mut worker = self.join().await?;
+        worker.next_batch().await?;
+        worker.finish_batch();
+        Ok((worker, self.site.env.now() - began))
+    }
+
+    async fn take_over(&self, updates: u64) -> Result<()> {
         for _ in 0..3 {
-            let began = self.site.env.now();
-            let mut worker = self.join().await?;
-            worker.next_batch().await?;
-            let took = self.site.env.now() - began;
+            let (mut worker, took) = self.restore().await?;
             let right = worker
                 .state()
                 .scan()
