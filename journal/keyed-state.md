@@ -1,6 +1,6 @@
-# Keyed state and compaction: the design
+# Keyed state
 
-**Nothing here is built yet.** Every figure is an estimate. The rules in "What must be true" are to be modelled in `specs/src/group.rs` first.
+The manual is [docs/state.md](../docs/state.md). The rules are in [client/state](../crates/client/src/state/mod.rs), and their model in [specs](../specs/src/state.rs).
 
 ## The problem
 
@@ -16,22 +16,62 @@ The aims: state commits with output and positions; a worker takes over a million
 | Tables in containers, read and written by calls | No restore | A round trip for each miss, on the servers' CPU, which is the score. Containers would need an LSM tree, and a second kind of merge |
 | State in the controller's commit record | Trivially atomic | One thread, and snapshots of all state |
 
-## What must be true
+## What changed between the design and the code
 
-1. **A key's state is written only by its holder.** The controller already lets only the holder move a position. A commit that writes state therefore always carries an advance over all the keys that it wrote, even an empty one, as when only a timer fired.
-2. **Nothing of an earlier holding commits later.** An empty advance would pass again if a member released a key and got it back. So releasing keys, like leaving or being replaced, aborts the member's undecided transactions.
-3. **A new holder restores up to a cut that it takes after the grant.** A commit is answered before it is merged, so the changelog's visible tail is not enough. A cut queues behind the merges of every earlier decision, and by rules 1 and 2 there is no later one for these keys. The cut measures only the segments that overlap the range, or 3,000 workers starting together would order 768,000 measurements.
-4. **The cache holds only committed state.** A transaction's puts and deletions stay in an overlay, which reads see first. Only each key's last value is written, at the commit, so a hot key costs one event for each commit. A commit moves the overlay into the cache, and an abort drops it. Overlapping commits stack overlays. A full overlay brings the tick forward.
-5. **One rule for every doubt.** After an unknown outcome, a rejoin or a grant, the worker ends its own transactions, drops its overlays, asks for its share, and replays the changelog from the cache's position to a fresh cut. Replaying values that it has already is harmless, provided that it goes on to the cut before it reads any.
-6. **The cache is disposable.** It is never synced, and never outlives its process, so there is no stale or damaged cache to detect at a start. An error from it discards it, and rule 5 rebuilds it.
+The model has six rules, and a count drifts without any one of them. Its commits move no position, because a commit that only fires a timer does not.
 
-Timers and expiry are fields of the key's one changelog value: `(value, expires_at, timers)`. So they commit, roll back and move with it, and a timer fires once because its removal commits with what its firing wrote. The cache keeps an index by due time. An idle worker gets a batch with no events when a timer is due. Expiry is a timer that deletes.
+| the design said | the code does | why |
+| --- | --- | --- |
+| After any doubt, replay the changelog to a fresh cut | Abort each transaction that has changes, and read the answer: aborted, committed or forgotten | It is one call, and the cache needs no position. Only "forgotten" restores |
+| A release aborts the member's transactions, and every commit of state carries an advance | The worker settles its transactions before it releases | Old `Release` records must do what they did. The commit protocol gained one check: only a member may write its group's changelog |
+| (nothing) | Keys are dropped before the release is sent, and a cancelled release is repeated until it is answered | Keys can go away and come back before the answer. A late release could otherwise take keys whose timers the worker then fires. The check of positions hid both from stateless stages |
+| (nothing) | The changelog is created at the first commit that changes state, and each share says whether there is one | The obvious program has no `state=True`, and a stateless stage makes no further call |
+| A Python dictionary as the overlay, if calls are slow | The worker lends its state to each batch | The trouble was the worker's lock, and not speed. Under `asyncio.gather` one task holds it in a write while another calls `state.get`, which cannot wait |
 
-A group with several sources has one set of holders and a position for each source, since all streams hash keys alike. A group that keeps its positions in the user's database gets its member's generation as a fencing token with each grant.
+Timers and expiry are fields of the key's one changelog value. One schedule, by due time, covers the overlays and the cache together, and a rollback puts back the times that it undoes.
 
 ## The cache
 
-A million keys in 2 s leaves 2 µs for each, which a hash map meets (about 0.2 µs) and random inserts into a B-tree on disk probably do not. So the cache is a hash map up to a memory limit, and spills in sorted batches to an embedded store, ordered by key hash so that a released range is one range deletion. `redb` is a dependency already; `fjall` is an LSM tree and should spill faster. Measure both on 20 million Zipf keys.
+| choice | taken | not taken |
+| --- | --- | --- |
+| In memory | A B-tree by key hash. It gives scans that survive changes, removal of a range, and sorted spills | A hash map should be quicker, but a whole takeover of a million keys takes 0.4 s of the 2 s allowed |
+| On disk | redb, in a file without a name, so that `kill -9` leaves nothing behind | fjall needs a folder and threads of its own. It was not measured |
+| Spilling | One sixty-fourth of the map at a time, sweeping through the hashes | All at once would pause the worker for longer than a commit may take |
+
+redb checks no checksum on an ordinary read, so a damaged page could have made a key look absent, and a balance restart from zero. Its backend here keeps a checksum of every block in memory.
+
+## Measurements
+
+`workloads/balances.toml`, with TLS and etcd, on a quiet machine of 32 EPYC cores. The runs alternated. There were two of each, and all passed.
+
+| | score | commit p99 | log bytes for each byte | peak of a host's memory |
+| --- | --- | --- | --- | --- |
+| `state = false` | 17,739; 17,632 | 15; 14 ms | 5.55; 5.45 | 1,811; 2,297 MB |
+| `state = true` | 14,963; 14,496 | 68; 138 ms | 6.58; 6.53 | 2,602; 2,710 MB |
+
+So state keeps 82 to 84% of the score. The guess was about 95%, since a change is 47 bytes beside an event of 1 KB. The gap has not been profiled. Changes are sent at the tick, so they take the log's three copies where
+output goes straight to an object, and three more streams of 64 segments are tiered and compacted. The same sending at the tick is the likely cause of the longer commits.
+
+A million keys, with one worker (`make bench-state`, `make bench-state-kafka`):
+
+| | takeover after 1 update of each | after more | events a second |
+| --- | --- | --- | --- |
+| Anabranch, on 8 cores of a busy machine, with data in memory | 0.37, 0.43, 0.47 s | 0.38, 0.52, 0.68 s after 30 | 268,000 |
+| Kafka Streams 4.4, on the same | 1.47 s | not finished in the time | 88,000 |
+| Kafka Streams 4.4, on the quiet machine | 1.30 s | 6.48 s after 5 | 142,000 |
+
+Kafka's brokers did not fsync, its time leaves out the rebalance, and it has one run each. Its changelog kept the default settings, under which so little is not compacted. Our worker's process peaked at 246 MB.
+The one run with 100 updates hit the benchmark's own limit of 120 s for a hung call, which now applies to each step. It has not been repeated.
+
+## Dead letters, sinks and rejoining
+
+- **A dead letter needs a savepoint.** A plain "write this event elsewhere" would commit the debit of a transfer whose credit had failed. Aborting, and diverting the event when it comes again, would cost a whole transaction for each bad event.
+- **A sink is fenced by its position.** The design gave it a generation to store with each grant. Comparing the stored position with the batch's start is as strong, needs no step at a grant, and also covers a rollback and a restored database. Fixed slots spare the user from splitting ranges in SQL.
+- **A sink's start is kept by its group.** Each worker used to look up the tail for itself. An independent check found that events were then skipped if the first worker died before it had stored a row. The group's position would not do either, since a restored database can be empty after that has moved.
+- **A rejoin needs a little memory.** "Unless a member has the name now" would let an old release come back once its replacement was stopped. A group remembers the last 256 names that left. A refused rejoin first answered `Replaced`, which the client took for a join that had been cut short. An older test caught that.
+- **Lag in seconds** comes from each segment's past lengths, and not the stream's, so that one stuck worker shows.
+
+The simulator's first failure was its own: a storm sets clocks back by up to an hour, and timers rightly waited. The scenario now puts the clients' clocks right after the storm.
 
 ## Compaction
 
@@ -52,14 +92,11 @@ The *base* of a key range is a hidden, sealed segment with the latest event of e
 
 Collection now keeps everything from a stream's oldest object that is in use. A base therefore gets a stream id of its own, as the pages of named writers' numbers have objects of their own.
 
-## Order of work
+## What comes next
 
-1. Flags and headers in the event, and the model of rules 1 to 3.
-2. The changelog, the cut of a range, the overlay and the cache, in Rust and then Python, with the simulator's check of every balance.
-3. Bases. Until they exist, a restore grows with the history.
-4. Timers, expiry, several sources, look-up of one key, reset, and dead letters.
-
-## Doubts
-
-- Each worker writes its changelog to one or two segments, where its output goes to 256, so state should add few shadows. With 20 million accounts most keys change once in a commit, so it adds about 60 bytes to each 1 KB event.
-- Python calls the state twice for each event. If that halves a stage's rate, the overlay becomes a Python dictionary that is handed over once for each batch.
+1. Run `make bench-state` with 100 updates, and with 20 million keys. State that has spilled to disk is tested for correctness, but its speed and memory are unmeasured.
+2. Time a stateless pipeline against the commit before state. It makes no further call, but that is no measurement.
+3. Profile the 17%. Start with fewer changelog segments, and with sending changes before the tick.
+4. A worker that is given more keys stops reading its own until it has restored them, and a restart restores everything. With state of many gigabytes, both will matter.
+5. The stateful scenario does not run under late copies of calls, nor with several sources or sinks. Those have tests of their own, with fewer faults.
+6. HTTP has no look-up or reset, and the status page shows lag only in bytes. A sink's number of slots cannot change.
