@@ -12,6 +12,7 @@ pub fn name_cluster(position: &mut Position, hosts: &Hosts) {
 
 pub fn name_cluster_in_group(group: &mut GroupDescription, hosts: &Hosts) {
     name_cluster(&mut group.position, hosts);
+    group.start.iter_mut().for_each(|start| name_cluster(start, hosts));
     group.other_sources.iter_mut().for_each(|source| name_cluster(&mut source.position, hosts));
 }
 

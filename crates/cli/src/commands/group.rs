@@ -163,6 +163,7 @@ fn describe(group: &GroupDescription) -> String {
 fn json(group: &GroupDescription) -> Value {
     let mut json = json!(group);
     json["position"] = json!(position(group).to_string());
+    json["start"] = json!(group.start.clone().map(|start| Token::from(start).to_string()));
     json["other_sources"] = group.other_sources.iter().map(|source| json!(source.stream)).collect();
     json
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, GroupName, KeyRange, Position, Result, Token};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Advance, Begin, Membership};
+use anabranch_wire::calls::control::{Advance, Begin, ListGroups, Membership};
 use futures::FutureExt;
 
 use super::member::{Member, share_now};
@@ -24,7 +24,7 @@ use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, Worker
 pub struct SinkOptions {
     /// How many rows the database has for this group. Workers that share a row take turns at it.
     pub slots: u32,
-    /// Where a slot starts if its row is empty.
+    /// Where a slot starts if its row is empty. It is fixed when the group is made, as [`WorkerOptions::start`] is.
     pub start: Start,
     /// These are as in [`WorkerOptions`].
     pub name: Option<String>,
@@ -74,13 +74,23 @@ impl Sink {
                 "a sink has 1 to {MAX_SINK_SLOTS} slots, and batches of at least one event"
             )));
         }
-        let first =
-            source.reader(ReadOptions { from: start.clone(), ..ReadOptions::default() }).await?.position();
+        let (member, _) = Member::join(&[source], group.clone(), name, start, member_timeout).await?;
+        // The tail is elsewhere for each worker, and the first may die before it has stored any row.
+        let described = source
+            .hosts()
+            .query(&ListGroups { only: Some(group.clone()) })
+            .await
+            .map_err(Error::in_doubt)?
+            .pop();
+        let first = match described.ok_or_else(|| Error::NotFound(format!("group {group}")))?.start {
+            Some(start) => start,
+            None => source.head().await.map_err(Error::in_doubt)?,
+        };
         let nowhere = Position { places: Vec::new(), ..first };
         let reading = ReadOptions { from: Start::At(nowhere.clone()), ..ReadOptions::default() };
         Ok(Self {
             source: source.clone(),
-            member: Member::join(&[source], group, name, start, member_timeout).await?.0,
+            member,
             version: None,
             keys: Vec::new(),
             slots: KeyRange::ALL.divide(slots).collect(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_client::{Client, Error, Result, ScalePlan, SinkOptions, StoredEvent};
+use anabranch_client::{Client, Error, Result, ScalePlan, SinkOptions, Start, StoredEvent};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
@@ -28,8 +28,8 @@ fn options() -> SinkOptions {
 }
 
 /// One transaction in five is rolled back.
-async fn work(env: Env, client: Client, database: Arc<Mutex<Database>>) -> Result<()> {
-    let mut sink = client.stream("in").await?.sink("ledger", options()).await?;
+async fn work(env: Env, client: Client, database: Arc<Mutex<Database>>, start: Start) -> Result<()> {
+    let mut sink = client.stream("in").await?.sink("ledger", SinkOptions { start, ..options() }).await?;
     loop {
         let slots = sink.ready().await?;
         env.sleep(MILLISECOND * 50).await;
@@ -53,7 +53,7 @@ fn a_database_gets_each_event_once_through_rollbacks_pauses_crashes_scales_and_i
         let start = async |name| {
             world.node(name).crash();
             let env = world.node(name).env();
-            let work = work(env.clone(), cluster.client(name).await, database.clone());
+            let work = work(env.clone(), cluster.client(name).await, database.clone(), Start::Unspecified);
             env.spawn(async { work.await.unwrap() }).detach();
             world.sleep(SECOND / 2).await;
         };
@@ -95,5 +95,22 @@ fn rows_that_are_not_a_sinks_own_are_refused() {
         rows.reverse();
         assert!(matches!(sink.advance(&rows), Err(Error::Invalid(_))));
         assert!(sink.advance(&["nonsense"; SLOTS]).is_err());
+    });
+}
+
+#[test]
+fn empty_rows_stand_for_the_tail_as_it_was_when_the_group_was_made() {
+    run(1, async |cluster| {
+        let (input, env) = (cluster.stream("in", 2).await, cluster.world.node("ann").env());
+        write(&input, 0..50).await;
+        drop(input.sink("ledger", SinkOptions { start: Start::Tail, ..options() }).await.unwrap());
+        write(&input, 50..100).await;
+        // The second time, the database is empty though the group has moved on.
+        for start in [Start::Tail, Start::Unspecified] {
+            let database = Arc::<Mutex<Database>>::default();
+            let work = work(env.clone(), cluster.client("ann").await, database.clone(), start);
+            assert_eq!(env.timeout(SECOND * 60, work).await, None);
+            require_exactly(&database.lock().events, 50..100);
+        }
     });
 }

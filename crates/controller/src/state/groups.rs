@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Result, Right, StreamId, TxnId,
+    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Position, Result, Right, StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
@@ -64,6 +64,8 @@ pub(super) struct Group {
     pub other_sources: BTreeMap<StreamId, Spots>,
     /// `None` if no former member may rejoin.
     rejoins: Option<Rejoins>,
+    /// Where it began in `stream`, unless that was the head. A sink's empty rows stand for this.
+    pub start: Option<Position>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -292,7 +294,9 @@ impl State {
             let (stream, start) = (self.streams.get_unless_base(id)?, start.filter(|_| existing.is_none()));
             let start =
                 start.map(|start| self.admit_start(&request.group, id, &start, bounds)).transpose()?;
-            places += start.as_ref().map_or(stream.head_places(), |start| start.places.len());
+            // The first source's start is also kept as it is.
+            let copies = if admitted.is_empty() { 2 } else { 1 };
+            places += start.as_ref().map_or(stream.head_places(), |start| copies * start.places.len());
             is_administrator &= bounds.caller.is_none_or(|it| it.principal.may(Right::Admin, &stream.name));
             admitted.push((id, start));
         }
@@ -365,7 +369,8 @@ impl State {
     /// Brings a group's bill up to date.
     pub(super) fn charge_group(&mut self, name: &GroupName) {
         let group = self.groups.group_mut(name);
-        let fragments = group.places() + group.held_ranges + group.free.len();
+        let start_places = group.start.as_ref().map_or(0, |start| start.places.len());
+        let fragments = group.places() + start_places + group.held_ranges + group.free.len();
         let bytes = group_bytes(name, &group.bill.owner, fragments)
             + group.members_bytes
             + group.rejoins.as_ref().map_or(0, Rejoins::bytes);
@@ -407,7 +412,7 @@ impl State {
             rejoin_of,
         } = request;
         if !self.groups.groups.contains_key(&name) {
-            let committed = self.starting_spots(stream, start);
+            let committed = self.starting_spots(stream, start.clone());
             let other_sources =
                 other_sources.into_iter().map(|(id, start)| (id, self.starting_spots(id, start))).collect();
             let free = [span(KeyRange::ALL)].into();
@@ -426,6 +431,7 @@ impl State {
                 changelog: None,
                 other_sources,
                 rejoins: None,
+                start: start.filter(|_| origin.is_some()),
             };
             self.groups.groups.insert(name.clone(), group);
         }

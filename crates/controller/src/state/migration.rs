@@ -36,6 +36,7 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Group", "changelog")
         .added("Group", "other_sources")
         .added("Group", "rejoins")
+        .added("Group", "start")
         .added("Member", "rejoin_of")
         .added("JoinGroup", "other_sources")
         .added("JoinGroup", "rejoin_of")

@@ -156,6 +156,7 @@ impl State {
             name: name.clone(),
             stream,
             position,
+            start: group.start.clone(),
             other_sources: sources,
             lag_bytes,
             lag_events: None,

@@ -104,6 +104,8 @@ pub struct GroupDescription {
     pub name: GroupName,
     pub stream: StreamName,
     pub position: Position,
+    /// Where in `stream` it began when it was made. `None` is the head.
+    pub start: Option<Position>,
     pub other_sources: Vec<SourceDescription>,
     /// An estimate of what lies past the committed positions, in all its sources.
     pub lag_bytes: u64,
