@@ -104,3 +104,7 @@ The next questions: do the cheaper client and TLS leave starved client machines 
 Client machines used 86 to 101% of their quota, as measured from outside. 4.6% of acknowledgements took over 50 ms: 0.9 to 1.3% on the best client machine, 3.2% on the median, and 17% on the worst. Waking the generator once a millisecond, with hosts on one thread, gave 3.2% and was not kept, since it changes the load. The clients' profile is flat. With one stage in a shared transaction it was 10%, and the cluster kept up through the leader's crash in a scale.
 
 The next question: with sends spread out, and slow hosts shedding their segments, which hosts give the late acknowledgements?
+
+In the first 95 s of the evening, on other machines, 2.9 to 4.5% took over 50 ms at the peak. On the median client machine that was 1.1 to 2.5%, and on the six worst 11 to 28%. Two hosts shed their segments. Two more gave up to 0.9% between them: one had lost 0.7 of a core and was not shed, and the other had just restarted and been given its container back. So the limit needs both about a fifth of a core less on client machines, and a keener rule for stragglers.
+
+The last questions for this build: what does the evening give as released, with link-time optimisation and no counters, and does the loss of a zone pass on separate machines with an MTU of 1,500?
