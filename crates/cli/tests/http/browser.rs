@@ -65,6 +65,9 @@ impl Browser {
 
 impl Drop for Browser {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            _ = Command::new("curl").args(["-s", "-m5", &format!("{}/source", self.session)]).status();
+        }
         curl(&["-X", "DELETE", &self.session], b"");
     }
 }
