@@ -106,7 +106,6 @@ async fn create(rig: &Rig, name: &str) -> Stream {
 }
 
 #[test]
-#[should_panic(expected = "ms against")] // Known bug 177
 fn a_wave_of_commits_and_the_pulls_after_a_scale_fill_the_disks_and_add_little_to_a_writers_wait() {
     fill_the_disks_with_a_wave_and_its_pulls(0);
 }
