@@ -75,6 +75,19 @@ async fn only_the_read_that_was_asked_for_waits() {
     assert!(read == sent);
 }
 
+#[tokio::test]
+async fn one_look_lets_in_all_that_has_arrived_however_small_the_reads() {
+    let Pair { env, lull, mut server, mut client } = Pair::lulled().await;
+    keep_looking(&env, &lull, server.reader.read(&mut [0; 8])).await.unwrap();
+    server.damper.set(Some(lull.clone()));
+    client.writer.write_all(&[2, 3, 4]).await.unwrap();
+    assert_eq!(keep_looking(&env, &lull, server.reader.read_u8()).await.unwrap(), 2);
+    for byte in [3, 4] {
+        server.damper.set(Some(lull.clone()));
+        assert_eq!(server.reader.read_u8().now_or_never().expect("it waits for a look").unwrap(), byte);
+    }
+}
+
 /// TLS reads again before it hands over what it has, and so before the server can ask for the lull.
 #[tokio::test]
 async fn one_read_ahead_does_not_take_a_socket_out_of_the_lull() {

@@ -142,8 +142,13 @@ impl Drop for Listening {
 fn socket(world: &World, end: EndId, descriptor: Descriptor) -> Socket {
     // Its two halves count as one.
     let (descriptor, next_look) = (Arc::new(descriptor), NextLook::default());
-    let reader =
-        Reader { world: world.clone(), end, next_look: next_look.clone(), _descriptor: descriptor.clone() };
+    let reader = Reader {
+        world: world.clone(),
+        end,
+        next_look: next_look.clone(),
+        has_more: false,
+        _descriptor: descriptor.clone(),
+    };
     let damper =
         Damper::new(move |lull| *next_look.lock() = lull.and_then(|it| it.next_look()).map(Box::pin));
     Socket { damper, ..Socket::new(reader, Writer { world: world.clone(), end, _descriptor: descriptor }) }
@@ -155,15 +160,26 @@ struct Reader {
     world: World,
     end: EndId,
     next_look: NextLook,
+    /// The last read took all that it had room for. As with a real socket, the next then does not wait for a look.
+    has_more: bool,
     _descriptor: Arc<Descriptor>,
 }
 
 impl AsyncRead for Reader {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        if let Some(next_look) = &mut *self.next_look.lock() {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if !std::mem::take(&mut self.has_more)
+            && let Some(next_look) = &mut *self.next_look.lock()
+        {
             ready!(next_look.as_mut().poll(cx));
         }
-        self.world.state().read(self.end, cx.waker(), out)
+        let read = ready!(self.world.state().read(self.end, cx.waker(), out));
+        *self.next_look.lock() = None;
+        self.has_more = out.remaining() == 0;
+        Poll::Ready(read)
     }
 }
 

@@ -1,9 +1,10 @@
 //! What each end of a connection sees, when all is well and when it is not.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_platform::{DatagramRole, Socket};
+use anabranch_platform::{DatagramRole, Lull, Socket};
 use anabranch_world::{Conditions, Direction, Impairment, Node, Verdict, Wiretap, World};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -37,6 +38,27 @@ fn a_sender_waits_while_nobody_reads() {
     World::run(0, |world| async move {
         let (_, mut at_a, _, _at_b) = connected(&world).await;
         assert!(world.env().timeout(MINUTE, at_a.writer.write_all(&vec![0; 2 << 20])).await.is_none());
+    });
+}
+
+/// A real socket does the same.
+#[test]
+fn one_look_lets_in_all_that_has_arrived_and_nothing_later() {
+    World::run(0, |world| async move {
+        let (_, mut at_a, _, mut at_b) = connected(&world).await;
+        let lull = Arc::new(Lull::default());
+        lull.begin();
+        for _ in 0..2 {
+            at_b.damper.set(Some(lull.clone()));
+            at_a.writer.write_all(&[1, 2, 3]).await.unwrap();
+            assert!(world.env().timeout(MINUTE, at_b.reader.read_u8()).await.is_none());
+            lull.look();
+            for expected in [Some(1), Some(2), Some(3), None] {
+                let read = world.env().timeout(MINUTE, at_b.reader.read_u8()).await;
+                assert_eq!(read.transpose().unwrap(), expected);
+                at_b.damper.set(Some(lull.clone()));
+            }
+        }
     });
 }
 
