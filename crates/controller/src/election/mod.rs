@@ -27,7 +27,7 @@ use anabranch_wire::calls::health::{Component, HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, LeaderStatus, StandbyCall};
 use anabranch_wire::links::answer_probe;
 use anabranch_wire::pressure::PressureGauge;
-use anabranch_wire::rpc::{Inbound, PeerSettings, Peers, Server};
+use anabranch_wire::rpc::{Inbound, Peer, PeerSettings, Peers, Server};
 use futures::StreamExt;
 use tokio::sync::{mpsc, watch};
 
@@ -488,7 +488,7 @@ impl Candidate {
             let is_serving = env.spawn(witnesses::reach_leader(self.context.clone()));
             let answer = env.timeout(chance, standings.next()).await;
             let Some(Some(Ok((first, _)))) = answer else {
-                let was_refused = matches!(&answer, Some(Some(Err(error))) if !leader.is_lost_by(error));
+                let was_refused = matches!(&answer, Some(Some(Err(error))) if is_refusal_by(&leader, error));
                 let lacks_log_servers = || _ = self.post.take_up(ControllerRole::OutOfReach);
                 let has_failed = tokio::select! {
                     biased;
@@ -543,6 +543,13 @@ impl Candidate {
             }
         }
     }
+}
+
+/// Whether the process at the leader's address has itself turned a call away, as the original's does to a copy's
+/// controller. That is no silence, and needs no confirming. Only a denial leaves a server unreachable once connected.
+fn is_refusal_by(leader: &Peer, error: &Error) -> bool {
+    let was_denied = matches!(error, Error::Unreachable { .. }) && leader.has_connected();
+    was_denied || !leader.is_lost_by(error)
 }
 
 /// A snapshot is written, and read, in one go. If that could outlast the timeout, each leader would be deposed in turn.
