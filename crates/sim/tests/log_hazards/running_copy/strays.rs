@@ -132,3 +132,27 @@ fn a_log_server_that_reaches_a_copys_registry_does_not_hide_the_break() {
 fn a_host_that_reaches_a_copys_registry_drops_what_its_own_leader_told_it() {
     stray_to_a_copy("host");
 }
+
+/// The stray still owns a container of the original, and the copy's log servers take it for one of their own.
+#[test]
+#[should_panic(expected = "the cluster is read-only")] // Known bug 235
+fn a_host_that_reaches_a_copys_registry_acknowledges_only_what_the_original_keeps() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        add_stray(&rig, "host");
+        world.sleep(20 * SECOND).await;
+        rig.scale(12).await;
+        world.sleep(20 * SECOND).await;
+
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        point_name_at(&world, "copy-registry");
+        let write = async {
+            world.sleep(SECOND).await;
+            world.env().timeout(2 * SECOND, rig.write(50, 10)).await;
+            world.node("stray").crash();
+        };
+        futures::join!(copy.start_log_servers_and_controller(), write);
+        world.sleep(30 * SECOND).await;
+        rig.audit().await;
+    });
+}
