@@ -108,3 +108,18 @@ The next question: with sends spread out, and slow hosts shedding their segments
 In the first 95 s of the evening, on other machines, 2.9 to 4.5% took over 50 ms at the peak. On the median client machine that was 1.1 to 2.5%, and on the six worst 11 to 28%. Two hosts shed their segments. Two more gave up to 0.9% between them: one had lost 0.7 of a core and was not shed, and the other had just restarted and been given its container back. So the limit needs both about a fifth of a core less on client machines, and a keener rule for stragglers.
 
 The last questions for this build: what does the evening give as released, with link-time optimisation and no counters, and does the loss of a zone pass on separate machines with an MTU of 1,500?
+
+## The evening at 29f0ee48
+
+| verified | ack p50, p99 | commit p99 | end to end p99 | longest stall | takeovers | log bytes for each byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| all 37.2 million | 16 ms, **84 ms** | 191 ms | 31.9 s | 2.2 s | 14, of which 6 were due to the faults | 5.0 |
+
+In calm seconds at the peak the p99 was 45 to 90 ms. It was 200 to 660 ms around moves. The end-to-end time has grown by 2.2 s and is at its limit, which is not traced. Scales that shed segments are the first suspect.
+
+What to try next:
+
+1. Take a fifth of a core off the client machines. A terminal's write costs up to 79 µs there, mostly in cache misses, since it has a task, several maps and several allocations of its own.
+2. Stop four containers leaving slow hosts and returning 20 s later. Each move has 3,000 workers connect again. Twice an idle reserved machine was not the successor, so another host's load doubled.
+3. Shed segments from hosts whose delay the excuse for CPU work hides.
+4. On slow storage, each host took 405 detours and 140 pulls a second, and the stages fell to 40% of their rate. That run was stopped before the storage recovered.
