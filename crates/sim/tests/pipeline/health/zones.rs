@@ -1,13 +1,14 @@
 //! A cluster in three zones: one of them fails, comes back, or is merely some way off.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anabranch_model::LogId;
 use anabranch_sim::Shape;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, Node, World};
 
-use super::trial::{Trial, at_seeds_with, ms};
+use super::trial::{Trial, at_seeds_with, at_these_seeds, ms};
 use super::waits::Kind;
 use crate::rig::{Rig, SECOND};
 
@@ -43,7 +44,11 @@ async fn leaders_zone(trial: &Trial) -> usize {
 
 /// It is the leader's zone. Its seven hosts are more than may be found slow at once.
 fn lose_a_zone(strike: impl Fn(&Trial, usize)) {
-    at_seeds_with(in_three_zones(21), 3, async |trial| {
+    lose_a_zone_at(0..3, strike);
+}
+
+fn lose_a_zone_at(seeds: Range<u64>, strike: impl Fn(&Trial, usize)) {
+    at_these_seeds(in_three_zones(21), seeds, async |trial| {
         let (world, cluster) = (&trial.world, &trial.rig.deployment.cluster);
         require_whole_and_spread(trial).await;
         let (zone, before) = (leaders_zone(trial).await, world.count("container_moved"));
@@ -82,15 +87,24 @@ fn a_zone_that_loses_power_stalls_clients_no_longer_than_one_machine_would() {
     });
 }
 
+fn cut_off_from_other_servers(trial: &Trial, zone: usize) {
+    for (from, to, zones) in links_between_zones(trial) {
+        if zones[0] == Some(zone) && (zones[1].is_some() || to.name() == "registry") {
+            trial.world.cut(&from, &to);
+        }
+    }
+}
+
 #[test]
 fn clients_soon_leave_a_zone_that_is_cut_off_though_they_still_reach_it() {
-    lose_a_zone(|trial, zone| {
-        for (from, to, zones) in links_between_zones(trial) {
-            if zones[0] == Some(zone) && (zones[1].is_some() || to.name() == "registry") {
-                trial.world.cut(&from, &to);
-            }
-        }
-    });
+    lose_a_zone(cut_off_from_other_servers);
+}
+
+/// About one seed in six shows it, and which ones do changes with the draws.
+#[test]
+#[should_panic(expected = "a WriteByConnection took")] // Known bug 237
+fn no_client_lingers_in_a_zone_that_is_cut_off() {
+    (3..31).for_each(|seed| lose_a_zone_at(seed..seed + 1, cut_off_from_other_servers));
 }
 
 /// etcd takes one to two seconds to elect a leader, and nothing can be taken over meanwhile.
