@@ -70,3 +70,7 @@ and the last container was served 1.1 s after it. So the limit of 3 s has little
 - The three open cases of [bug 67](bugs/67-slow-failovers.md). None is a zone's loss: they need links that are broken among nodes that are all up.
 - An even load where zones differ in size by one.
 - The status page lists `zone_needed`, but has no table of zones.
+
+## On separate machines
+
+One run of `zone-loss.toml` at 29f0ee48 had nine storage machines of four cores, 2 ms apart with an MTU of 1,500. One zone's processes were killed, and another zone was later cut off. All 2.65 million events were verified with no operator, but the longest stall was 7.5 s, the ack p99 192 ms and the commit p99 1.5 s. The stall is not traced. For each byte written, 5.9 crossed between zones.
