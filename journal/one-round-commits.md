@@ -49,3 +49,15 @@ A maker now pins its objects to the instance at its host's own address, if there
 | pinned | 25 | 1.41 | Kept up to the end |
 
 **This gain is the file store's alone.** With S3 a host sends those 15 MB/s and receives none, which lies between the two rows, and has not been run at this size. The cost is that a host with more load fills its own instance sooner.
+
+## The score at 29f0ee48
+
+These are three runs each, in turn with 9ec11a6, on a quiet machine of 32 cores with TLS and etcd. They include every change between the two, not this one alone.
+
+| workload | score at 9ec11a6 | score now | ack p50, ms | ack p99, ms | end to end p99 |
+| --- | --- | --- | --- | --- | --- |
+| `pipeline` | 15,674; 14,621; 14,474 | 18,209; 19,736; 20,870 | 8.8 to 8.5 | 15.2 to 15.7, and one run missed with 21.1 | 26.4 to 28.1 s |
+| `ten-hosts` | 5,877; 5,996; 5,942 | 8,961; 9,466; 9,789 | 7.1 to 8.1 | 13.8 to 14.1 | 26.4 to 29.4 s |
+| `instant` | 5,710; 5,762; 5,864 | 4,010; 3,939; 3,921 | 5.5 to 2.6 | 10.1 to 6.2 | 204 to 68 ms |
+
+Latencies are medians of the runs. `ten-hosts` still logs 4.7 bytes for each byte, where `pipeline` fell from 4.5 to 3.8. That is not traced.
