@@ -120,6 +120,10 @@ pub const TICKET_RENEWED_BETWEEN: (f64, f64) = (0.6, 0.8);
 
 /// Hosts batch too, so lingering pays only if this many events come in each linger, and have for as many lingers.
 pub const BUSY_WRITER_FACTOR: u32 = 4;
+/// A writer's events that are closer together than this are a burst. A loop in Python takes far less for each.
+pub const BURST_GAP: Duration = Duration::from_millis(1);
+/// Lone writes are found by a linear search. A client with more than this in flight is warm, and gains little by them.
+pub const MAX_LONE_WRITES: usize = 64;
 /// Roughly what keeping an event costs beyond its own bytes.
 pub const EVENT_OVERHEAD_BYTES: usize = 256;
 /// A backlog goes in several calls, so that the first is being stored while the next travels.

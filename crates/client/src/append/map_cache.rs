@@ -34,7 +34,7 @@ pub struct SegmentMapCache {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
     /// A datagram's denial counts as unknown. So writes use connections until one has shown that the token may write.
-    pub(super) is_writable: AtomicBool,
+    pub is_writable: AtomicBool,
     map: Mutex<Arc<StreamMap>>,
     learned_at: Mutex<Instant>,
     /// Unlike `learned_at`, only the store moves it on.

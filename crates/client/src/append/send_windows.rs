@@ -159,6 +159,10 @@ impl<L: Copy + Ord> SendWindows<L> {
         }
     }
 
+    pub fn is_wide_open(&self, container: ContainerId) -> bool {
+        !self.held.contains_key(&container)
+    }
+
     pub fn ready_lanes(&self) -> usize {
         self.ready.len()
     }

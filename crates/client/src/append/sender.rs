@@ -38,13 +38,15 @@ struct State<A> {
     appender: A,
     running: bool,
     last_error: Option<Error>,
+    /// For the task to take over.
+    adopted: Vec<Flight>,
 }
 
 type Flight = BoxFuture<'static, (Vec<InFlightAppend>, Sent, Result<Written>)>;
 
 impl<A: Appender> AppendSender<A> {
     pub fn new(map_cache: &Arc<SegmentMapCache>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
-        let state = Mutex::new(State { appender, running: false, last_error: None });
+        let state = Mutex::new(State { appender, running: false, last_error: None, adopted: Vec::new() });
         Arc::new(Self {
             map_cache: map_cache.clone(),
             named,
@@ -74,6 +76,26 @@ impl<A: Appender> AppendSender<A> {
             self.nudge.notify_one();
         }
         result
+    }
+
+    /// For a change that gives the task nothing to do, or else is followed by [`AppendSender::adopt_flight`].
+    pub fn change_quietly<T>(&self, change: impl FnOnce(&mut A) -> T) -> T {
+        change(&mut self.state.lock().appender)
+    }
+
+    /// Has the task wait for the reply to an append that was sent without it.
+    pub fn adopt_flight(
+        self: &Arc<Self>,
+        ticket: InFlightAppend,
+        sent: Sent,
+        reply: impl Future<Output = Result<Written>> + Send + 'static,
+    ) {
+        let mut state = self.state.lock();
+        state.adopted.push(self.flight(sent, reply.map(move |reply| (vec![ticket], reply))));
+        match std::mem::replace(&mut state.running, true) {
+            true => self.nudge.notify_one(),
+            false => self.map_cache.hosts.env.spawn(self.clone().run()).detach(),
+        }
     }
 
     /// The task holds the lock for microseconds, and a thread that sleeps for it loses many times that.
@@ -117,7 +139,7 @@ impl<A: Appender> AppendSender<A> {
                 self.enforce_deadline(now);
                 check_at = next_check(now);
             }
-            let Some((outgoing_appends, due, outdated)) = self.turn(now, flights.is_empty(), &pauses) else {
+            let Some((outgoing_appends, due, outdated)) = self.turn(now, &mut flights, &pauses) else {
                 return;
             };
             self.send(now, outgoing_appends, &mut flights);
@@ -171,12 +193,13 @@ impl<A: Appender> AppendSender<A> {
     fn turn(
         &self,
         now: Instant,
-        all_landed: bool,
+        flights: &mut FuturesUnordered<Flight>,
         pauses: &Pauses,
     ) -> Option<(Vec<OutgoingAppend>, Option<Instant>, Option<Epoch>)> {
         let mut state = self.state.lock();
         self.progress.notify_waiters();
-        state.running = !(all_landed && state.appender.is_idle());
+        flights.extend(std::mem::take(&mut state.adopted));
+        state.running = !(flights.is_empty() && state.appender.is_idle());
         let State { appender, running, .. } = &mut *state;
         if !*running {
             pauses
@@ -240,10 +263,10 @@ impl<A: Appender> AppendSender<A> {
         let may_append = self.named.as_ref().is_none_or(|named| named.may_append(container, term));
         let at_once = may_append.then(|| call(map_cache, &tickets, &std::mem::take(&mut body), max_defer));
         let (map_cache, named) = (map_cache.clone(), self.named.clone());
-        Box::pin(async move {
+        self.flight(sent, async move {
             let prepare =
                 || named.as_ref().expect("any other may append").prepare((container, segment), term);
-            let mut reply = match at_once {
+            let reply = match at_once {
                 Some(reply) => reply.await,
                 None => match Box::pin(prepare()).await {
                     Ok(()) => call(&map_cache, &tickets, &body, max_defer).await,
@@ -254,6 +277,18 @@ impl<A: Appender> AppendSender<A> {
                     }
                 },
             };
+            (tickets, reply)
+        })
+    }
+
+    fn flight(
+        &self,
+        sent: Sent,
+        call: impl Future<Output = (Vec<InFlightAppend>, Result<Written>)> + Send + 'static,
+    ) -> Flight {
+        let (map_cache, named) = (self.map_cache.clone(), self.named.clone());
+        Box::pin(async move {
+            let (tickets, mut reply) = call.await;
             if forgotten::is_missing(&tickets, &reply) {
                 reply = Box::pin(forgotten::settle(&map_cache, named.as_deref(), &tickets, reply)).await;
             }

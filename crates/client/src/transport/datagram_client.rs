@@ -2,16 +2,19 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env, Task};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
 use futures::StreamExt;
+use futures::future::{lazy, poll_fn};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use super::callbacks::{Callback, Callbacks};
 use super::encryption::Encryption;
 use super::enquiry::Silences;
 use crate::tuning::MAX_UNANSWERED_DATAGRAMS;
@@ -21,12 +24,26 @@ type Awaited = Arc<Mutex<Waiters>>;
 #[derive(Default)]
 struct Waiters {
     by_id: FxHashMap<DatagramId, Waiter>,
+    callbacks: Callbacks,
     silences: Silences,
+    /// How often the socket has been closed.
+    closings: u64,
 }
 
 impl Waiters {
     fn on_heard(&mut self, id: DatagramId) -> Option<&mut Waiter> {
         self.by_id.get_mut(&id).inspect(|waiter| self.silences.on_heard(&waiter.host))
+    }
+
+    /// Gives where the answer will come.
+    fn add(&mut self, sent: &SentDatagram, container: Option<ContainerId>) -> oneshot::Receiver<Answer> {
+        let (host, (answer, receiver)) = (sent.host.clone(), oneshot::channel());
+        self.by_id.insert(sent.id, Waiter { host, container, answer, is_held: false, not_held: None });
+        receiver
+    }
+
+    fn has_room_for_write(&self) -> bool {
+        self.by_id.len() + self.callbacks.count() < MAX_UNANSWERED_DATAGRAMS
     }
 }
 
@@ -40,6 +57,7 @@ struct Waiter {
 }
 
 pub struct DatagramClient {
+    env: Env,
     pub encryption: Encryption,
     awaited: Awaited,
     endpoints: Mutex<FxHashMap<Address, SocketAddr>>,
@@ -82,24 +100,35 @@ impl Expected {
 impl DatagramClient {
     pub fn new(env: &Env) -> Self {
         let (awaited, endpoints, udp) = Default::default();
-        Self { encryption: Encryption::new(env), awaited, endpoints, udp }
+        Self { env: env.clone(), encryption: Encryption::new(env), awaited, endpoints, udp }
     }
 
     /// `None` for a write if too many are unanswered.
     pub fn expect(&self, env: &Env, host: &Address, container: Option<ContainerId>) -> Option<Expected> {
-        let (id, (sender, answer)) = (DatagramId(env.random()), oneshot::channel());
-        let awaited = &mut self.awaited.lock().by_id;
-        (container.is_none() || awaited.len() < MAX_UNANSWERED_DATAGRAMS).then(|| {
-            awaited.insert(
-                id,
-                Waiter { host: host.clone(), container, answer: sender, is_held: false, not_held: None },
-            );
-            Expected {
-                datagram: SentDatagram { id, host: host.clone() },
-                answer,
-                awaited: self.awaited.clone(),
-            }
+        self.expect_for(SentDatagram { id: DatagramId(env.random()), host: host.clone() }, container)
+    }
+
+    /// The same, for a datagram that has its id already.
+    pub fn expect_for(&self, datagram: SentDatagram, container: Option<ContainerId>) -> Option<Expected> {
+        let mut waiters = self.awaited.lock();
+        (container.is_none() || waiters.has_room_for_write()).then(|| Expected {
+            answer: waiters.add(&datagram, container),
+            datagram,
+            awaited: self.awaited.clone(),
         })
+    }
+
+    /// Sends a write whose answer needs no future. With `None` nothing was sent, and the callback is never made.
+    pub fn send_with_callback(&self, bytes: &[u8], callback: Callback) -> Option<()> {
+        let (host, buffer) = (&callback.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
+        let to = *self.endpoints.lock().get(host)?;
+        let packet = self.encryption.encrypt(host, bytes, buffer)?;
+        let open = self.udp.lock();
+        let ((udp, _), mut waiters) = (open.as_ref()?, self.awaited.lock());
+        waiters.has_room_for_write().then(|| waiters.callbacks.add(callback))??;
+        drop(waiters);
+        udp.send(to, packet);
+        Some(())
     }
 
     /// Sends a datagram, and waits for the answer as [`Expected::answer`] does.
@@ -163,10 +192,15 @@ impl DatagramClient {
 
     /// Stops waiting for those writes whose answers are no longer expected.
     pub fn abandon(&self, is_in_vain: impl Fn(&Address, ContainerId) -> bool) {
-        self.awaited
-            .lock()
-            .by_id
-            .retain(|_, it| !it.container.is_some_and(|container| is_in_vain(&it.host, container)));
+        let mut waiters = self.awaited.lock();
+        waiters.by_id.retain(|_, it| !it.container.is_some_and(|container| is_in_vain(&it.host, container)));
+        let abandoned = waiters.callbacks.remove_if(|it| is_in_vain(&it.datagram.host, it.container));
+        drop(waiters);
+        for Callback { datagram, handler, .. } in abandoned {
+            let expected = Expected { datagram, answer: oneshot::channel().1, awaited: self.awaited.clone() };
+            // The caller holds a lock that the handler needs.
+            self.env.spawn(async move { handler.on_overdue(expected) }).detach();
+        }
     }
 
     /// A host that has been silent may have another IP address by now.
@@ -176,8 +210,12 @@ impl DatagramClient {
 
     /// Loses every answer that is on its way.
     pub fn close(&self) {
-        *self.awaited.lock() = Waiters::default();
-        self.udp.lock().take();
+        let mut open = self.udp.lock();
+        self.abandon(|_, _| true);
+        let mut waiters = self.awaited.lock();
+        *waiters = Waiters { closings: waiters.closings + 1, ..Waiters::default() };
+        drop(waiters);
+        *open = None;
     }
 
     fn open(&self, env: &Env, to: SocketAddr) -> Option<Arc<dyn DatagramSocket>> {
@@ -185,17 +223,59 @@ impl DatagramClient {
         if open.is_none() {
             let udp: Arc<dyn DatagramSocket> =
                 env.open_datagram_socket(DatagramRole::Calling(to)).ok()?.into();
-            let answers = hand_out_answers(udp.clone(), self.encryption.clone(), self.awaited.clone());
+            let receiver = Receiver { awaited: self.awaited.clone(), closings: self.awaited.lock().closings };
+            let answers = hand_out_answers(udp.clone(), self.encryption.clone(), receiver);
             *open = Some((udp, env.spawn(answers)));
         }
         open.as_ref().map(|(udp, _)| udp.clone())
     }
 }
 
-async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, awaited: Awaited) {
+/// The socket's task's hold on the waiters.
+#[derive(Default)]
+struct Receiver {
+    awaited: Awaited,
+    closings: u64,
+}
+
+impl Receiver {
+    /// Turns the callbacks that are overdue into waiters.
+    fn poll_callbacks(&self, cx: &mut Context<'_>) {
+        let mut waiters = self.awaited.lock();
+        if waiters.closings != self.closings {
+            return;
+        }
+        let overdue = waiters.callbacks.take_overdue(cx).into_iter().map(|it| {
+            let answer = waiters.add(&it.datagram, Some(it.container));
+            (it.handler, Expected { datagram: it.datagram, answer, awaited: self.awaited.clone() })
+        });
+        let overdue = Vec::from_iter(overdue);
+        drop(waiters);
+        overdue.into_iter().for_each(|(handler, expected)| handler.on_overdue(expected));
+    }
+}
+
+/// A callback keeps its client alive, and would do so for ever once the runtime had been shut down.
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        let mut waiters = self.awaited.lock();
+        let _callbacks = (waiters.closings == self.closings).then(|| std::mem::take(&mut waiters.callbacks));
+        drop(waiters);
+    }
+}
+
+async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, receiver: Receiver) {
     let Ok(mut arrivals) = udp.arrivals() else { return };
+    let awaited = &receiver.awaited;
     let hand_out = |answer: Answer| {
         let mut waiters = awaited.lock();
+        if let Some(Callback { datagram, container, sent, handler, .. }) = waiters.callbacks.remove(answer.id)
+        {
+            waiters.silences.on_heard(&datagram.host);
+            drop(waiters);
+            let written = handler.hosts().accept(&datagram.host, container, answer, false, sent);
+            return handler.on_answer(datagram.id, written);
+        }
         waiters.on_heard(answer.id);
         let waiter = waiters.by_id.remove(&answer.id);
         drop(waiters);
@@ -213,10 +293,17 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
         }
         _ => {}
     };
-    while arrivals.next().await.is_some() {
+    let mut arrival = |cx: &mut Context<'_>| {
+        // An answer that has arrived is not overdue, however long this process has been paused.
+        let arrival: Poll<_> = arrivals.poll_next_unpin(cx);
+        arrival.is_pending().then(|| receiver.poll_callbacks(cx));
+        arrival
+    };
+    while poll_fn(&mut arrival).await.is_some() {
         // Anyone can send to this port, and must not be able to keep the application's thread here.
         while udp.take_batch(&mut take) {
             tokio::task::yield_now().await;
+            lazy(|cx| receiver.poll_callbacks(cx)).await;
         }
     }
 }
@@ -256,7 +343,7 @@ mod tests {
     #[tokio::test]
     async fn a_flood_of_datagrams_leaves_other_tasks_their_turns() {
         let udp = Arc::new(Flooded(AtomicUsize::new(0)));
-        assert_eq!(hand_out_answers(udp.clone(), Encryption::NONE, Awaited::default()).now_or_never(), None);
+        assert_eq!(hand_out_answers(udp.clone(), Encryption::NONE, Receiver::default()).now_or_never(), None);
         assert!(udp.0.load(Relaxed) < FLOOD / 10);
     }
 }

@@ -4,22 +4,31 @@
 //! asks the host whether it still holds the write, and watches the routes. It gives the write up, to be sent anew,
 //! once it is known to be lost, its container has moved, or the host has been silent for a timeout.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
-use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits};
+use anabranch_wire::datagram::{
+    Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::StoreClock;
 use super::budget::{Priority, Purpose};
-use super::datagram_client::Expected;
+use super::callbacks::{AnswerHandler, Callback};
+use super::datagram_client::{Expected, SentDatagram};
 use super::health::Circuit;
 use super::watches::{Connect, Interest};
 use super::{Hosts, State};
 use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER};
+
+thread_local! {
+    /// A thread's clients share it, so it stays in the processor's cache.
+    static DATAGRAM: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 impl Hosts {
     /// Takes appends for one container. `None` means that they must go by a connection.
@@ -28,6 +37,41 @@ impl Hosts {
         appends: &[Append],
         events: &[Bytes],
     ) -> Option<impl Future<Output = Result<Written>> + use<>> {
+        let (now, container) = (self.env.now(), appends[0].container);
+        let (unsent, expected) = DATAGRAM.with_borrow_mut(|datagram| {
+            let (sent, _) = self.prepare_write(appends, events, now, datagram)?;
+            let expected = self.post.expect_for(sent, Some(container))?;
+            let is_sent = self.post.send_now(&self.env, datagram, &expected.datagram.host).is_some();
+            Some(((!is_sent).then(|| datagram.clone()), expected))
+        })?;
+        Some(self.clone().await_written(unsent, container, expected, are_named(appends), now))
+    }
+
+    /// As [`Hosts::write_by_datagram`], for one event of an anonymous writer. With `None` nothing was sent.
+    pub fn write_with_callback(
+        self: &Arc<Self>,
+        append: Append,
+        event: &Bytes,
+        sent: Instant,
+        handler: Arc<dyn AnswerHandler>,
+    ) -> Option<DatagramId> {
+        DATAGRAM.with_borrow_mut(|bytes| {
+            let (datagram, late_at) =
+                self.prepare_write(&[append], std::slice::from_ref(event), sent, bytes)?;
+            let (id, container) = (datagram.id, append.container);
+            let callback = Callback { datagram, container, sent, late_at, handler };
+            self.post.send_with_callback(bytes, callback).map(|()| id)
+        })
+    }
+
+    /// Encodes appends in `datagram`, if they may go as one. Also gives when its answer will be late.
+    fn prepare_write(
+        self: &Arc<Self>,
+        appends: &[Append],
+        events: &[Bytes],
+        now: Instant,
+        datagram: &mut Vec<u8>,
+    ) -> Option<(SentDatagram, Instant)> {
         let bytes = appends.iter().map(|append| append.bytes as usize).sum();
         if !self.settings.datagrams
             || bytes > MAX_DATAGRAM_BYTES
@@ -36,7 +80,7 @@ impl Hosts {
         {
             return None;
         }
-        let (now, container) = (self.env.now(), appends[0].container);
+        let container = appends[0].container;
         let mut state = self.state.lock();
         let owner = state.routing.owner(container).filter(|_| now >= state.offline_until)?.clone();
         let cluster = match state.health.datagrams(&owner, now) {
@@ -48,26 +92,32 @@ impl Hosts {
                 return None;
             }
         };
-        let (expected, known_routes) =
-            (self.post.expect(&self.env, &owner, Some(container))?, state.routing.version());
-        let datagram =
-            Datagram::Write { id: expected.datagram.id, cluster, known_routes, appends: appends.to_vec() }
-                .encode(events)?;
-        let datagram = self.post.encryption.fits(&datagram).then_some(datagram)?;
+        let (id, known_routes) = (DatagramId(self.env.random()), state.routing.version());
+        Datagram::Write { id, cluster, known_routes, appends: appends.to_vec() }
+            .encode_into(events, datagram)?;
+        self.post.encryption.fits(datagram).then_some(())?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
-        drop(state);
-        let unsent = self.post.send_now(&self.env, &datagram, &owner).is_none().then_some(datagram);
-        let (hosts, is_named) = (self.clone(), are_named(appends));
-        Some(async move {
-            match hosts.exchange(unsent, container, expected, now).await {
-                Some(answer) => Ok(hosts.accept(&owner, container, answer, is_named, now)),
-                None => {
-                    hosts.env.count("datagram_unanswered");
-                    Err(Error::Interrupted(format!("{owner} did not answer a datagram")))
-                }
+        Some((SentDatagram { id, host: owner }, now + state.health.late_after(DATAGRAM_LATE_AFTER)))
+    }
+
+    /// Waits for the answer to a write, which it first sends if that is `unsent`.
+    pub async fn await_written(
+        self: Arc<Self>,
+        unsent: Option<Vec<u8>>,
+        container: ContainerId,
+        expected: Expected,
+        is_named: bool,
+        sent: Instant,
+    ) -> Result<Written> {
+        let owner = expected.datagram.host.clone();
+        match self.exchange(unsent, container, expected, sent).await {
+            Some(answer) => Ok(self.accept(&owner, container, answer, is_named, sent)),
+            None => {
+                self.env.count("datagram_unanswered");
+                Err(Error::Interrupted(format!("{owner} did not answer a datagram")))
             }
-        })
+        }
     }
 
     /// Returns whether the host has answered.
@@ -99,8 +149,8 @@ impl Hosts {
                 None => expected.answer().await,
             }
         };
-        let late_after = self.state.lock().health.late_after(DATAGRAM_LATE_AFTER);
-        match self.env.timeout(late_after, exchange).await {
+        let late_at = sent + self.state.lock().health.late_after(DATAGRAM_LATE_AFTER);
+        match self.env.timeout(late_at.saturating_duration_since(self.env.now()), exchange).await {
             Some(None) => {
                 let (state, owner) = (&mut *self.state.lock(), &expected.datagram.host);
                 // Unless it has been abandoned, it could not even be sent.
@@ -164,7 +214,7 @@ impl Hosts {
         self.post.abandon(|host, _| host == owner);
     }
 
-    fn accept(
+    pub(super) fn accept(
         self: &Arc<Self>,
         owner: &Address,
         container: ContainerId,

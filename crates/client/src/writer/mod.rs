@@ -1,6 +1,7 @@
 //! Writers: events outside transactions, each stored once, and in order for its key.
 
 mod lane;
+mod lone;
 mod named;
 mod numbers;
 mod queue;
@@ -15,12 +16,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use anabranch_model::{Error, ErrorKind, Event, OpeningId, Result, Sequence, WriterId};
+use anabranch_wire::datagram::MAX_DATAGRAM_BYTES;
 use bytes::BytesMut;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
+use crate::transport::Sent;
 use lane::Pending;
+use lone::{BurstDetector, LoneWrite};
 pub use named::{NamedWriter, WriteCounts};
 use queue::Failure;
 use writers::Writers;
@@ -41,9 +45,12 @@ impl Buffer {
     }
 
     /// An event larger than the buffer has it all to itself.
+    fn bytes_for(&self, event: &Event) -> u32 {
+        (event.encoded().len() + EVENT_OVERHEAD_BYTES).min(self.bytes) as u32
+    }
+
     async fn room_for(&self, event: &Event) -> OwnedSemaphorePermit {
-        let bytes = (event.encoded().len() + EVENT_OVERHEAD_BYTES).min(self.bytes);
-        self.room.clone().acquire_many_owned(bytes as u32).await.expect("the buffer is never closed")
+        self.room.clone().acquire_many_owned(self.bytes_for(event)).await.expect("the buffer is never closed")
     }
 }
 
@@ -84,6 +91,7 @@ pub struct Writer {
     accepted: u64,
     flushed: u64,
     failure: Failure,
+    bursts: BurstDetector,
 }
 
 impl Writer {
@@ -91,7 +99,12 @@ impl Writer {
         let env = &outlet.append_sender.map_cache.hosts.env;
         let id =
             WriterId::Anonymous((u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes());
-        Self { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() }
+        Self::with_id(outlet, id)
+    }
+
+    fn with_id(outlet: Outlet, id: WriterId) -> Self {
+        let (failure, bursts) = Default::default();
+        Self { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure, bursts }
     }
 
     /// Accepts an event, timed now. This waits only for room in the client's buffer, and is safe to cancel. The
@@ -133,6 +146,10 @@ impl Writer {
     }
 
     async fn accept(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
+        let event = match self.write_alone(sequence, event) {
+            Ok(ack) => return Ok(ack),
+            Err(event) => event,
+        };
         let room = self.outlet.buffer.room_for(&event).await;
         self.outlet.append_sender.change(|writers, now| {
             if let Some(cause) = self.failure.cause.get() {
@@ -146,8 +163,39 @@ impl Writer {
             let (pending, acked) = Pending::new(self.last, sequence, event, now, Some(room));
             writers.push(self.id, &self.failure, pending);
             (self.last, self.accepted) = (sequence, self.accepted + 1);
+            self.bursts.on_write(now);
             Ok(Ack(acked))
         })
+    }
+
+    /// Gives the event back unless it has been sent as a [lone] write.
+    fn write_alone(&mut self, sequence: Sequence, event: Event) -> Result<Ack, Event> {
+        let Outlet { append_sender, buffer } = &self.outlet;
+        let SegmentMapCache { hosts, is_writable, .. } = &*append_sender.map_cache;
+        let now = self.bursts.expects_lone_write(|| hosts.env.now());
+        let may_suit =
+            matches!(self.id, WriterId::Anonymous(_)) && event.encoded().len() < MAX_DATAGRAM_BYTES;
+        let Some(now) = now.filter(|_| may_suit && is_writable.load(Relaxed)) else { return Err(event) };
+        let Ok(room) = buffer.room.clone().try_acquire_many_owned(buffer.bytes_for(&event)) else {
+            return Err(event);
+        };
+        let (pending, acked) = Pending::new(self.last, sequence, event, now, Some(room));
+        let sent = Sent { at: now, routes_version: hosts.routes_version() };
+        let send = |write: &LoneWrite| {
+            hosts.write_with_callback(
+                write.append(),
+                write.pending.event.encoded(),
+                now,
+                append_sender.clone(),
+            )
+        };
+        let writer = (self.id, &self.failure);
+        if let Some(unsent) = append_sender.change_quietly(|it| it.push_lone(writer, pending, sent, send)) {
+            return Err(unsent.event);
+        }
+        (self.last, self.accepted) = (sequence, self.accepted + 1);
+        self.bursts.on_write(now);
+        Ok(Ack(acked))
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anabranch_model::{Error, Event, Result, Sequence, StreamMap, WriterGeneration, WriterId};
 use anabranch_wire::input_digest::InputDigest;
 
-use super::queue::{Failure, Fates};
+use super::queue::Fates;
 use super::writers::Writers;
 use super::{Ack, Outlet, Writer};
 use crate::append::Named;
@@ -48,8 +48,7 @@ impl NamedWriter {
         let layout = map_cache.layout_of(map, &named, map_cache.hosts.settings.call_deadline).await?;
         let (named, highest_stored) = (Arc::new(named), layout.named.highest);
         let outlet = Outlet::new(map_cache, &beside.buffer, Some(named.clone()), layout);
-        let writer =
-            Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() };
+        let writer = Writer::with_id(outlet, id);
         Ok(Self { writer, named, highest_stored, recorded: Sequence(0), inputs_version: 0 })
     }
 

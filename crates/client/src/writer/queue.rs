@@ -170,6 +170,11 @@ impl Queue {
         }
     }
 
+    /// For a lane that overlaps no other.
+    pub fn add_lane(&mut self, lane: Lane) {
+        self.lanes.insert(self.first_lane_from(lane.segment), lane);
+    }
+
     pub fn lane(&mut self, segment: SegmentId) -> Option<&mut Lane> {
         self.lanes.iter_mut().find(|lane| lane.segment.id == segment)
     }

@@ -8,24 +8,29 @@ use std::time::{Duration, Instant};
 use anabranch_model::{
     ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, WriterId,
 };
-use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Opening, Outcome, Sequenced, Source, Term};
+use anabranch_wire::calls::events::{
+    MAX_APPEND_BYTES, Mark, Opening, Outcome, Sequenced, Source, Term, Written,
+};
+use anabranch_wire::datagram::DatagramId;
 use anabranch_wire::delays::ExpectedDelays;
 use anabranch_wire::used_numbers::Series;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
+use super::lone::{LoneWrite, LoneWrites};
 use super::queue::{Failure, Queue, WriterSegments};
 use super::tally::Tally;
 use crate::append::{
     Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Pass, Probing, SendLimit,
     SendWindows, Stored, smaller_append_bytes,
 };
-use crate::transport::StoreClock;
+use crate::transport::{Sent, StoreClock};
 use crate::tuning::BUSY_WRITER_FACTOR;
 
 pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
+    lone_writes: LoneWrites,
     writer_segments: WriterSegments,
     send_windows: SendWindows<(WriterId, SegmentId)>,
     /// Each container's own, since one whose clock has been ahead may refuse the others' stamps.
@@ -61,6 +66,7 @@ impl Writers {
         let writer_segments = WriterSegments { layout, sealed, passes, tally, numbers, term: 0, outbid };
         Self {
             queues: FxHashMap::default(),
+            lone_writes: LoneWrites::default(),
             writer_segments,
             send_windows: SendWindows::new(),
             clocks: FxHashMap::default(),
@@ -80,10 +86,9 @@ impl Writers {
             self.writer_segments.numbers.push(pending.sequence);
         }
         self.lingering_bytes += pending.event.encoded().len();
-        let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
-        let busy_at = now + self.linger * BUSY_WRITER_FACTOR;
-        self.pace = Some(pace.min(busy_at + self.linger * BUSY_WRITER_FACTOR));
-        let is_busy = pace > busy_at;
+        self.enqueue_lone_writes(writer);
+        let (pace, is_busy) = self.pace_after_event(now);
+        self.pace = Some(pace);
         let due = if is_busy { now + self.linger } else { now };
         let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));
         if let Some(segment) = queue.place(pending, &mut self.writer_segments) {
@@ -98,6 +103,66 @@ impl Writers {
         if self.lingering_bytes >= MAX_APPEND_BYTES {
             self.send_windows.hurry(now);
         }
+    }
+
+    /// As [`Writers::push`], but has an anonymous writer's event sent at once as a [lone write](super::lone). It is given back if it may not
+    /// be one, or if `send` has sent nothing.
+    pub fn push_lone(
+        &mut self,
+        (writer, failure): (WriterId, &Failure),
+        pending: Pending,
+        sent: Sent,
+        send: impl FnOnce(&LoneWrite) -> Option<DatagramId>,
+    ) -> Option<Pending> {
+        let WriterSegments { layout, sealed, .. } = &self.writer_segments;
+        let segment = *layout.map.segment_for(pending.event.key_hash());
+        let (pace, is_busy) = self.pace_after_event(sent.at);
+        let is_calm = !is_busy
+            && !self.queues.contains_key(&writer)
+            && !sealed.contains(&segment.id)
+            && self.send_windows.is_wide_open(segment.container)
+            && failure.cause.get().is_none();
+        let Some(acknowledged) = self.lone_writes.admit(writer, segment, pending.after).filter(|_| is_calm)
+        else {
+            return Some(pending);
+        };
+        let stamp = self.clocks.get(&segment.container).unwrap_or(&self.first_clock).stamp(sent.at);
+        let write =
+            LoneWrite { writer, failure: failure.clone(), pending, segment, acknowledged, stamp, sent };
+        let Some(id) = send(&write) else { return Some(write.pending) };
+        self.pace = Some(pace);
+        self.lone_writes.add(id, write);
+        None
+    }
+
+    /// Acts on a lone write's callback. Unless that saves it, this gives its append, which must then be answered.
+    pub fn end_lone_write(
+        &mut self,
+        id: DatagramId,
+        answer: Option<&Written>,
+    ) -> Option<(InFlightAppend, Sent)> {
+        if let Some(written) = answer
+            && let Some(write) = self.lone_writes.take_if_saved(id, written)
+        {
+            self.set_clock(write.segment.container, StoreClock::new(written.fresh_stamp(), write.sent.at));
+            write.acknowledge();
+            return None;
+        }
+        self.lone_writes.writer_of(id).into_iter().for_each(|writer| self.enqueue_lone_writes(writer));
+        Some(self.lone_writes.take_enqueued(id))
+    }
+
+    fn enqueue_lone_writes(&mut self, writer: WriterId) {
+        if let Some(queue) = self.lone_writes.enqueue(writer, &mut self.writer_segments.passes) {
+            assert!(self.queues.insert(writer, queue).is_none(), "a writer with lone writes has no queue");
+        }
+    }
+
+    /// What `pace` would be, and whether the client would then be busy.
+    fn pace_after_event(&self, now: Instant) -> (Instant, bool) {
+        let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
+        let busy_at = now + self.linger * BUSY_WRITER_FACTOR;
+        (pace.min(busy_at + self.linger * BUSY_WRITER_FACTOR), pace > busy_at)
     }
 
     pub fn is_known_unused(&self, sequence: Sequence) -> bool {
@@ -133,6 +198,7 @@ impl Writers {
 
     /// Gives something that resolves when the writer has nothing unacknowledged, unless that is so already.
     pub fn flush(&mut self, writer: WriterId, now: Instant) -> Option<oneshot::Receiver<()>> {
+        self.enqueue_lone_writes(writer);
         let queue = self.queues.get_mut(&writer)?;
         let (flush, flushed) = oneshot::channel();
         queue.flushes.retain(|flush| !flush.is_closed());
