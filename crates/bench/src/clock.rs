@@ -1,5 +1,7 @@
 //! A run's time. Machines agree on time 0 by their wall clocks, and each then counts on its own steady one.
 
+use std::future::poll_fn;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fd::OwnedFd;
@@ -49,7 +51,11 @@ impl Clock {
 }
 
 /// A timer good to microseconds. Tokio's rounds up to a millisecond, which would be added to every latency.
-pub struct Alarm(AsyncFd<OwnedFd>);
+pub struct Alarm {
+    timer: AsyncFd<OwnedFd>,
+    /// On a virtual machine, setting a timer costs more than a whole system call otherwise does.
+    set_for: Option<Instant>,
+}
 
 impl Alarm {
     #[expect(unsafe_code, reason = "tokio has no safe way to wait on a timer's descriptor")]
@@ -57,19 +63,24 @@ impl Alarm {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned, and this one is never replaced.
-        Ok(Self(unsafe { AsyncFd::register(timer) }?))
+        Ok(Self { timer: unsafe { AsyncFd::register(timer) }?, set_for: None })
     }
 
     /// Safe to cancel.
-    pub async fn until(&self, deadline: Instant) {
+    pub async fn until(&mut self, deadline: Instant) {
+        poll_fn(|cx| self.poll_until(cx, deadline)).await;
+    }
+
+    pub fn poll_until(&mut self, cx: &mut Context<'_>, deadline: Instant) -> Poll<()> {
         while let Some(left) = deadline.checked_duration_since(Instant::now()).filter(|left| !left.is_zero())
         {
-            let once = Itimerspec {
-                it_interval: Default::default(),
-                it_value: left.try_into().expect("a run is short"),
-            };
-            timerfd_settime(self.0.get_ref(), TimerfdTimerFlags::empty(), &once).expect("the timer is valid");
-            self.0.readable().await.expect("the runtime is running").clear_ready();
+            if self.set_for.replace(deadline) != Some(deadline) {
+                let it_value = left.try_into().expect("a run is short");
+                let once = Itimerspec { it_interval: Default::default(), it_value };
+                timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect("the timer is valid");
+            }
+            ready!(self.timer.poll_read_ready(cx)).expect("the runtime is running").clear_ready();
         }
+        Poll::Ready(())
     }
 }

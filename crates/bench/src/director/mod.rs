@@ -197,7 +197,7 @@ impl<'a> Director<'a> {
     }
 
     async fn inflict(&self, index: usize) -> Result<()> {
-        let (fault, alarm) = (self.workload.faults[index], Alarm::new()?);
+        let (fault, mut alarm) = (self.workload.faults[index], Alarm::new()?);
         let occasion = self.first(fault.on, fault.at).await;
         if let Some(Occasion { at, .. }) = occasion {
             let delay = MOST_FAULT_DELAY.mul_f64(self.workload.chance("delay", [index as u64, 0]));

@@ -4,5 +4,7 @@ mod accounts;
 mod arrivals;
 mod generator;
 pub mod payload;
+mod schedule;
 
 pub use generator::{Generator, Planned};
+pub use schedule::Schedule;

@@ -1,24 +1,24 @@
 //! One thread's terminals. Each event is offered to its client instance at its intended time, whatever the store does.
 //!
-//! An instance whose buffer is full keeps its next event waiting, and holds up no other instance.
+//! An instance whose buffer is full keeps its events waiting, and holds up no other instance.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 use anyhow::Result;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 
 use super::scene::Scene;
 use crate::clock::{Alarm, Clock};
-use crate::events::{Generator, Planned, payload};
+use crate::events::{Generator, Planned, Schedule, payload};
 use crate::history::{Answer, Digest, History, Hit, Moment, Sent, Target};
 use crate::store::{self, Ack, Client, Stream, Writer};
 
@@ -36,85 +36,139 @@ struct Instance {
     client: Client,
     /// Stream 0, and the last stream if there are direct events.
     streams: Vec<Stream>,
-    events: Generator,
-    next: Option<Planned>,
     /// For each slot, its present identity and that one's writer for each stream.
     writers: Vec<(u64, [Option<Writer>; 2])>,
-    /// Its buffer has been full since it was last on time.
-    held_up: bool,
+    /// The events that have come due since its buffer was found full.
+    backlog: VecDeque<Planned>,
 }
 
 struct Terminals {
     scene: Arc<Scene>,
     clock: Clock,
+    alarm: Alarm,
     instances: Vec<Instance>,
-    /// When to turn to each instance next.
-    due: BinaryHeap<Reverse<(Instant, usize)>>,
-    unanswered: FuturesUnordered<Unanswered>,
+    schedule: Schedule,
+    /// When to turn to each instance that has a backlog, in order.
+    retries: VecDeque<(Instant, usize)>,
+    /// It polls only what has been woken. One of these is the commands, and the rest are acknowledgements.
+    awaited: FuturesUnordered<Awaited>,
+    is_producing: bool,
     buffer: Vec<u8>,
     history: History,
 }
 
+/// The drops, until the run has stopped.
+type Commands = BoxStream<'static, (usize, u32)>;
+
+enum Awaited {
+    /// With the event's index in the history.
+    Ack(usize, Ack),
+    Command(Option<Commands>),
+}
+
+enum News {
+    Answer(usize, store::Result<()>),
+    Drop((usize, u32), Option<Commands>),
+    Stopped,
+}
+
 pub async fn run(scene: Arc<Scene>, numbers: Vec<u32>, mut drops: Drops) -> Result<History> {
-    let connections = stream::iter(numbers).map(|number| Instance::connect(&scene, number));
+    let generators = Vec::from_iter(numbers.iter().map(|&it| Generator::new(scene.workload.clone(), it)));
+    let slots = Vec::from_iter(generators.iter().map(Generator::slots));
+    let connections = stream::iter(numbers.into_iter().zip(slots))
+        .map(|(number, slots)| Instance::connect(&scene, number, slots));
     let instances: Vec<_> = connections.buffered(CONNECTING_AT_ONCE).try_collect().await?;
-    let mut sent = Vec::with_capacity(instances.iter().map(|instance| instance.events.ample_events()).sum());
+    let mut sent = Vec::with_capacity(generators.iter().map(Generator::ample_events).sum());
     // Touching it for the first time would hold up events.
     sent.spare_capacity_mut().fill_with(std::mem::MaybeUninit::zeroed);
-    let alarm = Alarm::new()?;
+    let (alarm, schedule) = (Alarm::new()?, Schedule::new(generators));
     scene.tally.connecting.one_less();
 
-    let clock = scene.clock().await;
-    let firsts = instances.iter().enumerate().filter_map(|(index, instance)| Some((instance.next?, index)));
-    let due = firsts.map(|(first, index)| Reverse((clock.instant(first.header.intended), index))).collect();
-    let (history, unanswered) = (History { sent, ..History::default() }, FuturesUnordered::new());
-    let mut terminals =
-        Terminals { scene: scene.clone(), clock, instances, due, unanswered, buffer: Vec::new(), history };
-    let (mut producing, mut stopped) = (true, Box::pin(scene.stopped.wait()));
-    loop {
-        let next = terminals.due.peek().map(|Reverse((at, _))| *at);
-        if producing && next.is_none() && terminals.unanswered.is_empty() {
-            producing = false;
-            scene.tally.producing.one_less();
-        }
-        tokio::select! {
-            biased;
-            Some((index, answer)) = terminals.unanswered.next() => terminals.answered(index, &answer),
-            () = async { alarm.until(next.expect("it was checked")).await }, if next.is_some() => {
-                if terminals.offer_due() {
-                    tokio::task::yield_now().await;
-                }
-            }
-            Some((fault, number)) = drops.recv() => terminals.drop_instance(fault, number),
-            _ = &mut stopped => return Ok(terminals.finish()),
-        }
+    let stopped = scene.clone();
+    let commands = stream::poll_fn(move |cx| drops.poll_recv(cx))
+        .chain(stream::pending())
+        .take_until(async move { _ = stopped.stopped.wait().await });
+    let mut terminals = Terminals {
+        clock: scene.clock().await,
+        scene,
+        alarm,
+        instances,
+        schedule,
+        retries: VecDeque::new(),
+        awaited: FuturesUnordered::from_iter([Awaited::Command(Some(commands.boxed()))]),
+        is_producing: true,
+        buffer: Vec::new(),
+        history: History { sent, ..History::default() },
+    };
+    while poll_fn(|cx| terminals.poll(cx)).await {
+        tokio::task::yield_now().await;
     }
+    Ok(terminals.finish())
 }
 
 impl Terminals {
-    /// Tells whether more are due already.
-    fn offer_due(&mut self) -> bool {
-        for _ in 0..OFFERS_AT_ONCE {
-            let now = Instant::now();
-            let Some(&Reverse((at, index))) = self.due.peek().filter(|Reverse((at, _))| *at <= now) else {
-                return false;
+    /// Gives `true` after each slice of a backlog, and `false` once the run has stopped.
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+        let mut offers = 0;
+        loop {
+            while offers < OFFERS_AT_ONCE && self.offer_next() {
+                offers += 1;
+            }
+            while let Poll::Ready(news) = self.awaited.poll_next_unpin(cx) {
+                match news.expect("the commands are always awaited") {
+                    News::Answer(index, answer) => self.answered(index, &answer),
+                    News::Drop((fault, number), rest) => {
+                        self.drop_instance(fault, number);
+                        self.awaited.push(Awaited::Command(rest));
+                    }
+                    News::Stopped => return Poll::Ready(false),
+                }
+            }
+            if offers == OFFERS_AT_ONCE {
+                return Poll::Ready(true);
+            }
+            let due = self.schedule.due().map(|due| self.clock.instant(due));
+            let Some(next) = due.into_iter().chain(self.retries.front().map(|(at, _)| *at)).min() else {
+                if self.awaited.len() == 1 && std::mem::take(&mut self.is_producing) {
+                    self.scene.tally.producing.one_less();
+                }
+                return Poll::Pending;
             };
-            self.due.pop();
-            let taken = self.offer(index);
-            let instance = &mut self.instances[index];
-            self.history.notes.late_events += u64::from(taken && !instance.held_up && now - at > LATE);
-            let Some(next) = instance.next else { continue };
-            let at = if taken { self.clock.instant(next.header.intended) } else { now + RETRY_FULL_AFTER };
-            instance.held_up = !taken || (instance.held_up && at < now);
-            self.due.push(Reverse((at, index)));
+            ready!(self.alarm.poll_until(cx, next));
+        }
+    }
+
+    /// Tells whether any event was due.
+    fn offer_next(&mut self) -> bool {
+        let (due, now) = (self.schedule.due().map(|due| self.clock.instant(due)), Instant::now());
+        if let Some(due) = due.filter(|due| *due <= now) {
+            let (index, planned) = self.schedule.next().expect("it is due");
+            if self.instances[index].backlog.is_empty() {
+                if self.offer(index, &planned) {
+                    self.history.notes.late_events += u64::from(now - due > LATE);
+                    return true;
+                }
+                self.retries.push_back((now + RETRY_FULL_AFTER, index));
+            }
+            self.instances[index].backlog.push_back(planned);
+            return true;
+        }
+        let Some((at, index)) = self.retries.pop_front_if(|(at, _)| *at <= now) else { return false };
+        let planned = self.instances[index].backlog[0];
+        if self.offer(index, &planned) {
+            self.instances[index].backlog.pop_front();
+            if !self.instances[index].backlog.is_empty() {
+                self.retries.push_front((at, index));
+            }
+        } else {
+            self.retries.push_back((now + RETRY_FULL_AFTER, index));
         }
         true
     }
 
-    /// Tells whether the instance had room for its next event.
-    fn offer(&mut self, index: usize) -> bool {
-        let instance = &mut self.instances[index];
-        let planned @ Planned { header, slot, bytes, filler } = instance.next.expect("it is due");
+    /// Tells whether the instance had room for the event.
+    fn offer(&mut self, index: usize, planned: &Planned) -> bool {
+        let (instance, &Planned { header, slot, bytes, filler }) = (&mut self.instances[index], planned);
         let digest = payload::write(&mut self.buffer, &header, bytes, filler);
         let stream = if header.direct { self.scene.workload.last_stream() } else { 0 };
         let key = payload::routing_key(&self.scene.workload, stream, header.account);
@@ -128,12 +182,11 @@ impl Terminals {
             return false;
         };
 
-        instance.next = instance.events.next();
         let index = self.history.sent.len();
-        self.history.sent.push(record(&planned, digest));
+        self.history.sent.push(record(planned, digest));
         self.scene.tally.sent.add(1);
         match accepted {
-            Ok(ack) => self.unanswered.push(Unanswered { index, ack }),
+            Ok(ack) => self.awaited.push(Awaited::Ack(index, ack)),
             Err(error) => self.answered(index, &Err(error)),
         }
         true
@@ -168,8 +221,8 @@ impl Terminals {
 
     /// Events that were never even offered were due all the same.
     fn finish(mut self) -> History {
-        let waiting =
-            self.instances.into_iter().flat_map(|instance| instance.next.into_iter().chain(instance.events));
+        let backlogs = self.instances.into_iter().flat_map(|instance| instance.backlog);
+        let waiting = backlogs.chain(self.schedule.map(|(_, planned)| planned));
         self.history.sent.extend(waiting.map(|planned| record(&planned, Digest::DAMAGED)));
         self.scene.tally.working.one_less();
         self.history
@@ -177,15 +230,14 @@ impl Terminals {
 }
 
 impl Instance {
-    async fn connect(scene: &Scene, number: u32) -> Result<Self> {
+    async fn connect(scene: &Scene, number: u32, slots: usize) -> Result<Self> {
         let (workload, client) = (&scene.workload, scene.connect(&Env::real()).await?);
         let mut streams = vec![store::open(&client, 0).await?];
         if workload.terminals.direct_share > 0.0 {
             streams.push(store::open(&client, workload.last_stream()).await?);
         }
-        let mut events = Generator::new(workload.clone(), number);
-        let writers = (0..events.slots()).map(|_| (0, [None, None])).collect();
-        Ok(Self { number, client, streams, next: events.next(), events, writers, held_up: false })
+        let writers = (0..slots).map(|_| (0, [None, None])).collect();
+        Ok(Self { number, client, streams, writers, backlog: VecDeque::new() })
     }
 }
 
@@ -205,15 +257,16 @@ pub fn record(&Planned { header, bytes, .. }: &Planned, digest: Digest) -> Sent 
     }
 }
 
-struct Unanswered {
-    index: usize,
-    ack: Ack,
-}
+impl Future for Awaited {
+    type Output = News;
 
-impl Future for Unanswered {
-    type Output = (usize, store::Result<()>);
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        self.ack.poll_unpin(cx).map(|answer| (self.index, answer))
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<News> {
+        match &mut *self {
+            Self::Ack(index, ack) => ack.poll_unpin(cx).map(|answer| News::Answer(*index, answer)),
+            Self::Command(commands) => {
+                let command = ready!(commands.as_mut().expect("it has not ended").poll_next_unpin(cx));
+                Poll::Ready(command.map_or(News::Stopped, |drop| News::Drop(drop, commands.take())))
+            }
+        }
     }
 }
