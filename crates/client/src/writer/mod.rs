@@ -120,6 +120,8 @@ impl Writer {
 
     /// Waits until all that this writer has accepted is saved. A refusal means that nothing since the last flush was.
     pub async fn flush(&mut self) -> Result<()> {
+        // A flush needs a queue, so a writer that flushes each event would gain nothing by lone writes.
+        self.bursts = BurstDetector::default();
         if let Some(flushed) = self.outlet.append_sender.change(|writers, now| writers.flush(self.id, now)) {
             _ = flushed.await;
         }

@@ -27,6 +27,7 @@ const CRAWL_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Meter {
     timers: AtomicUsize,
+    tasks: AtomicUsize,
     sockets: AtomicUsize,
     connections: AtomicUsize,
     received_bytes: AtomicUsize,
@@ -48,6 +49,11 @@ impl Meter {
     /// Ever set.
     pub fn timers(&self) -> usize {
         self.timers.load(Relaxed)
+    }
+
+    /// Ever started.
+    pub fn tasks(&self) -> usize {
+        self.tasks.load(Relaxed)
     }
 
     /// Open now.
@@ -124,6 +130,7 @@ impl Platform for Metered {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.1.tasks.fetch_add(1, Relaxed);
         self.0.spawn(task).detach();
     }
 
