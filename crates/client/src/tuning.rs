@@ -178,6 +178,8 @@ pub const DEFERRABLE_WINDOWS: usize = 16;
 pub const MAX_HELD_UP: Duration = Duration::from_millis(100);
 /// Beyond this, the fuller half of what is being batched is sent, so that a flush never has much to send.
 pub const MAX_GATHERED_BYTES: usize = 4 << 20;
+/// A lane's buffer grows by this at a time until it has its share of that. So a dozen events are copied only once.
+pub const LANE_GROWTH_FACTOR: usize = 16;
 /// With more than this outside the window, writes wait. It bounds a transaction's memory.
 pub const MAX_UNSENT_BYTES: usize = 6 << 20;
 /// Every append costs the store about the same, so more than this many small ones go on batching when their time is up.

@@ -4,7 +4,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anabranch_model::{Address, Timestamp};
@@ -30,6 +30,9 @@ const LISTEN_BACKLOG: u32 = 8192;
 
 /// Frees what a vanished peer has left open. Failures that matter are noticed far sooner, by heartbeats.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+
+/// Each process has a grid of its own, so that a cluster's periodic messages do not all come at once. All its clients share it.
+static GRID_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 impl Env {
     /// The real machine, with tasks on the tokio runtime that this is called from.
@@ -57,7 +60,6 @@ impl Env {
             express,
             rng,
             alarms: Alarms::default(),
-            began: Instant::now(),
         });
         Ok((env, tasks.for_each_concurrent(None, |task| task)))
     }
@@ -70,8 +72,6 @@ struct Real {
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
     alarms: Alarms,
-    /// Each process has a grid of its own, so that a cluster's periodic messages do not all come at once.
-    began: Instant,
 }
 
 impl Real {
@@ -116,7 +116,8 @@ impl Platform for Real {
     }
 
     fn rough_deadline(&self, span: Duration) -> Instant {
-        self.began + crate::timer_grid::end_of_sleep(self.now() - self.began, span)
+        let origin = *GRID_ORIGIN;
+        origin + crate::timer_grid::end_of_sleep(self.now() - origin, span)
     }
 
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, Timestamp};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket};
@@ -70,6 +70,10 @@ impl Platform for Mortal {
 
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.real.sleep_exactly_until(deadline)
+    }
+
+    fn rough_deadline(&self, span: Duration) -> Instant {
+        self.real.rough_deadline(span)
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

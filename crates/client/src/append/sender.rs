@@ -110,6 +110,9 @@ impl<A: Appender> AppendSender<A> {
     }
 
     pub async fn wait_for<T>(&self, condition: impl Fn(&A) -> Option<T>) -> T {
+        if let Some(found) = self.look(&condition) {
+            return found;
+        }
         loop {
             let progress = self.progress.notified();
             if let Some(found) = self.look(&condition) {
@@ -413,7 +416,7 @@ fn call(
     Either::Right(Box::pin(async move {
         let written = async {
             let (reply, route) = sent?;
-            let wait = if max_defer_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
+            let wait = if max_defer_ms > 0 { Wait::Deferred(max_defer) } else { Wait::Suspicious };
             let (written, _) = hosts.await_reply(&route, wait, reply).await?;
             written
                 .outcomes

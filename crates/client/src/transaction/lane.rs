@@ -15,6 +15,7 @@ use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
 use crate::append::{InFlightAppend, OutgoingAppend, Pass, SendLimit};
+use crate::tuning::LANE_GROWTH_FACTOR;
 
 /// A lane that has made this many waits where it is. Each is one more piece for the commit, and for a container to pull.
 pub const MOST_DETOURS: ShadowPart = ShadowPart(6);
@@ -96,6 +97,16 @@ impl Lane {
     /// Whether any append has entered the window.
     pub fn is_begun(&self) -> bool {
         self.parts().any(|part| part.length > Offset(0)) || !self.appends.is_empty()
+    }
+
+    /// Growing copies all that is there, which has long left the cache. So it grows fast, up to the lane's `share_bytes`.
+    pub fn gather(&mut self, event: &[u8], share_bytes: usize) {
+        let bytes = self.gathered.len();
+        if self.gathered.capacity() - bytes < event.len() {
+            let wanted_bytes = (bytes * LANE_GROWTH_FACTOR).min(share_bytes).min(MAX_APPEND_BYTES);
+            self.gathered.reserve(wanted_bytes.saturating_sub(bytes).max(event.len()));
+        }
+        self.gathered.extend_from_slice(event);
     }
 
     /// Makes an append of what has been gathered, and gives its size.

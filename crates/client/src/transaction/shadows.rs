@@ -162,7 +162,7 @@ impl Shadows {
         if lane.gathered.len() + bytes.len() > MAX_APPEND_BYTES {
             self.gathered_bytes -= lane.queue(segment.id, &mut self.queued);
         }
-        lane.gathered.extend_from_slice(bytes);
+        lane.gather(bytes, MAX_GATHERED_BYTES / self.map.segments.len());
         self.gathered_bytes += bytes.len();
         self.unacknowledged_bytes += bytes.len();
         self.gathering_until.get_or_insert_with(|| self.pacing.gather_until(now));

@@ -21,8 +21,9 @@ pub enum Wait {
     Suspicious,
     /// It is waiting for news, which usually takes no longer than this. Its call is deferrable, so it costs few heartbeats.
     Expected(Duration),
-    /// The host has been told to take its time. A worker has such calls at every host, so they cause no pings.
-    Deferred,
+    /// The host has been told that it may take this long. A worker has such calls at every host, so they cause no pings,
+    /// and until then no watches and no wake-ups. News of a move that comes anyway ends the wait.
+    Deferred(Duration),
 }
 
 impl Hosts {
@@ -39,8 +40,16 @@ impl Hosts {
             (health.timeout_factor(sent), health.late_after(LATE_AFTER))
         };
         route.peer.set_timeout_factor(timeout_factor);
-        let result = match self.env.timeout(late_after, &mut reply).await {
-            Some(result) => result,
+        let allowed = if let Wait::Deferred(allowed) = wait { allowed } else { Duration::ZERO };
+        let prompt_reply = async {
+            tokio::select! {
+                biased;
+                result = &mut reply => Ok(result),
+                error = self.until_routes_show(|state| route.is_in_vain(state)), if !allowed.is_zero() => Err(error),
+            }
+        };
+        let result = match self.env.timeout(allowed + late_after, prompt_reply).await {
+            Some(result) => result?,
             None => Box::pin(self.await_late_reply(route, wait, sent, reply)).await?,
         };
         match &result {
@@ -62,8 +71,6 @@ impl Hosts {
         result
     }
 
-    /// Fails once a direct request's container has another owner, or a former gateway has left the routes. A relay
-    /// looks after its own requests, and a connection that is in use is closed when its host leaves.
     async fn await_late_reply<T>(
         self: &Arc<Self>,
         route: &Route,
@@ -71,14 +78,6 @@ impl Hosts {
         sent: Instant,
         reply: impl Future<Output = T>,
     ) -> Result<T> {
-        let Route { peer, direct, container, .. } = route;
-        let is_in_vain = |state: &State| {
-            if !state.is_in_use(peer) && !state.routing.lists(peer.address()) {
-                return Some(Error::Interrupted(format!("{} has left the routes", peer.address())));
-            }
-            let moved = container.filter(|id| *direct && state.routing.owner(*id) != Some(peer.address()));
-            moved.map(|id| Error::Interrupted(format!("container {id} has moved")))
-        };
         let reply = async {
             tokio::select! {
                 biased;
@@ -86,7 +85,7 @@ impl Hosts {
                 never = self.keep_checking(route, wait, sent) => match never {},
             }
         };
-        self.unless_moved(route.interest(sent), is_in_vain, reply).await
+        self.unless_moved(route.interest(sent), |state| route.is_in_vain(state), reply).await
     }
 
     /// For an append that has failed, in a call that was answered. Being throttled says nothing against a route.
@@ -187,6 +186,17 @@ impl Hosts {
 }
 
 impl Route {
+    /// Gives an error once a direct request's container has another owner, or a former gateway has left the routes. A
+    /// relay looks after its own requests, and a connection that is in use is closed when its host leaves.
+    fn is_in_vain(&self, state: &State) -> Option<Error> {
+        let Self { peer, direct, container, .. } = self;
+        if !state.is_in_use(peer) && !state.routing.lists(peer.address()) {
+            return Some(Error::Interrupted(format!("{} has left the routes", peer.address())));
+        }
+        let moved = container.filter(|id| *direct && state.routing.owner(*id) != Some(peer.address()));
+        moved.map(|id| Error::Interrupted(format!("container {id} has moved")))
+    }
+
     fn interest(&self, since: Instant) -> Interest<'_> {
         let connect = if self.direct { Connect::ForGood } else { Connect::Never };
         Interest { suspect: self.peer.address(), since, connect }

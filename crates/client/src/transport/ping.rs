@@ -30,7 +30,7 @@ impl Hosts {
             // In a wave of commits, a worker's calls to all its owners are a little late at once.
             Wait::Suspicious => Some(if route.direct { sent + SLOW_PING } else { sent }),
             Wait::Expected(usual) => Some(sent + usual + SLOW_PING),
-            Wait::Deferred => None,
+            Wait::Deferred(_) => None,
         };
         loop {
             let (peer, now) = (&route.peer, self.env.now());
@@ -50,7 +50,7 @@ impl Hosts {
             {
                 self.ping_once(route, now).await;
             }
-            let check_at = self.env.now() + CRAWL_CHECK_INTERVAL;
+            let check_at = self.env.rough_deadline(CRAWL_CHECK_INTERVAL);
             self.env.sleep_until(due.map_or(check_at, |due| due.min(check_at))).await;
         }
     }

@@ -81,16 +81,16 @@ impl Waits {
     }
 
     async fn check(&self, awaited: Awaited, has_waited_since: impl Fn(Instant) -> bool) -> Infallible {
-        let (mut waiter, mut cutoff) = (None, self.env.now());
+        let mut waiter = None;
+        self.env.sleep_roughly(LONG_WAIT).await;
         loop {
-            self.env.sleep_until(cutoff + LONG_WAIT).await;
-            cutoff = self.env.now() - LONG_WAIT;
+            let cutoff = self.env.now() - LONG_WAIT;
             if has_waited_since(cutoff) {
                 waiter.get_or_insert_with(|| Waiter::new(self, awaited)).report(cutoff);
             } else {
                 waiter = None;
             }
-            cutoff += PROBE_INTERVAL;
+            self.env.sleep_roughly(PROBE_INTERVAL).await;
         }
     }
 }
