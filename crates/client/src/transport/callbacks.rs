@@ -38,8 +38,6 @@ pub struct Callbacks {
     /// In the order sent.
     waiting: SmallVec<[Callback; 2]>,
     timer: Option<(Instant, BoxFuture<'static, ()>)>,
-    /// That of the socket's task, once it has run.
-    waker: Option<Waker>,
 }
 
 impl Callbacks {
@@ -47,9 +45,8 @@ impl Callbacks {
         self.waiting.len()
     }
 
-    /// `None` if no task would make it.
-    pub fn add(&mut self, callback: Callback) -> Option<()> {
-        let waker = self.waker.as_ref()?;
+    /// `waker` is that of the socket's task. `None` if it is overdue already.
+    pub fn add(&mut self, callback: Callback, waker: &Waker) -> Option<()> {
         if self.timer.as_ref().is_none_or(|(at, _)| callback.late_at < *at) {
             let mut timer = callback.handler.hosts().env.sleep_until(callback.late_at);
             if timer.poll_unpin(&mut Context::from_waker(waker)).is_ready() {
@@ -74,7 +71,6 @@ impl Callbacks {
 
     /// For the socket's task, which is then woken when more may be overdue.
     pub fn take_overdue(&mut self, cx: &mut Context<'_>) -> Vec<Callback> {
-        self.waker.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
         let mut overdue = Vec::new();
         while let Some((rung_at, _)) = self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()) {
             overdue.extend(self.remove_if(|it| it.late_at <= rung_at));

@@ -27,6 +27,7 @@ mod refresh;
 mod retry;
 mod routing;
 mod search;
+mod send_grid;
 mod store_clock;
 mod waits;
 mod watches;
