@@ -135,6 +135,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot delete objects that retention has freed ({{ $labels.what }}). Its log says why."
+      - alert: AnabranchCannotCompact
+        expr: anabranch_problems{cause="cannot_compact"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A stream cannot be compacted, so it grows. `anabranch status` says which, and why."
       - alert: AnabranchObjectsHeld
         expr: sum(anabranch_held_bytes) > 0
         for: 10m

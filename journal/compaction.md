@@ -23,6 +23,28 @@ The storm test then passed for seeds 0 to 11 and 100 to 399.
 Straight after each of five floods of updates, a reader from the head got 4 to 8 million events, in 1.2 to 3.0 s on busy cores. On eight quiet ones, three floods left 4 to 10 million, read in 0.9 to 1.5 s, against 0.16 s after one update.
 So a pass lags a flood by some seconds: up to 1 s until it begins, 0.5 s until hosts ask, and then two readings of its input.
 
+## Passes that fail
+
+A part's first copy is the only one that is read. If that was damaged, each retry committed another whole copy and failed again, 5 s apart and for ever, and only hosts' logs said so.
+
+| option | verdict |
+| --- | --- |
+| Give up a pass after a set time | A large stream would never be compacted |
+| Give it up once its base is several times its input | It needs no new message, but one bad part of 256 takes an hour to show, and there is no reason to tell |
+| **Compactors send their failures with each request for work** | Chosen. A new leader learns of them within a second, and nothing is logged but the giving up |
+
+A compactor now commits a part once, and retries only the reading back. A failure to read the input writes nothing, so that pass stays, and is a problem in the status.
+
+## Events without a key
+
+They all have the empty key, so compaction kept only the last. Hosts could refuse them, as Kafka's brokers do. But containers do not know a stream's settings, a detour does not even know its stream, and events from before compaction was switched on would still go.
+So a pass keeps them all, which loses nothing by any path. The command also refuses them, since there a forgotten flag is enough to leave out every key.
+
+## Whether `LOG_ONLY` needs a right
+
+Any client can ask that its transaction's appends take the log, even in a container that is behind. That gives it nothing new. A plain writer's appends always take the log, and so do a transaction's small ones as a rule.
+Such an append still flushes what its sender had held, takes its turn in the fair queue and is throttled, so it can neither reorder events nor fill the log. It was left open, on a reading of the code.
+
 ## Reading from a time
 
 | option | verdict |
@@ -52,9 +74,7 @@ The last two changes were not measured apart. Python's own parsing is now about 
 ## What comes next
 
 1. Find the cause of the slowest searches by time.
-2. A pass that is stuck shows only in hosts' logs. It should be a problem in the status, with an alert.
-3. Passes of single ranges, so that a hot range does not rewrite cold ones. Keeping small values in memory would also save the second reading.
-4. Nothing slows writers that outrun the compactors.
-5. Move the reader's handling of bases out of `reader/mod.rs`.
-6. Compacted streams in the audit, and a test that a client with the right to write cannot commit to a base.
-7. Nothing gives up a pass, even when compaction is switched off. By reading, if a part's first copy is damaged before it is read back, every retry commits another whole copy and fails again, 5 s apart. No event is lost, but storage grows.
+2. Passes of single ranges, so that a hot range does not rewrite cold ones. Keeping small values in memory would also save the second reading.
+3. Nothing slows writers that outrun the compactors.
+4. Move the reader's handling of bases out of `reader/mod.rs`.
+5. Compacted streams in the audit, and a test that a client with the right to write cannot commit to a base.

@@ -1,13 +1,10 @@
-# Older tests that keyed state changed
+# Older tests that changed with the last work on keyed state
 
-No assertion was removed or weakened.
+No older fault test's limit, timing, workload or seed was changed.
 
 | test | change | reason |
 | --- | --- | --- |
-| Those that build `JoinGroup`, `Share` or `TakeCut` by hand, in the controller, the simulator, the fuzzer and the security cases | They give the new fields their neutral values | The types grew |
-| `each_call_is_allowed_to_exactly_those_with_the_right` | Two more cases | `OpenChangelog` and `ResetGroup` are new calls |
-| `the_audit_notices_a_payment_that_is_lost_repeated_reordered_or_changed`, in the demo | Its helper gives each payment its running balance | The audit now checks that too |
-| `test_the_examples_run` | It also runs docs/state.md | The page is new |
-| The audit's full and application loads | They gain an accountant and three bookkeepers | To check balances under its faults |
-| The demo's and the Python example's tests | Unchanged, but the pipelines that they run keep state, and the demo also kills workers | To show state |
-| The mutants `successor-outlives-a-failed-commit`, `unowned-group-open-to-all` and `start-not-compared` | Refitted | Their lines were renamed or moved |
+| `a_changelog_has_the_rights_of_its_group` | Its last line is now `a_changelog_without_an_owner_is_closed_unless_a_grant_names_it` | It pinned [bug 261](../bugs/261-unowned-state-readable.md). |
+| `cli/tests/security/cases.rs` | `GetCompactionWork` has an empty list of failures | The message changed. |
+| `add_compactors`, in `sim/tests/compaction/table.rs` | It returns its processes | A new test crashes them. |
+| `the_server_does_all_that_the_document_describes_and_says_only_what_it_allows` | It also calls the five operations on groups | They are new. |

@@ -106,7 +106,7 @@ class Client:
         await wait((await self._open(name)).configure(options, force))
 
     async def start_compaction(self, name: str, *, keep_tombstones: float = 86400) -> None:
-        """Has a stream keep only each key's latest event. Events without a key all have the empty one."""
+        """Has a stream keep only each key's latest event. Events without a key are all kept."""
         await wait((await self._open(name)).set_compaction(keep_tombstones))
 
     async def stop_compaction(self, name: str) -> None:

@@ -104,7 +104,7 @@ class Client:
         Call.wait(self._open(name).configure(options, force))
 
     def start_compaction(self, name: str, *, keep_tombstones: float = 86400) -> None:
-        """Has a stream keep only each key's latest event. Events without a key all have the empty one."""
+        """Has a stream keep only each key's latest event. Events without a key are all kept."""
         Call.wait(self._open(name).set_compaction(keep_tombstones))
 
     def stop_compaction(self, name: str) -> None:

@@ -133,6 +133,8 @@ impl Stream {
 
     /// A position before every event whose own time is `time` or later. Times need not be in order, so earlier events may
     /// follow it too. It is no cut, and may lie inside a transaction. Like a read, it waits for hosts that are away.
+    ///
+    /// It fails with [`Error::Truncated`] if compaction has removed a tombstone of that time or later.
     pub async fn position_at(&self, time: Timestamp) -> Result<Position> {
         crate::reader::time::position_at(self, time).await
     }
@@ -214,7 +216,7 @@ impl Stream {
     }
 
     /// Has the store keep only each key's latest event, and remove the keys that have a [tombstone](crate::Event::tombstone).
-    /// Events without a key all have the empty one. `None` stops that. It is refused for a stream with retention.
+    /// Events without a key are all kept. `None` stops that. It is refused for a stream with retention.
     pub async fn set_compaction(&self, compaction: Option<Compaction>) -> Result<()> {
         self.hosts().change(|request_id| SetCompaction { request_id, stream: self.id(), compaction }).await
     }

@@ -112,11 +112,15 @@ impl Principal {
         self.grants.iter().any(|grant| stream.as_str().starts_with(&grant.prefix))
     }
 
-    /// A group's changelog is open to whoever may use the group: its owner, and its sources' administrators.
+    /// A group's changelog is open to whoever may use the group: its owner, and its sources' administrators. If it was
+    /// made without an owner, a token that may write to it by its whole name stands for one.
     pub fn may(&self, right: Right, stream: &StreamName) -> bool {
         let Some(changelog) = stream.as_changelog() else { return self.is_granted(right, stream.as_str()) };
         let on_sources = |right| changelog.sources().all(|source| self.is_granted(right, source));
-        let is_owner = changelog.owner.is_none_or(|owner| owner == self.client.as_str());
+        let is_owner = match changelog.owner {
+            Some(owner) => owner == self.client.as_str(),
+            None => self.grants.iter().any(|it| it.includes(Right::Write) && it.prefix == stream.as_str()),
+        };
         match right {
             Right::Read | Right::Write if is_owner => on_sources(Right::Read),
             Right::Monitor => on_sources(right),

@@ -77,7 +77,16 @@ mod tests {
         assert_eq!(rights("other", &[(Admin, "state")], name), []);
         assert_eq!(rights("other", &[(Admin, "payments")], name), []);
         assert_eq!(rights("other", &[(Admin, "payments"), (Admin, "a")], name), [Read, Write, Admin]);
-        assert_eq!(rights("other", &both, "state~balances~payments"), [Read, Write]);
+    }
+
+    #[test]
+    fn a_changelog_without_an_owner_is_closed_unless_a_grant_names_it() {
+        let name = "state~balances~payments";
+        assert_eq!(rights("other", &[(Read, ""), (Write, ""), (Write, "state")], name), []);
+        assert_eq!(rights("other", &[(Write, name)], name), []);
+        assert_eq!(rights("other", &[(Read, "payments"), (Write, name)], name), [Read, Write]);
+        assert_eq!(rights("other", &[(Read, "payments"), (Write, name)], &format!("{name}@fraud")), []);
+        assert_eq!(rights("other", &[(Admin, "payments")], name), [Read, Write, Admin]);
     }
 
     #[test]

@@ -89,7 +89,7 @@ struct Changes {
     #[arg(long, value_parser = or_off(units::bytes), value_name = "BYTES")]
     retain_bytes: Option<OrOff<u64>>,
 
-    /// Keep only each key's latest event, in place of any retention limit. Events without a key all have the same one
+    /// Keep only each key's latest event, in place of any retention limit. Events without a key are all kept
     #[arg(long, overrides_with = "no_compact")]
     compact: bool,
 

@@ -129,9 +129,10 @@ async fn write(
     output: Output,
 ) -> Result<()> {
     let stream = client.stream(settings.stream.as_str()).await?;
+    let needs_keys = settings.key.is_empty() && stream.describe().await?.summary.compaction.is_some();
     let mut sink = Sink::open(client, stream, part, settings).await?;
     let mut events = 0;
-    if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
+    if let Err(error) = copy(env, settings, needs_keys, &mut sink, &mut events).await {
         if error.is::<InputChanged>() || error.is::<CannotCompare>() {
             return Err(sink.explain(error));
         }
@@ -157,7 +158,13 @@ async fn write(
     output.confirm(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
 }
 
-async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64) -> Result<()> {
+async fn copy(
+    env: &Env,
+    settings: &Settings,
+    needs_keys: bool,
+    sink: &mut Sink,
+    events: &mut u64,
+) -> Result<()> {
     let format = settings.format.format(settings.client.json);
     let (mut input, mut buffer) = (Input::stdin(&format), BytesMut::new());
     let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
@@ -173,6 +180,10 @@ async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64)
         }
         given.headers.extend(settings.header.iter().cloned());
         let event = given.encode(&mut buffer, settings.key.as_bytes(), env.wall_clock())?;
+        ensure!(
+            !(needs_keys && event.key().is_empty()),
+            "line {line} has no key, so this compacted stream would keep it for ever; give --key-separator or --key"
+        );
         sink.write(last, event).await?;
         *events += 1;
     }

@@ -52,6 +52,14 @@ fn real_hosts_compact_a_stream() {
     anabranch_processes::wait_for("a pass", || Ok(is_compacted().then_some(()))).unwrap();
 }
 
+#[test]
+fn lines_without_a_key_are_not_written_to_a_compacted_stream() {
+    let shell = Shell::with_streams(&[]);
+    shell.run("stream create s --compact");
+    shell.fails("a,1\n", "write s", "line 1 has no key");
+    assert_eq!(shell.run("read s"), "");
+}
+
 #[tokio::test]
 async fn a_stream_that_workers_read_is_deleted_only_by_force() {
     let shell = Shell::with_streams(&["s"]);

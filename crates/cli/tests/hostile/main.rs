@@ -14,3 +14,4 @@ mod raw;
 #[path = "../security/rig.rs"]
 mod rig;
 mod strangers;
+mod unowned_state;

@@ -358,7 +358,7 @@ impl Scene {
             ),
             (Request::of(GetBase { stream, keys: KeyRange::ALL }), READERS),
             (Request::of(SetCompaction { request_id, stream, compaction: None }), ADMINS),
-            (Request::of(GetCompactionWork { host: "host".parse().unwrap() }), &[]),
+            (Request::of(GetCompactionWork { host: "host".parse().unwrap(), failures: Vec::new() }), &[]),
             (
                 Request::of(FinishPart {
                     new_base: stream,

@@ -2,7 +2,8 @@
 //!
 //! It keeps nothing and holds no lease. A part's bytes follow from its pass alone, and go into its segment in one
 //! transaction. So however many compactors try, the segment begins with one whole copy, and only that is ever read.
-//! A part is reported only once it has been read back, since the events that it replaces are then deleted.
+//! A part is reported only once it has been read back, since the events that it replaces are then deleted. If that
+//! copy is damaged, another would not help. So the compactor says so, and the controller gives up the pass.
 
 mod input;
 mod survivors;
@@ -12,13 +13,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anabranch_model::{
-    Address, Error, KeyRange, NodeName, Offset, Place, Result, StreamId, StreamMap, StreamName,
+    Address, Error, ErrorKind, KeyRange, NodeName, Offset, Place, Result, StreamId, StreamMap, StreamName,
 };
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::control::{FinishPart, GetCompactionWork, PartContents, PartWork, PassWork};
+use anabranch_wire::calls::control::{
+    FinishPart, GetCompactionWork, PartContents, PartWork, PassFailure, PassWork,
+};
 use bytes::BytesMut;
 use futures::FutureExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::input::Input;
@@ -53,6 +56,7 @@ struct Job {
     name: StreamName,
     new_base: Arc<StreamMap>,
     work: PartWork,
+    failure: watch::Sender<Option<PassFailure>>,
 }
 
 impl Compactor {
@@ -67,8 +71,9 @@ impl Compactor {
         };
         let (parts, keys) = (Semaphore::new(PARTS_AT_ONCE), Semaphore::new(1));
         let shared = Arc::new(Shared { client, max_keys: self.max_keys, parts, keys });
-        let (request, mut jobs) = (GetCompactionWork { host: self.host }, BTreeMap::new());
+        let mut jobs = Jobs::new();
         loop {
+            let request = GetCompactionWork { host: self.host.clone(), failures: failures(&jobs) };
             let mut pause = IDLE_POLL_INTERVAL;
             if let Ok(work) = shared.client.hosts.query(&request).await {
                 jobs = follow(&shared, work.passes, jobs);
@@ -79,25 +84,36 @@ impl Compactor {
     }
 }
 
-type Jobs = BTreeMap<(StreamId, KeyRange), Task>;
+/// Each with its latest failure.
+type Jobs = BTreeMap<(StreamId, KeyRange), (Task, watch::Receiver<Option<PassFailure>>)>;
+
+/// The gravest of each pass.
+fn failures(jobs: &Jobs) -> Vec<PassFailure> {
+    let mut failures = Vec::from_iter(jobs.values().filter_map(|(_, failure)| failure.borrow().clone()));
+    failures.sort_by_key(|it| (it.new_base, !it.is_final));
+    failures.dedup_by_key(|it| it.new_base);
+    failures
+}
 
 /// Starts the jobs that are wanted and not running, and ends those that are no longer wanted.
 fn follow(shared: &Arc<Shared>, passes: Vec<PassWork>, mut earlier: Jobs) -> Jobs {
-    earlier.retain(|_, task| task.now_or_never().is_none());
+    earlier.retain(|_, (task, _)| task.now_or_never().is_none());
     let mut jobs = Jobs::new();
     for PassWork { stream, name, new_base, parts } in passes {
         let new_base = Arc::new(new_base);
         for work in parts {
             let id = (new_base.stream, work.cut.range);
             let start = || {
+                let (failure, failures) = watch::channel(None);
                 let job = Job {
                     shared: shared.clone(),
                     stream,
                     name: name.clone(),
                     new_base: new_base.clone(),
                     work,
+                    failure,
                 };
-                shared.client.hosts.env.spawn(job.run())
+                (shared.client.hosts.env.spawn(job.run()), failures)
             };
             jobs.insert(id, earlier.remove(&id).unwrap_or_else(start));
         }
@@ -107,22 +123,36 @@ fn follow(shared: &Arc<Shared>, passes: Vec<PassWork>, mut earlier: Jobs) -> Job
 
 impl Job {
     async fn run(self) {
-        if let Err(error) = self.compact().await {
+        let mut written = None;
+        while let Err(error) = self.compact(&mut written).await {
             tracing::warn!(stream = %self.name, keys = %self.work.cut.range, %error, "cannot compact yet");
             self.env().count("compaction_failed");
-            self.env().sleep(RETRY_PAUSE).await;
+            let is_final = match written {
+                Some(_) => error.is_refusal(),
+                None => error.kind() == ErrorKind::Unknown,
+            };
+            let (new_base, reason) = (self.new_base.stream, error.reason().to_string());
+            self.failure.send_replace(Some(PassFailure { new_base, reason, is_final }));
+            match is_final {
+                true => std::future::pending().await,
+                false => self.env().sleep(RETRY_PAUSE).await,
+            }
         }
     }
 
-    async fn compact(&self) -> Result<()> {
+    /// `written` outlasts a failure, so that no try commits a second copy.
+    async fn compact(&self, written: &mut Option<(PartContents, u64)>) -> Result<()> {
         let Shared { client, max_keys, parts, keys } = &*self.shared;
         let _turn = parts.acquire().await;
-        let survivors = {
-            let _turn = keys.acquire().await;
-            Survivors::find(self.env(), || self.input(), *max_keys).await?
-        };
-        let (contents, digest) = self.write(&survivors).await?;
-        self.env().count("compacted_part_written");
+        if written.is_none() {
+            let survivors = {
+                let _turn = keys.acquire().await;
+                Survivors::find(self.env(), || self.input(), *max_keys).await?
+            };
+            *written = Some(self.write(&survivors).await?);
+            self.env().count("compacted_part_written");
+        }
+        let (contents, digest) = written.clone().expect("it has been written by now");
         if self.read_back(contents.length).await? != digest {
             return Err(Error::Damaged("a compacted part is not as it was written".into()));
         }
@@ -142,7 +172,11 @@ impl Job {
         while let Some(events) = input.next().await? {
             for event in events {
                 number += 1;
-                if !survivors.contains(number - 1) || (event.is_tombstone() && event.is_before(horizon)) {
+                let is_outdated =
+                    !survivors.contains(number - 1) || (event.is_tombstone() && event.is_before(horizon));
+                // Events without a key are not versions of one thing. A stage's state under the empty key is.
+                let has_key = !event.key().is_empty() || self.name.as_changelog().is_some();
+                if is_outdated && has_key {
                     continue;
                 }
                 // So the index, and what a reader has to skip, both grow with the square root of the part.
@@ -155,7 +189,9 @@ impl Job {
                 }
                 let event = with_origin(&event, &mut buffer, &mut scratch);
                 contents.length += event.encoded().len() as u64;
-                contents.has_tombstones |= event.is_tombstone();
+                if event.is_tombstone() && has_key {
+                    contents.latest_tombstone = contents.latest_tombstone.max(Some(event.time()));
+                }
                 digest = xxh3_64_with_seed(event.encoded(), digest);
                 transaction.write_event(&base, &event).await?;
             }

@@ -2,6 +2,9 @@
 //!
 //! Events have their writers' times, which need not be in order. Each key goes on in the first of its segments that has an
 //! event of that time or later, at the first such event. So none is passed over, though earlier ones may follow it.
+//!
+//! In a compacted stream the reader may be bringing a copy up to date. So a time is refused if a tombstone from then on is
+//! gone, and the position needs every tombstone that is left.
 
 use std::collections::BTreeMap;
 
@@ -50,9 +53,8 @@ async fn search(stream: &Stream, head: &Position, time: Timestamp) -> Result<Vec
         && let Some(base) =
             &stream.hosts().query(&GetBase { stream: stream.id(), keys: KeyRange::ALL }).await?
     {
-        let pass = head.places[0].began_after_pass();
-        let searches =
-            Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, pass, time)));
+        base.horizon.require_no_missed_deletion_from(time)?;
+        let searches = Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, time)));
         let mut answers = stream::iter(searches).buffered(SEGMENTS_SEARCHED_AT_ONCE);
         while let Some(answer) = answers.next().await {
             answer?.into_iter().for_each(|place| found.add(place));
@@ -90,7 +92,6 @@ async fn search_part(
     stream: &Stream,
     base: &Base,
     part: &BasePart,
-    pass: u32,
     time: Timestamp,
 ) -> Result<Option<Place>> {
     let (segment @ Segment { range, .. }, length) = (part.segment, part.contents.length);
@@ -100,7 +101,7 @@ async fn search_part(
     while let Some(mut verified) = rest.next().await? {
         if let Some(event) = verified.events.front_mut() {
             restore_origin(event)?;
-            return Ok(Some(Place::compacted(range, event.id(), pass)));
+            return Ok(Some(Place::compacted(range, event.id(), base.horizon.pass)));
         }
     }
     Ok(None)

@@ -45,9 +45,10 @@ impl Member {
                         .into(),
                 ));
             }
-            other_sources.push((source.id(), GroupStart::resolve(source, start.clone()).await?.position()));
+            other_sources
+                .push((source.id(), GroupStart::resolve(source, &group, start.clone()).await?.position()));
         }
-        let start = GroupStart::resolve(sources[0], start).await?;
+        let start = GroupStart::resolve(sources[0], &group, start).await?;
         let request = JoinGroup {
             request_id: RequestId::default(),
             group,

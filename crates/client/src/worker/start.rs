@@ -3,9 +3,9 @@
 //! A program gives the same start each time it runs, so the group's own is accepted, with a warning. So is the head, which
 //! is where a group starts anyway. Any other shows that someone means to move the group, and the controller refuses it.
 
-use anabranch_model::{Checksum, Position, Result, codec};
+use anabranch_model::{Checksum, Error, GroupName, Position, Result, codec};
 use anabranch_platform::Env;
-use anabranch_wire::calls::control::GroupOrigin;
+use anabranch_wire::calls::control::{GroupOrigin, ListGroups};
 
 use super::member::Member;
 use crate::{Start, Stream, position};
@@ -16,13 +16,20 @@ pub struct GroupStart {
 }
 
 impl GroupStart {
-    pub async fn resolve(source: &Stream, start: Start) -> Result<Self> {
+    pub async fn resolve(source: &Stream, group: &GroupName, start: Start) -> Result<Self> {
         let (origin, asked) = match start {
             Start::Unspecified => (GroupOrigin::Head, None),
             Start::Head => (GroupOrigin::Head, Some(source.head().await?)),
             Start::Tail => (GroupOrigin::Tail, Some(source.tail().await?)),
             Start::Time(time) => {
-                (GroupOrigin::At(Checksum::of(&codec::encode(&time))), Some(source.position_at(time).await?))
+                let (found, own) = (source.position_at(time).await, ListGroups { only: Some(group.clone()) });
+                // Compaction passes any time in the end, and the program that made the group must still run.
+                let is_outlived = matches!(found, Err(Error::Truncated { .. }))
+                    && !source.hosts().query(&own).await?.is_empty();
+                (
+                    GroupOrigin::At(Checksum::of(&codec::encode(&time))),
+                    (!is_outlived).then_some(found).transpose()?,
+                )
             }
             Start::At(position) => {
                 position::require_usable(&position, source)?;

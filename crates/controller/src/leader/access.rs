@@ -153,7 +153,8 @@ impl Rules<'_> {
                     Some(sources_of_unowned) => self.streams(Right::Read, &sources_of_unowned),
                     None => (self.group(group))
                         .and_then(|()| require_trusted_group(self.state, group, Some(&principal.client))),
-                }
+                }?;
+                self.state_of(group)
             }
             C::Poll(call) => self.group(&call.request.member.group),
             C::Release(call) => self.group(&call.request.member.group),
@@ -213,6 +214,15 @@ impl Rules<'_> {
         let allowed = self.state.groups.owner(name).and_then(Option::as_ref) == Some(&self.principal.client)
             || self.streams(Right::Admin, &sources).is_ok();
         self.principal.require_that(allowed, "may not use another client's group")
+    }
+
+    /// Whoever takes a group that has no owner would otherwise get its state, or lock out those who may have that.
+    fn state_of(&self, group: &GroupName) -> Result<()> {
+        let changelog = self.state.groups.changelog(group).and_then(|id| self.state.streams.get(id).ok());
+        changelog.map_or(Ok(()), |it| {
+            let remedy = format_args!("may not use group {group}'s state; it needs --write '{}*'", it.name);
+            self.principal.require_that(self.principal.may(Right::Write, &it.name), remedy)
+        })
     }
 
     fn member(&self, member: Option<&Membership>) -> Result<()> {

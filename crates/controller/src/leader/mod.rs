@@ -31,6 +31,7 @@ mod scales;
 mod status;
 mod storage_check;
 mod streams;
+mod stuck_passes;
 mod transactions;
 mod unreadable;
 mod verdicts;
@@ -157,6 +158,7 @@ struct Leader {
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
+    stuck_passes: stuck_passes::StuckPasses,
     balancing: balancing::Balancing,
     periodic_tasks: periodic_tasks::PeriodicTasks,
     freeing: clients::Freeing,
@@ -242,6 +244,7 @@ impl Leader {
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
+            stuck_passes: stuck_passes::StuckPasses::default(),
             freeing: Vec::new(),
             request_ids: request_ids::RequestIds::new(replicated.log().epoch()),
             request_rates: requests::RequestRates::new(),

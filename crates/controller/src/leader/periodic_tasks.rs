@@ -124,6 +124,10 @@ impl Leader {
 
     /// Each is admitted after the last has queued its orders, so that together they cannot fill a queue.
     fn begin_passes(&mut self) {
+        for record in self.stuck_passes.settle(&self.journal.state().streams) {
+            self.context.env.count("compaction_pass_given_up");
+            self.propose(record);
+        }
         let (pace, limits) = (self.context.settings.compaction, self.bounds().limits);
         for id in self.streams_where(|stream| stream.compacted.setting.is_some()) {
             let state = self.state();

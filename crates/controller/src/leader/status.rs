@@ -27,15 +27,26 @@ const REGISTRY_ANSWERS_WITHIN: Duration = Duration::from_millis(2500);
 
 impl Leader {
     pub(super) fn get_status(&mut self, mut call: Inbound<GetStatus>) {
-        let status = self.status(&mut call.responder, self.groups_without_workers());
+        let status = self.status(&mut call.responder, self.problems_of_streams());
         self.context.env.spawn(status.map(|status| call.responder.finish(status))).detach();
     }
 
     pub(super) fn get_checked_status(&mut self, mut call: Inbound<GetCheckedStatus>) {
-        let status = self.status(&mut call.responder, self.groups_without_workers());
+        let status = self.status(&mut call.responder, self.problems_of_streams());
         let context = self.context.clone();
         let checked = status.and_then(async move |status| Ok(check_storage(&context, status).await));
         self.context.env.spawn(checked.map(|status| call.responder.finish(status))).detach();
+    }
+
+    /// Of those streams, and their groups, that the caller may know of.
+    fn problems_of_streams(&self) -> Vec<Problem> {
+        let streams = &self.state().streams;
+        let stuck = streams.iter().filter_map(|stream| {
+            let bytes = || streams.kept_bytes(stream, |segment| self.hosts.meter.length(segment, streams));
+            let problem = self.stuck_passes.problem(stream, bytes, self.uptime);
+            problem.filter(|_| self.shows(|rules| rules.sees(&stream.name)))
+        });
+        stuck.chain(self.groups_without_workers()).collect()
     }
 
     /// Those that have events to read, and that the caller may know of.

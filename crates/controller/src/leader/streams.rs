@@ -193,6 +193,7 @@ impl Leader {
 
     /// Work that a deposed leader gives out is only wasted, so this need not be fresh.
     pub(super) fn get_compaction_work(&mut self, call: Inbound<GetCompactionWork>) {
+        self.stuck_passes.note(call.request.failures, &self.journal.state().streams);
         let patience = self.context.settings.retention_patience;
         let work = self.state().compaction_work(&call.request.host, self.uptime, patience);
         self.journal.answer(call.responder, Ok(work));

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// A quiet stream is rewritten no faster than this, for each of its segments.
 const QUIET_BYTES_PER_S: u64 = 1 << 20;
+/// Beside its own work, a pass may wait for groups, a failover and a retry.
+const LEAST_TIME_FOR_A_PASS: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CompactionPace {
@@ -24,6 +26,11 @@ impl CompactionPace {
     /// for the base's ids and for what is written during the pass.
     pub(crate) fn enough_bytes(&self, base_bytes: u64, segments: usize) -> u64 {
         (base_bytes / 2).max(self.least_segment_bytes * segments as u64).max(1)
+    }
+
+    /// A pass over so many bytes that has taken longer is stuck.
+    pub(crate) fn overdue_after(bytes: u64, containers: usize) -> Duration {
+        LEAST_TIME_FOR_A_PASS + Duration::from_secs(bytes / (QUIET_BYTES_PER_S * containers as u64))
     }
 
     pub(crate) fn longest_wait(&self, base_bytes: u64, segments: usize) -> Duration {

@@ -9,6 +9,8 @@
 //!
 //! A tombstone is in at least one base, without its key's values. It goes in a later pass, once it is old enough and every
 //! group has passed it.
+//!
+//! A pass that cannot be finished is given up, which deletes its hidden stream. So a stream has two bases at most.
 
 use std::time::Duration;
 
@@ -34,16 +36,20 @@ pub enum CompactionStep {
         drops_tombstones: bool,
     },
     FinishPart(usize, PartContents),
+    /// Deletes the new base. Another pass begins after a pause.
+    GiveUpPass,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Compacted {
     pub setting: Option<Compaction>,
-    /// How many passes have been finished, and when the last was, or else when compaction was switched on.
+    /// How many passes have been finished, and when the last ended, or else when compaction was switched on.
     passes: u32,
     since: Uptime,
     base: Option<StoredBase>,
     pass: Option<Box<Pass>>,
+    /// When the first pass began that has not been finished, though it may have been given up.
+    unfinished_since: Option<Uptime>,
     horizon: TombstoneHorizon,
     /// Of a base that had tombstones, with when it was finished.
     next_horizon: Option<(Uptime, TombstoneHorizon)>,
@@ -80,7 +86,16 @@ impl Compacted {
     }
 
     pub fn hidden_streams(&self) -> impl Iterator<Item = StreamId> {
-        self.base.iter().map(|base| base.id).chain(self.pass.iter().map(|pass| pass.new_base))
+        self.base.iter().map(|base| base.id).chain(self.new_base())
+    }
+
+    /// Of the pass that is under way.
+    pub fn new_base(&self) -> Option<StreamId> {
+        self.pass.as_ref().map(|pass| pass.new_base)
+    }
+
+    pub fn unfinished_since(&self) -> Option<Uptime> {
+        self.unfinished_since
     }
 
     pub fn base_bytes(&self) -> u64 {
@@ -164,6 +179,12 @@ impl Streams {
         Ok(Some(Record::Compaction(id, CompactionStep::Set(setting))))
     }
 
+    /// Gives no record unless the stream's pass is the one that writes `new_base`.
+    pub fn admit_give_up_pass(&self, id: StreamId, new_base: StreamId) -> Option<Record> {
+        (self.get(id).ok()?.compacted.new_base() == Some(new_base))
+            .then_some(Record::Compaction(id, CompactionStep::GiveUpPass))
+    }
+
     /// Gives no record for a part that has been finished already, or whose pass is over.
     pub fn admit_finish_part(&self, FinishPart { new_base, keys, contents }: FinishPart) -> Option<Record> {
         let id = self.get(new_base).ok()?.base_of?;
@@ -193,9 +214,14 @@ impl State {
         let new_bytes =
             self.streams.written_bytes(stream, length).saturating_sub(stream.retained.head_bytes());
         let (base_bytes, segments) = (compacted.base_bytes(), &stream.latest.segments);
-        let is_due = new_bytes >= pace.enough_bytes(base_bytes, segments.len())
-            || (new_bytes > 0 || drops_tombstones)
-                && now.since(compacted.since) >= pace.longest_wait(base_bytes, segments.len());
+        let has_waited = now.since(compacted.since) >= pace.longest_wait(base_bytes, segments.len());
+        let is_due = match compacted.unfinished_since {
+            Some(_) => has_waited,
+            None => {
+                new_bytes >= pace.enough_bytes(base_bytes, segments.len())
+                    || (new_bytes > 0 || drops_tombstones) && has_waited
+            }
+        };
         let containers = segments.iter().map(|segment| segment.container);
         let may_begin = || {
             self.queues.require_room(Some(stream.id()), containers, limits).is_ok()
@@ -247,7 +273,12 @@ impl State {
                 let Stream { compacted, retained, .. } = self.streams.stream_mut(id);
                 (compacted.setting, compacted.since) = (setting, self.clock.uptime);
                 retained.drop_milestones();
+                if setting.is_none() {
+                    compacted.unfinished_since = None;
+                    self.give_up_pass(id);
+                }
             }
+            CompactionStep::GiveUpPass => self.give_up_pass(id),
             CompactionStep::BeginPass { drops_tombstones } => self.begin_pass(id, drops_tombstones),
             CompactionStep::FinishPart(index, contents) => {
                 let pass = &mut self.streams.stream_mut(id).compacted.pass;
@@ -270,9 +301,18 @@ impl State {
         let (cut_id, new_base) = (self.cuts.last(), self.create_base(id));
         let compacted = &mut self.streams.stream_mut(id).compacted;
         compacted.pass = Some(Pass { new_base, cut_id, cut: None, opening, parts }.into());
+        compacted.unfinished_since.get_or_insert(self.clock.uptime);
         // Not only when the pass ends, or a group could meanwhile be started before the horizon.
         if let Some((_, horizon)) = compacted.next_horizon.take_if(|_| drops_tombstones) {
             compacted.horizon = horizon;
+        }
+    }
+
+    fn give_up_pass(&mut self, id: StreamId) {
+        let compacted = &mut self.streams.stream_mut(id).compacted;
+        if let Some(pass) = compacted.pass.take() {
+            compacted.since = self.clock.uptime;
+            self.delete_base(pass.new_base);
         }
     }
 
@@ -296,9 +336,14 @@ impl State {
         assert_eq!(parts.len(), cut.places.len(), "a base has every key");
         let compacted = &mut self.streams.stream_mut(id).compacted;
         (compacted.passes, compacted.since) = (compacted.passes + 1, now);
-        if compacted.next_horizon.is_none() && parts.iter().any(|part| part.has_tombstones) {
+        compacted.unfinished_since = None;
+        if compacted.next_horizon.is_none()
+            && let Some(latest) = parts.iter().filter_map(|part| part.latest_tombstone).max()
+        {
+            // One writer whose clock is years ahead must not end all reads from a time.
+            let latest = compacted.horizon.latest.max(Some(latest.min(self.clock.wall)));
             compacted.next_horizon =
-                Some((now, TombstoneHorizon { pass: compacted.passes, cut: cut.places.clone() }));
+                Some((now, TombstoneHorizon { pass: compacted.passes, cut: cut.places.clone(), latest }));
         }
         if let Some(old) = compacted.base.replace(StoredBase { id: new_base, cut: cut.places, parts }) {
             self.delete_base(old.id);

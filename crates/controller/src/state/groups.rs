@@ -177,8 +177,12 @@ impl Groups {
         self.groups.get(group).map(|group| group.sources().map(|(id, _)| id).collect())
     }
 
+    pub fn changelog(&self, group: &GroupName) -> Option<StreamId> {
+        self.groups.get(group)?.changelog
+    }
+
     pub fn changelog_of(&self, member: &Membership) -> Result<Option<StreamId>> {
-        self.member(member).map(|_| self.groups[&member.group].changelog)
+        self.member(member).map(|_| self.changelog(&member.group))
     }
 
     pub fn owner(&self, group: &GroupName) -> Option<&Owner> {

@@ -1,10 +1,12 @@
 //! A cluster with compactors, whose one stream is compacted as often as it can be.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Compaction, Compactor, Position, ReadOptions, Result, Start, StoredEvent, Stream};
 use anabranch_controller::{CompactionPace, SegmentMemory};
+use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 
@@ -33,13 +35,14 @@ pub async fn start(world: &World, tuning: Tuning, keep_tombstones: Duration) -> 
 }
 
 /// Each is a process of its own, so that it can fail apart from its host.
-pub fn add_compactors(rig: &Rig, name: &str, max_keys: usize) {
-    for (number, address) in rig.deployment.host_addresses().into_iter().enumerate() {
+pub fn add_compactors(rig: &Rig, name: &str, max_keys: usize) -> Vec<Arc<Process>> {
+    let addresses = rig.deployment.host_addresses().into_iter().enumerate();
+    Vec::from_iter(addresses.map(|(number, address)| {
         rig.deployment.cluster.add(&format!("{name}-{number}"), move |env, _| {
             let (host, address) = (format!("host-{number}").parse().unwrap(), address.clone());
             async move { match (Compactor { host, address, max_keys }).run(env).await {} }
-        });
-    }
+        })
+    }))
 }
 
 /// Waits until all that has been written is in a base, and gone from the stream's own segments.

@@ -5,13 +5,13 @@
 
 use anabranch_model::{
     Compaction, Error, EventId, KeyRange, NodeName, Offset, Place, Result, Segment, StreamId, StreamMap,
-    StreamName,
+    StreamName, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
 
-/// With `None`, no further pass is made. What has been compacted stays so.
+/// With `None`, a pass that is under way is given up, and no other is made. What has been compacted stays so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetCompaction {
     pub request_id: RequestId,
@@ -48,7 +48,8 @@ pub struct BasePart {
 pub struct PartContents {
     /// The segment is longer if the part was written twice, and the rest is then ignored.
     pub length: Offset,
-    pub has_tombstones: bool,
+    /// The latest time of any of its tombstones.
+    pub latest_tombstone: Option<Timestamp>,
     /// Some of its events' ids, in order, each with its offset in the part.
     pub index: Vec<(EventId, Offset)>,
 }
@@ -66,6 +67,8 @@ impl PartContents {
 pub struct TombstoneHorizon {
     pub pass: u32,
     pub cut: Vec<Place>,
+    /// The latest time of any of them. One that was dated after its pass counts as of that pass.
+    pub latest: Option<Timestamp>,
 }
 
 impl TombstoneHorizon {
@@ -79,8 +82,16 @@ impl TombstoneHorizon {
         }
     }
 
+    /// The same, for a reader that has seen all before a time.
+    pub fn require_no_missed_deletion_from(&self, time: Timestamp) -> Result<()> {
+        match self.cut.first().filter(|_| self.latest >= Some(time)) {
+            Some(end) => Err(Error::Truncated { segment: end.segment.id, head: end.offset }),
+            None => Ok(()),
+        }
+    }
+
     pub fn within(&self, keys: KeyRange) -> Self {
-        Self { pass: self.pass, cut: Place::overlapping(&self.cut, keys).to_vec() }
+        Self { cut: Place::overlapping(&self.cut, keys).to_vec(), ..*self }
     }
 }
 
@@ -88,6 +99,16 @@ impl TombstoneHorizon {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCompactionWork {
     pub host: NodeName,
+    /// One for each pass that the host is having trouble with. Every call has them all, so a new leader learns of them.
+    pub failures: Vec<PassFailure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassFailure {
+    pub new_base: StreamId,
+    pub reason: String,
+    /// A part's segment may begin with a copy that cannot be used. No later copy would be read, so the pass must be given up.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,86 @@
+//! A reader from a time learns of every deletion since then, or is refused.
+
+use anabranch_client::{Error, Event, ReadOptions, Result, Start, Timestamp, WorkerOptions};
+use anabranch_world::World;
+
+use crate::rig::{Rig, SECOND};
+use crate::table::*;
+
+/// Without a value, it is a tombstone.
+async fn write(rig: &Rig, key: &str, value: Option<&str>, time: u64) {
+    let (buffer, key, time) = (&mut Default::default(), key.as_bytes(), Timestamp(time));
+    let event = match value {
+        Some(value) => Event::encode(buffer, key, value.as_bytes(), time),
+        None => Event::tombstone(buffer, key, time),
+    };
+    rig.stream.writer().write_event(event.unwrap()).await.unwrap().await.unwrap();
+}
+
+async fn keys(rig: &Rig, from: Start) -> Result<String> {
+    let (events, _) = read(&rig.stream, ReadOptions { from, ..Default::default() }).await?;
+    let mut keys = Vec::from_iter(events.iter().map(|event| text(event.key())));
+    keys.sort();
+    Ok(keys.concat())
+}
+
+async fn await_keys(rig: &Rig, wanted: &str) {
+    let is_wanted = async || {
+        let found = keys(rig, Start::Head).await;
+        (found.as_deref() == Ok(wanted)).then_some(()).ok_or(format!("{found:?}"))
+    };
+    rig.deployment.require(wanted, is_wanted).await;
+}
+
+#[test]
+fn a_reader_from_a_time_misses_no_deletion_in_silence() {
+    World::run(1, async |world| {
+        let rig = start(&world, hasty(), 20 * SECOND).await;
+        write(&rig, "a", Some("1"), 10).await;
+        write(&rig, "a", None, 20).await;
+        write(&rig, "b", Some("1"), 30).await;
+        await_pass(&rig).await;
+        let saved = Start::At(rig.stream.position_at(Timestamp(15)).await.unwrap());
+        assert_eq!(keys(&rig, saved.clone()).await.unwrap(), "ab");
+
+        await_keys(&rig, "b").await;
+        // A later pass, whose own tombstones are older, must not forget that one.
+        write(&rig, "c", None, 5).await;
+        await_keys(&rig, "b").await;
+        for from in [saved, Start::Time(Timestamp(15)), Start::Time(Timestamp(20))] {
+            let found = keys(&rig, from).await;
+            assert!(matches!(found, Err(Error::Truncated { .. })), "{found:?}");
+        }
+        assert_eq!(keys(&rig, Start::Time(Timestamp(21))).await.unwrap(), "b");
+    });
+}
+
+#[test]
+fn a_tombstone_from_the_far_future_does_not_end_reads_from_a_time() {
+    World::run(2, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        write(&rig, "a", None, u64::MAX - 1).await;
+        await_keys(&rig, "").await;
+        let now = world.env().wall_clock();
+        write(&rig, "b", Some("1"), now.0).await;
+        assert_eq!(keys(&rig, Start::Time(now)).await.unwrap(), "b");
+    });
+}
+
+#[test]
+fn a_stage_that_began_at_a_time_restarts_after_compaction_has_passed_that() {
+    World::run(3, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        let options = || WorkerOptions { start: Start::Time(Timestamp(5)), ..Default::default() };
+        let mut worker = rig.stream.worker("old", options()).await.unwrap();
+        write(&rig, "a", None, 20).await;
+        assert!(Vec::from_iter(worker.next_batch().await.unwrap())[0].is_tombstone());
+        worker.finish_batch();
+        worker.leave().await.unwrap();
+        await_keys(&rig, "").await;
+
+        write(&rig, "b", Some("1"), 30).await;
+        let mut worker = rig.stream.worker("old", options()).await.unwrap();
+        assert_eq!(worker.next_batch().await.unwrap().into_iter().next().unwrap().key(), b"b");
+        assert!(matches!(rig.stream.worker("new", options()).await, Err(Error::Truncated { .. })));
+    });
+}
