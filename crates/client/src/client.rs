@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::stream::StreamState;
 use crate::transport::{Hosts, Probe, Wait};
 use crate::writer::Buffer;
-use crate::{Credentials, KeyState, Settings, Stream, Transaction, position, state, transaction};
+use crate::{Allowance, Credentials, KeyState, Settings, Stream, Transaction, position, state, transaction};
 
 /// A cluster's client, which never talks to another cluster than the one that it first met. Clones share its connections, batches and buffer.
 #[derive(Clone)]
@@ -163,8 +163,18 @@ impl Client {
     ///
     /// This is for operators: a host goes through the key's whole segment of the changelog to answer.
     pub async fn state_of(&self, group: &str, key: impl AsRef<[u8]>) -> Result<Option<KeyState>> {
+        self.state_within(group, key.as_ref(), None).await
+    }
+
+    /// For a gateway: as [`Client::state_of`], with a [bounded reader](Stream::reader_within).
+    pub async fn state_within(
+        &self,
+        group: &str,
+        key: &[u8],
+        allowance: Option<Arc<dyn Allowance>>,
+    ) -> Result<Option<KeyState>> {
         let Some(changelog) = self.group(group).await?.changelog else { return Ok(None) };
-        state::look_up(&self.stream(changelog.as_str()).await?, key.as_ref()).await
+        state::look_up(&self.stream(changelog.as_str()).await?, key, allowance).await
     }
 
     /// Deletes its positions and its state. Refused while the group has members.

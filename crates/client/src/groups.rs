@@ -1,9 +1,9 @@
 //! Resetting a reader group, and joining one that reads several streams.
 
-use anabranch_model::{Cut, Position, Result, Timestamp, Token};
+use anabranch_model::{Cut, Error, Position, Result, Timestamp, Token};
 use anabranch_wire::calls::control::{GroupDescription, RequestId, ResetGroup, StateReset};
 
-use crate::{Client, Stream, Worker, WorkerOptions, position};
+use crate::{Client, Stream, Worker, WorkerOptions, parse_time, position};
 
 #[derive(Clone, Debug, Default)]
 pub enum ResetTo {
@@ -14,6 +14,19 @@ pub enum ResetTo {
     Time(Timestamp),
     /// It must have a position in each of the group's sources.
     Cut(Cut),
+}
+
+impl ResetTo {
+    /// Takes `head`, `tail`, a cut, or a time as for [`parse_time`].
+    pub fn parse(text: &str, now: Timestamp) -> Result<Self> {
+        let unknown = |error| Error::Invalid(format!("{error}, nor head, tail or a cut"));
+        Ok(match (text, text.parse()) {
+            ("head", _) => Self::Head,
+            ("tail", _) => Self::Tail,
+            (_, Ok(Token(cut))) => Self::Cut(cut),
+            (_, Err(_)) => Self::Time(parse_time(text, now).map_err(unknown)?),
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -34,6 +47,16 @@ impl Client {
 
     /// Moves a group that has no members, and describes it as it then is, or after a dry run as it would be.
     pub async fn reset_group(&self, name: &str, options: ResetOptions) -> Result<GroupDescription> {
+        self.reset_group_with_id(name, options, None).await
+    }
+
+    /// For a gateway, whose caller may bring its own id, as for [`Client::change`].
+    pub async fn reset_group_with_id(
+        &self,
+        name: &str,
+        options: ResetOptions,
+        id: Option<RequestId>,
+    ) -> Result<GroupDescription> {
         let (group, mut sources) = (self.group(name).await?, Vec::new());
         for source in group.sources() {
             sources.push(self.stream(source.stream.as_str()).await?);
@@ -49,7 +72,7 @@ impl Client {
         };
         let mut after = match is_dry_run {
             true => self.hosts.query(&request(RequestId::default())).await?,
-            false => self.hosts.change(request).await?,
+            false => self.change(id, request).await?,
         };
         position::name_cluster_in_group(&mut after, &self.hosts);
         Ok(after)

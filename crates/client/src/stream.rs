@@ -230,13 +230,23 @@ impl Stream {
 
     /// A key's latest event, unless it has none or that is a tombstone. It is no older than any that had been acknowledged.
     pub async fn latest(&self, key: impl AsRef<[u8]>) -> Result<Option<StoredEvent>> {
-        let (key, until) = (Some(key.as_ref().to_vec()), Some(self.tail().await?));
+        self.latest_as(key.as_ref(), None, |event| event).await
+    }
+
+    /// With an allowance, `keep` must copy what it needs, since an event holds the room that the next delivery waits for.
+    pub(crate) async fn latest_as<T>(
+        &self,
+        key: &[u8],
+        allowance: Option<Arc<dyn Allowance>>,
+        keep: impl Fn(StoredEvent) -> T,
+    ) -> Result<Option<T>> {
+        let (key, until) = (Some(key.to_vec()), Some(self.tail().await?));
         let options = ReadOptions { key, until, until_or_later: true, ..ReadOptions::default() };
-        let (mut reader, mut latest) = (self.reader(options).await?, None);
+        let (mut reader, mut latest) = (Reader::open(self, options, allowance).await?, None);
         while let Some(mut batch) = reader.next_batch().await? {
-            latest = batch.pop();
+            latest = batch.pop().filter(|event| !event.is_tombstone()).map(&keep);
         }
-        Ok(latest.filter(|event| !event.is_tombstone()))
+        Ok(latest)
     }
 
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.

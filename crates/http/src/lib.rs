@@ -7,6 +7,7 @@ mod admission;
 pub mod api;
 mod connections;
 mod failure;
+pub mod group_json;
 mod guard;
 pub mod json;
 pub mod monitor;

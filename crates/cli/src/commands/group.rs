@@ -1,13 +1,11 @@
 //! `anabranch group`.
 
-use std::time::{Duration, UNIX_EPOCH};
-
-use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetTo, StateReset, parse_time};
-use anabranch_model::{Cut, Error, GroupName, KeyRange, Timestamp, Token};
-use anyhow::{Result, anyhow};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetTo, StateReset};
+use anabranch_http::group_json::{self, date, group as json, position};
+use anabranch_model::{Error, GroupName, KeyRange, Timestamp};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
@@ -41,7 +39,7 @@ enum Action {
 struct Reset {
     group: GroupName,
     /// `head`, `tail`, a time as for `anabranch read --from`, or a cut or a position
-    #[arg(long, value_parser = |text: &str| parse_target(text, Timestamp(0)).map(|_| text.to_owned()))]
+    #[arg(long, value_parser = |text: &str| ResetTo::parse(text, Timestamp(0)).map(|_| text.to_owned()))]
     to: String,
     /// Keeps the group's keyed state, in which events that are read again then count twice
     #[arg(long, conflicts_with = "clear_state")]
@@ -69,20 +67,19 @@ pub fn run(settings: &Settings) -> Result<()> {
             let (name, options) = (
                 reset.group.as_str(),
                 ResetOptions {
-                    to: parse_target(&reset.to, env.wall_clock())?,
+                    to: ResetTo::parse(&reset.to, env.wall_clock())?,
                     state,
                     dry_run: reset.dry_run,
                 },
             );
             let (before, after) = (client.group(name).await?, client.reset_group(name, options).await?);
-            let both = json!({ "dry_run": reset.dry_run, "before": json(&before), "after": json(&after) });
+            let both = group_json::reset(&before, &after, reset.dry_run);
             output.show(&both, describe_reset(&before, &after, reset.dry_run))
         }
         Action::State { group, key } => {
             let missing = || Error::NotFound(format!("state for the key {key:?} in group {group}"));
-            let (json, text) =
-                describe_state(&client.state_of(group.as_str(), key).await?.ok_or_else(missing)?);
-            output.show(&json, text)
+            let state = client.state_of(group.as_str(), key).await?.ok_or_else(missing)?;
+            output.show(&group_json::key_state(&state), describe_state(&state))
         }
         Action::Delete { group } => {
             // The store takes a missing group for a repeat. Here it is more likely a typo.
@@ -100,19 +97,6 @@ fn row(group: &GroupDescription) -> String {
     format!("{name}\t{sources}\t{members}\t{bytes}\t{events}\t{}", group.lag_seconds)
 }
 
-fn parse_target(text: &str, now: Timestamp) -> Result<ResetTo> {
-    Ok(match text {
-        "head" => ResetTo::Head,
-        "tail" => ResetTo::Tail,
-        text => match text.parse() {
-            Ok(Token(cut)) => ResetTo::Cut(cut),
-            Err(_) => ResetTo::Time(
-                parse_time(text, now).map_err(|error| anyhow!("{error}, nor head, tail or a cut"))?,
-            ),
-        },
-    })
-}
-
 fn describe_reset(before: &GroupDescription, after: &GroupDescription, is_dry_run: bool) -> String {
     let rows = [("before", before), ("after", after)].map(|(when, group)| format!("{when}\t{}", row(group)));
     let state = match (&before.changelog, &after.changelog) {
@@ -126,22 +110,12 @@ fn describe_reset(before: &GroupDescription, after: &GroupDescription, is_dry_ru
     format!("{rows}\n\nkeyed state: {state}\nposition before: {}\n{ending}", position(before))
 }
 
-fn describe_state(KeyState { value, expires_at, timers }: &KeyState) -> (Value, String) {
-    // RFC 3339 ends with the year 9999.
-    let time =
-        |at: &Timestamp| UNIX_EPOCH + Duration::from_micros(at.0).min(Duration::from_secs(253_402_300_799));
-    let date = |at| humantime::format_rfc3339_micros(time(at)).to_string();
-    let (expires_at, timers) = (expires_at.as_ref().map(date), Vec::from_iter(timers.iter().map(date)));
-    let mut json = json!({ "expires_at": expires_at, "timers": timers });
-    match value.as_deref().map(|value| str::from_utf8(value).map_err(|_| value)).transpose() {
-        Ok(text) => json["value"] = json!(text),
-        Err(bytes) => json["value_base64"] = json!(BASE64_STANDARD.encode(bytes)),
-    }
+fn describe_state(KeyState { value, expires_at, timers }: &KeyState) -> String {
     let lines = value
         .iter()
         .map(|value| format!("value: {}", value.escape_ascii().to_string().replace("\\\"", "\"")));
-    let lines = lines.chain(expires_at.map(|at| format!("expires: {at}")));
-    (json, Vec::from_iter(lines.chain(timers.iter().map(|at| format!("timer: {at}")))).join("\n"))
+    let lines = lines.chain(expires_at.map(|at| format!("expires: {}", date(at))));
+    Vec::from_iter(lines.chain(timers.iter().map(|&at| format!("timer: {}", date(at))))).join("\n")
 }
 
 fn describe(group: &GroupDescription) -> String {
@@ -158,16 +132,4 @@ fn describe(group: &GroupDescription) -> String {
     });
     let members = table("MEMBER\tGENERATION\tSHARE\tKEYS", members);
     format!("{}\n\n{members}\n\nposition: {}", table(HEADING, [row(group)]), position(group))
-}
-
-fn json(group: &GroupDescription) -> Value {
-    let mut json = json!(group);
-    json["position"] = json!(position(group).to_string());
-    json["start"] = json!(group.start.clone().map(|start| Token::from(start).to_string()));
-    json["other_sources"] = group.other_sources.iter().map(|source| json!(source.stream)).collect();
-    json
-}
-
-fn position(group: &GroupDescription) -> Token {
-    Token(Cut { positions: group.sources().into_iter().map(|source| source.position).collect() })
 }

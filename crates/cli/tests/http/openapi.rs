@@ -27,11 +27,11 @@ impl Api {
         Self { url: url(site, Role::Host, host), flags: Vec::new() }
     }
 
-    /// `request` is a method, and what follows `/v1/streams`.
+    /// `request` is a method, and either a path that begins with `/v1/groups`, or what follows `/v1/streams`.
     #[track_caller]
     pub fn call(&self, request: &str, body: impl AsRef<[u8]>) -> Reply {
-        let (method, rest) = request.split_once(' ').unwrap_or((request, ""));
-        let url = format!("{}/v1/streams{rest}", self.url);
+        let (method, collection, rest) = split(request);
+        let url = format!("{}/v1/{collection}{rest}", self.url);
         let flags = self.flags.iter().map(String::as_str);
         let reply = curl(&flags.chain(["-X", method, &url]).collect::<Vec<_>>(), body.as_ref());
         let described = format!("{}/responses/{}", operation(request), reply.status);
@@ -74,12 +74,18 @@ impl Api {
     }
 }
 
+fn split(request: &str) -> (&str, &str, &str) {
+    let (method, path) = request.split_once(' ').unwrap_or((request, ""));
+    path.strip_prefix("/v1/groups").map_or((method, "streams", path), |rest| (method, "groups", rest))
+}
+
 /// Where the document describes a request.
 fn operation(request: &str) -> String {
-    let (method, rest) = request.split_once(' ').unwrap_or((request, ""));
+    let (method, collection, rest) = split(request);
+    let name = format!("{{{}}}", collection.trim_end_matches('s'));
     let mut parts: Vec<_> = rest.split('?').next().unwrap().split('/').collect();
-    parts.get_mut(1).into_iter().for_each(|stream| *stream = "{stream}");
-    format!("/paths/~1v1~1streams{}/{}", parts.join("~1"), method.to_lowercase())
+    parts.get_mut(1).into_iter().for_each(|part| *part = &name);
+    format!("/paths/~1v1~1{collection}{}/{}", parts.join("~1"), method.to_lowercase())
 }
 
 /// Each line of `text` must fit the schema of the request body or the response that `pointer` finds.
@@ -122,6 +128,15 @@ pub const TOUR: [(&str, &str); 15] = [
     ("DELETE /s", ""),
 ];
 
+/// The same for groups.
+pub const GROUPS_TOUR: [(&str, &str); 5] = [
+    ("GET /v1/groups", ""),
+    ("GET /v1/groups/g", ""),
+    ("GET /v1/groups/g/state?key=card", ""),
+    ("POST /v1/groups/g/reset", r#"{"to": "head", "state": "keep", "dry_run": false}"#),
+    ("DELETE /v1/groups/g", ""),
+];
+
 #[test]
 fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows() {
     let site = site();
@@ -130,7 +145,8 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
     api.request_id();
     let mut called = BTreeSet::from([NEW_REQUEST_ID.into()]);
     let mut generation = String::new();
-    for (request, body) in TOUR {
+    site.run(crate::groups::stage(&site).leave()).unwrap();
+    for (request, body) in TOUR.into_iter().chain(GROUPS_TOUR) {
         let request = &request.replace("0-0", &generation);
         let (answer, operation) = (api.succeeds(request, body), operation(request));
         let content =

@@ -15,10 +15,10 @@ use tokio::sync::{OnceCell, mpsc};
 use super::entry::Entry;
 use crate::transport::{Hosts, Wait};
 use crate::writer::Buffer;
-use crate::{ReadOptions, Reader, StoredEvent, Stream};
+use crate::{Allowance, ReadOptions, Reader, StoredEvent, Stream};
 
 /// What a group has committed for one key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyState {
     /// `None` if the key has only timers.
     pub value: Option<Vec<u8>>,
@@ -84,9 +84,14 @@ impl Restore {
     }
 }
 
-pub async fn look_up(changelog: &Stream, key: &[u8]) -> Result<Option<KeyState>> {
-    let Some(last) = changelog.latest(key).await? else { return Ok(None) };
-    let entry = Entry::decode(last.payload())?.at(changelog.hosts().env.wall_clock());
+pub async fn look_up(
+    changelog: &Stream,
+    key: &[u8],
+    allowance: Option<Arc<dyn Allowance>>,
+) -> Result<Option<KeyState>> {
+    let last = changelog.latest_as(key, allowance, |event| event.payload().to_vec()).await?;
+    let Some(last) = last else { return Ok(None) };
+    let entry = Entry::decode(&last)?.at(changelog.hosts().env.wall_clock());
     let is_empty = entry == Entry::default();
     let Entry { value, expires_at, timers } = entry;
     Ok((!is_empty).then(|| KeyState { value: value.map(Vec::from), expires_at, timers }))

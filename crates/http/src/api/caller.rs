@@ -4,6 +4,7 @@
 //! and named writers are kept open between appends, since opening one asks the controller. That is only a saving:
 //! the least recently used are dropped, and opened again when they are next wanted.
 
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,10 +119,13 @@ impl FromRequestParts<Arc<Gateway>> for Target {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
         let caller = Caller::from_request_parts(parts, gateway).await?;
-        let path = Path::<String>::from_request_parts(parts, gateway).await;
-        let name = path.map_err(|error| invalid(error.body_text()))?.parse()?;
-        Ok(Self { caller, admitted: Admitted::of(parts).clone(), name })
+        Ok(Self { caller, name: name_in_path(parts).await?, admitted: Admitted::of(parts).clone() })
     }
+}
+
+pub async fn name_in_path<N: FromStr<Err = Error>>(parts: &mut Parts) -> Result<N> {
+    let path = Path::<String>::from_request_parts(parts, &()).await;
+    path.map_err(|error| invalid(error.body_text()))?.parse()
 }
 
 impl Target {

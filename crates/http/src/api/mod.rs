@@ -3,6 +3,7 @@
 mod append;
 mod body;
 mod caller;
+mod groups;
 mod pages;
 mod read;
 mod read_ahead;
@@ -73,6 +74,10 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         .route("/v1/streams/{stream}/batch", post(append::batch))
         .route("/v1/streams/{stream}/follow", get(read::follow))
         .route("/v1/streams/{stream}/writer", post(writers::open).delete(writers::forget))
+        .route("/v1/groups", get(groups::list))
+        .route("/v1/groups/{group}", get(groups::describe).delete(groups::delete))
+        .route("/v1/groups/{group}/state", get(groups::state))
+        .route("/v1/groups/{group}/reset", post(groups::reset))
         .route_layer(middleware::from_fn_with_state(Limits::new(env, quotas), admit))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .with_state(gateway)

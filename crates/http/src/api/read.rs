@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Start, parse_time};
 use anabranch_model::{Error, KeyShare, Position, Resource, Result, Right, Token};
+use anabranch_platform::Env;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -147,7 +148,6 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         ..ReadOptions::default()
     };
     let allowance = gateway.read_ahead.allowance(&target.admitted);
-    let late = || Error::Unavailable("the search has not ended in time".into());
     let open = async {
         let mut source = match gateway.idle_sources.take(&wanted, &last_cut, &target.admitted) {
             Some(source) => source,
@@ -158,10 +158,14 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         }
         Ok(source)
     };
-    let source =
-        gateway.env.timeout(LONGEST_SEARCH, open).await.ok_or_else(late)?.map_err(Failure::harmless)?;
+    let source = search(&gateway.env, open).await?;
     let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
     Ok(Pages::new(&gateway.env, &target.admitted, source, limit, if follows { GATHER } else { DEADLINE }))
+}
+
+pub async fn search<T>(env: &Env, search: impl Future<Output = Result<T>>) -> Answer<T> {
+    let late = || Error::Unavailable("the search has not ended in time".into());
+    env.timeout(LONGEST_SEARCH, search).await.ok_or_else(late)?.map_err(Failure::harmless)
 }
 
 /// The positions of several shares may be given together, with commas between them.

@@ -1,0 +1,93 @@
+//! Operating reader groups.
+
+use anabranch_client::{Right, Timestamp, Worker, WorkerOptions};
+use anabranch_drills::Site;
+use anabranch_processes::Role;
+use serde_json::json;
+
+use crate::openapi::{Api, GROUPS_TOUR};
+use crate::security::{secure_site, showing, token};
+use crate::site;
+
+const RESET: &str = "POST /v1/groups/g/reset";
+const YEAR_2100: Timestamp = Timestamp(4_102_444_800_000_000);
+
+/// The one worker of the group `g`, which has committed one event, and state under two keys.
+pub fn stage(site: &Site) -> Worker {
+    let run = async {
+        let stream = site.client.create_stream("in", 2, Default::default()).await?;
+        stream.writer().write("card", "1").await?.await?;
+        let mut worker = stream.worker("g", WorkerOptions::default()).await?;
+        for event in worker.next_batch().await? {
+            worker.state().put(event.key(), "350")?;
+            worker.state().set_timer(event.key(), YEAR_2100)?;
+            worker.state().put([255], vec![255; 3 << 20])?;
+        }
+        worker.commit().await?;
+        anyhow::Ok(worker)
+    };
+    site.run(run).unwrap()
+}
+
+#[test]
+fn a_keys_committed_state_is_looked_up() {
+    let site = site();
+    let (api, mut worker) = (Api::at(&site, 0), stage(&site));
+    site.run(async { worker.state().put("card", "uncommitted") }).unwrap();
+    let state = |query: &str| api.succeeds(&format!("GET /v1/groups/g/state?{query}"), "");
+    let timers = ["2100-01-01T00:00:00.000000Z"];
+    assert_eq!(state("key=card"), json!({ "value": "350", "expires_at": null, "timers": timers }));
+    assert!(state("key_base64=%2Fw%3D%3D")["value_base64"] == "/".repeat(4 << 20));
+    assert_eq!(state("key=other"), json!({ "value": null, "expires_at": null, "timers": [] }));
+    api.fails("GET /v1/groups/g/state", "", 400, "refused");
+    api.fails("GET /v1/groups/other/state?key=card", "", 404, "refused");
+}
+
+#[test]
+fn a_reset_needs_a_stopped_group_and_a_word_on_its_state_and_takes_effect_once() {
+    let site = site();
+    let (api, worker) = (Api::at(&site, 0), stage(&site));
+    let found = || {
+        let [group, state] =
+            ["", "/state?key=card"].map(|it| api.succeeds(&format!("GET /v1/groups/g{it}"), ""));
+        (group["position"].clone(), state["value"].clone())
+    };
+    let (committed, keep) = (found().0, r#"{"to": "1h ago", "state": "keep"}"#);
+    api.fails(RESET, keep, 400, "refused");
+    api.fails("DELETE /v1/groups/g", "", 400, "refused");
+    site.run(worker.leave()).unwrap();
+    for mistaken in [
+        r#"{"to": "head"}"#,
+        r#"{"to": "soon", "state": "clear"}"#,
+        r#"{"to": "head", "state": "clear", "dryrun": true}"#,
+    ] {
+        api.fails(RESET, mistaken, 400, "refused");
+    }
+    let planned = api.succeeds(RESET, r#"{"to": "head", "state": "clear", "dry_run": true}"#);
+    assert!(planned["before"]["changelog"].is_string() && planned["after"]["changelog"].is_null());
+    assert_eq!(found(), (committed.clone(), json!("350")));
+
+    let once = format!("{RESET}?request_id={}", api.request_id());
+    api.succeeds(&once, keep);
+    assert_eq!(found(), (planned["after"]["position"].clone(), json!("350")));
+    assert_ne!(found().0, committed);
+    api.succeeds(RESET, json!({ "to": committed, "state": "clear" }).to_string());
+    Api::at(&site, 1).succeeds(&once, keep);
+    assert_eq!(found(), (committed, json!(null)));
+}
+
+#[test]
+fn a_group_is_closed_to_strangers_and_to_mere_readers_of_its_source() {
+    let site = secure_site();
+    site.run(stage(&site).leave()).unwrap();
+    let [reader, admin] = [Right::Read, Right::Admin]
+        .map(|right| showing(&site, Role::Host, Some(&token(&site, "someone", right, "in").reveal())));
+    for (request, body) in GROUPS_TOUR {
+        showing(&site, Role::Host, None).fails(request, body, 401, "refused");
+        match request {
+            "GET /v1/groups" => assert_eq!(reader.succeeds(request, body)["groups"], json!([])),
+            _ => reader.fails(request, body, 404, "refused"),
+        }
+        admin.succeeds(request, body);
+    }
+}

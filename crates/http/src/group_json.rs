@@ -1,0 +1,42 @@
+//! Reader groups and their keyed state as JSON, the same over HTTP as from the command line.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anabranch_client::{GroupDescription, KeyState};
+use anabranch_model::{Cut, Timestamp, Token};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+
+/// RFC 3339 ends with the year 9999.
+const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+
+pub fn group(group: &GroupDescription) -> Value {
+    let mut json = json!(group);
+    json["position"] = json!(position(group).to_string());
+    json["start"] = json!(group.start.clone().map(|start| Token::from(start).to_string()));
+    json["other_sources"] = group.other_sources.iter().map(|source| json!(source.stream)).collect();
+    json
+}
+
+/// What it has committed, in all its sources.
+pub fn position(group: &GroupDescription) -> Token {
+    Token(Cut { positions: group.sources().into_iter().map(|source| source.position).collect() })
+}
+
+pub fn reset(before: &GroupDescription, after: &GroupDescription, is_dry_run: bool) -> Value {
+    json!({ "dry_run": is_dry_run, "before": group(before), "after": group(after) })
+}
+
+pub fn key_state(KeyState { value, expires_at, timers }: &KeyState) -> Value {
+    let timers = Vec::from_iter(timers.iter().copied().map(date));
+    let mut json = json!({ "expires_at": expires_at.map(date), "timers": timers });
+    match value.as_deref().map(|value| str::from_utf8(value).map_err(|_| value)).transpose() {
+        Ok(text) => json["value"] = json!(text),
+        Err(bytes) => json["value_base64"] = json!(BASE64_STANDARD.encode(bytes)),
+    }
+    json
+}
+
+pub fn date(at: Timestamp) -> String {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(at.0).min(LAST_DATE)).to_string()
+}
