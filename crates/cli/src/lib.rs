@@ -14,5 +14,6 @@ mod logs;
 mod nap;
 pub mod node;
 pub mod output;
+pub mod restart;
 pub mod settings;
 pub mod units;

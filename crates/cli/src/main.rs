@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anabranch_cli::commands::Command;
 use anabranch_cli::exit::WrongSettings;
 use anabranch_cli::output::LogFormat;
-use anabranch_cli::{allocator, exit, output, settings};
+use anabranch_cli::{allocator, exit, output, restart, settings};
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -72,7 +72,7 @@ fn run() -> Result<ExitCode> {
         LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    match (cli.command.run(), cli.log_format) {
+    match (restart::if_asked_for(cli.command.run()), cli.log_format) {
         // Why a node stopped is the line of its log that matters most.
         (Err(error), LogFormat::Json) if !error.is::<output::Closed>() => {
             tracing::error!(error = format!("{error:#}"), "stopped");

@@ -14,7 +14,7 @@ use clap::Args;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::nap;
+use crate::{nap, restart};
 
 #[derive(Args)]
 pub struct NodeArgs {
@@ -120,8 +120,9 @@ impl NodeArgs {
     }
 
     pub async fn listen(&self, env: &Env) -> Result<Box<dyn Listener>> {
-        let listener =
-            env.listen(&self.listen).await.with_context(|| format!("cannot listen on {}", self.listen))?;
+        let listener = bind(env, "listen", &self.listen)
+            .await
+            .with_context(|| format!("cannot listen on {}", self.listen))?;
         self.require_safe(&listener.address())?;
         Ok(listener)
     }
@@ -130,7 +131,7 @@ impl NodeArgs {
     pub async fn serve_http(&self, env: &Env, registry: Option<&Registry>, routes: Router) -> Result<()> {
         let Some(address) = &self.http else { return Ok(()) };
         let listener =
-            env.listen(address).await.with_context(|| format!("cannot serve HTTP on {address}"))?;
+            bind(env, "http", address).await.with_context(|| format!("cannot serve HTTP on {address}"))?;
         self.require_safe(&listener.address())?;
         let guard = self.certs().map(|certs| Guard::new(env, certs, registry));
         let routes = match guard {
@@ -193,6 +194,12 @@ async fn until_stopped<T>(threads: NonZeroUsize, work: impl AsyncFnOnce(Env) -> 
     }
 }
 
+async fn bind(env: &Env, flag: &str, wanted: &Address) -> std::io::Result<Box<dyn Listener>> {
+    let listener = env.listen(restart::former_address(flag).as_ref().unwrap_or(wanted)).await?;
+    restart::keep_address(flag, &listener.address());
+    Ok(listener)
+}
+
 fn raise_descriptor_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
@@ -201,8 +208,10 @@ fn raise_descriptor_limit() {
 
 /// Tells whoever started the node that it is serving, and where. It is the only line on stdout.
 pub fn announce(address: &Address) {
-    // No one need be reading.
-    writeln!(std::io::stdout(), "listening on {address}").ok();
+    if !restart::has_happened() {
+        // No one need be reading.
+        writeln!(std::io::stdout(), "listening on {address}").ok();
+    }
 }
 
 #[derive(Args)]

@@ -57,6 +57,7 @@ fn records(dice: &mut Dice) -> Result<()> {
     record(
         dice,
         &LogRecord {
+            leaders: Default::default(),
             owner,
             start: Lsn(5),
             checkpoint: Lsn(6),

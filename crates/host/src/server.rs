@@ -57,7 +57,8 @@ pub(crate) struct Host {
     peers: PeerSettings,
 }
 
-/// Serves until the process ends. Fails only if the registry refuses it, or `storage` is not the cluster's.
+/// Serves until the process ends. Fails only if the registry refuses it, `storage` is not the cluster's, or it
+/// [must restart](Error::MustRestart).
 pub async fn run(
     env: &Env,
     node: Node,
@@ -68,6 +69,23 @@ pub async fn run(
 ) -> Result<Infallible> {
     let cluster = first_start::await_cluster(&registry, &node.name, &*storage).await?;
     let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
+    let fork_guard = logs.guard_against_forks().await?;
+    tokio::select! {
+        biased;
+        error = fork_guard => Err(error),
+        ended = serve(env, (node, cluster), registry, logs, storage, listener, settings) => ended,
+    }
+}
+
+async fn serve(
+    env: &Env,
+    (node, cluster): (Node, ClusterId),
+    registry: Registry,
+    logs: LogClient,
+    storage: Arc<dyn LongTerm>,
+    listener: Box<dyn Listener>,
+    settings: Settings,
+) -> Result<Infallible> {
     let routes = RouteTable::default();
     let (choose_place, _finding_place) = prefer_local_place(env, &storage, &node.address, &routes);
     let storage = Arc::new(Badged::new(env, storage, cluster).looking_for_copies(settings.looks_for_copies));

@@ -7,6 +7,7 @@ use anabranch_model::{LogId, Lsn, OwnerEpoch};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord, Salvage};
 use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, SpaceClass};
+use anabranch_wire::calls::orders::RecentLeaders;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -48,7 +49,6 @@ impl Log {
             Ownership::claim(client, id, epoch, if_missing, waiting),
             client.find_salvage().err_into()
         )?;
-        let predecessor = ownership.record().ledgers.last().map(|it| it.number.owner()).unwrap_or_default();
         let Opened { answers, salvage, tenure } =
             takeover::open_next_ledger(client, id, &mut ownership, salvage.is_some(), waiting).await?;
         let record = Arc::new(ownership.record().clone());
@@ -68,7 +68,6 @@ impl Log {
             client: client.clone(),
             id,
             epoch,
-            predecessor,
             salvage,
             window: Mutex::new(window),
             ownership: ownership.into(),
@@ -92,9 +91,9 @@ impl Log {
         Ok(Self { _tasks: client.env.spawn(run(shared.clone(), replicators)), shared })
     }
 
-    /// The last owner that completed a takeover before this one, as the registry has it, or 0.
-    pub fn predecessor(&self) -> OwnerEpoch {
-        self.shared.predecessor
+    /// For the controller's log: the owners that have completed a takeover, up to this one, as the registry has them.
+    pub fn recent_leaders(&self) -> RecentLeaders {
+        self.shared.record.borrow().leaders.clone()
     }
 
     /// Sends an entry at once. The caller bounds how much it has in flight, by [`Log::ready`] or by a rule of its own.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::{Error, LogId, NodeName, Result};
 use anabranch_platform::Env;
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LogServerRecord, LostDisk, Member};
-use anabranch_registry::{Marks, Registry, Swap};
+use anabranch_registry::{Registry, Swap};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, Identity};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 
@@ -78,13 +78,8 @@ pub(crate) async fn not_declared_lost(
     registry: &Registry,
     mut servers: Vec<NodeName>,
 ) -> Result<Vec<NodeName>> {
-    let (declarations, marks) =
-        futures::try_join!(registry.list_patiently::<LostDisk>(), Marks::read(registry))?;
-    for (name, declaration) in declarations.entries {
-        let holds =
-            |server: &NodeName| marks.of(server).is_some_and(|it| it.number == declaration.value.mark);
-        servers.retain(|server| server.as_str() != name || !holds(server));
-    }
+    let lost = LostDisk::servers(registry).await?;
+    servers.retain(|server| !lost.contains(server));
     Ok(servers)
 }
 

@@ -62,6 +62,11 @@ impl MarkCheck {
         Ok(())
     }
 
+    /// Fails if `marks` lack something that has been heard of by now, which may be later than they were read.
+    pub fn require_all_heard(&self, marks: &Marks) -> Result<()> {
+        self.0.lock().heard.iter().try_for_each(|(server, heard)| marks.require(server, *heard))
+    }
+
     /// As [`MarkCheck::require_current`], but it usually reads one mark, which shows if the running registry has been set back.
     pub async fn require_still_current(&self, registry: &Registry) -> Result<()> {
         let newest = self.0.lock().newest.clone();

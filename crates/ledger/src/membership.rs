@@ -4,9 +4,10 @@
 
 use std::sync::Arc;
 
-use anabranch_model::NodeName;
-use anabranch_registry::KnownBoots;
+use anabranch_model::{Error, NodeName, Result};
+use anabranch_platform::Task;
 use anabranch_registry::records::LogServerRecord;
+use anabranch_registry::{IfStale, KnownBoots};
 use anabranch_wire::calls::log_server::Vouch;
 use anabranch_wire::rpc::{Membership, Registration};
 use async_trait::async_trait;
@@ -27,6 +28,16 @@ impl LogClient {
             boots: KnownBoots::follow(&self.env, &self.registry),
             logs: self.clone(),
         })
+    }
+
+    /// Keeps this process to the registry that it has now. The task ends when the process must. See [`ForkGuard`].
+    ///
+    /// [`ForkGuard`]: anabranch_registry::ForkGuard
+    pub async fn guard_against_forks(&self) -> Result<Task<Error>> {
+        let heard = self.witnesses.marks.clone();
+        let require = Box::new(move |marks: &_| heard.require_all_heard(marks));
+        let guard = self.registry.guard_against_forks(self.cluster, self.address(), require).await?;
+        Ok(self.env.spawn(async move { guard.run(IfStale::Wait).await }))
     }
 
     /// As the registry last listed them.

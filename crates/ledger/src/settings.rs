@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub(crate) use anabranch_registry::records::LEAST_QUORUM;
+
 #[derive(Clone, Debug)]
 pub struct LogSettings {
     /// 3 or 5. A majority of them acknowledges.
@@ -43,9 +45,6 @@ impl Default for LogSettings {
         }
     }
 }
-
-/// That of three copies. In a time that the registry has lost, a log may have had so few, whatever it had before or has now.
-pub(crate) const LEAST_QUORUM: usize = 2;
 
 pub(crate) fn quorum(copies: usize) -> usize {
     copies / 2 + 1

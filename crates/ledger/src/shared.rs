@@ -36,7 +36,6 @@ pub(crate) struct Shared {
     pub client: LogClient,
     pub id: LogId,
     pub epoch: OwnerEpoch,
-    pub predecessor: OwnerEpoch,
     pub salvage: Option<Salvage>,
     pub window: Mutex<Window>,
     /// Held across a write to the registry, so that there is one at a time.

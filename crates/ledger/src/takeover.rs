@@ -14,6 +14,7 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{
     Entry, Fence, GetReplicaStatus, Parts, ReplicaStatus, SpaceClass, Superseded, Tail,
 };
+use anabranch_wire::calls::orders::LeaderId;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
@@ -104,6 +105,9 @@ pub(crate) async fn open_next_ledger(
             closed.stand_ins = stand_ins;
         }
         record.ledgers.push(next);
+        if log == LogId::Controller {
+            record.leaders.push(LeaderId { epoch: record.owner.epoch, boot: record.owner.boot });
+        }
     };
     ownership.update(close_and_open).await?;
     takeover.confirm_ownership(&tenure).await?;

@@ -23,11 +23,11 @@ use crate::first_start::{await_cluster_or_roll_call, enrol};
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::join::await_witnesses;
-use crate::journal::{Geometry, Journal, Manifest, Position};
+use crate::journal::{Geometry, Journal, Manifest, Position, Turn};
 use crate::mark::{MarkFile, Noted, is_about};
 use crate::recency::AtBoot;
 use crate::recovery::{Recovered, recover};
-use crate::rejoin::await_clearance;
+use crate::rejoin::{await_clearance, require_no_twin};
 use crate::store::Store;
 
 pub struct Booted {
@@ -79,6 +79,9 @@ pub async fn boot(
     if let Some(cluster) = cluster
         && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
     {
+        if manifest.next_turn > Turn(1) {
+            require_no_twin(env, registry, cluster, &settings.name).await?;
+        }
         await_clearance(env, registry, cluster, settings, waiting).await?;
     }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anabranch_model::{BootId, ClusterId, NodeName, Result};
 use anabranch_platform::{Env, HealthReport};
-use anabranch_registry::records::{LogServerRecord, LostDisk};
+use anabranch_registry::records::{LEAST_QUORUM, LogServerRecord, LostDisk};
 use anabranch_registry::{Marks, Registry};
 use anabranch_wire::calls::log_server::MakeMark;
 use anabranch_wire::rpc::{PeerSettings, Peers};
@@ -24,8 +24,6 @@ use futures::stream::FuturesUnordered;
 use crate::Settings;
 use crate::rejoin::is_declared_lost;
 
-/// That of three copies. A backup, or the time since, may have had so few, whatever the logs have now.
-const LEAST_QUORUM: usize = 2;
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often, and how far apart, a server that answers is asked before the list of servers is read again.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
-use anabranch_registry::{KnownBoots, Registry};
+use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Registry};
 use anabranch_wire::calls::log_server::{
     ConfirmedMarks, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
 };
@@ -75,6 +75,10 @@ impl LogServer {
     ) -> Result<Self> {
         let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot } =
             boot(env, disk, &registry, &settings, waiting).await?;
+        let (name, confirmed) = (settings.name.clone(), watch::Sender::new(confirmed));
+        let latest = confirmed.subscribe();
+        let require = Box::new(move |marks: &Marks| marks.require(&name, *latest.borrow()));
+        let fork_guard = registry.guard_against_forks(cluster, &settings.address, require).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
             folder,
@@ -93,7 +97,8 @@ impl LogServer {
             batch_written: Notify::new(),
             mark_wanted: Notify::new(),
             write_limit: watch::Sender::new(None),
-            confirmed: watch::Sender::new(confirmed),
+            confirmed,
+            fork_guard,
             reads: Semaphore::new(READS_AT_ONCE),
             continuity: ContinuityMemory::new(noted.mark.identity.boot),
         });
@@ -133,6 +138,7 @@ impl LogServer {
             Err(error) = writer::allocate_files(&shared) => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = &mut marks => return error,
+            error = shared.fork_guard.run(IfStale::Stop) => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
             never = compact_files(&shared) => match never {},
@@ -157,6 +163,7 @@ pub(crate) struct Shared {
     pub confirmed: watch::Sender<ConfirmedMarks>,
     reads: Semaphore,
     continuity: ContinuityMemory,
+    fork_guard: ForkGuard,
 }
 
 pub(crate) struct State {
@@ -232,6 +239,12 @@ impl Shared {
                 let (this, registry) = (self.clone(), registry.clone());
                 let answer = async move { responder.finish(this.continuity.get(&registry, request).await) };
                 self.env.spawn(answer).detach();
+            }
+            LogServerCall::FindNonce(Inbound { request, responder, .. }) => {
+                let this = self.clone();
+                self.env
+                    .spawn(async move { responder.reply(&this.fork_guard.find_nonce(request).await) })
+                    .detach();
             }
             LogServerCall::SetUnbrokenSince(call) => {
                 call.responder.finish(self.continuity.set(&call.request))

@@ -115,6 +115,9 @@ pub enum Error {
     /// Its routes are probably old too, since news of moves does not reach it.
     #[error("this host cannot reach most of the others; try another")]
     CutOff,
+    /// Why a node has ended, which can go on only under a new boot. No call is answered with it.
+    #[error("this node must restart, since {0}")]
+    MustRestart(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -170,6 +173,7 @@ impl Error {
             | Self::Damaged(_)
             | Self::Unreadable(_)
             | Self::InUse(_)
+            | Self::MustRestart(_)
             | Self::EventsLost { .. }
             | Self::TooLarge { .. }
             | Self::WrongVersion { .. }

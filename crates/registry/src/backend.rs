@@ -92,6 +92,12 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// The incarnation that the present session leads to, or `None` if the backend can never tell. It may be asked only
+    /// after some request has been answered.
+    async fn serving_incarnation(&self) -> Result<Option<Incarnation>> {
+        Ok(None)
+    }
+
     /// Incarnations that are known to have begun, without asking. They may have ended too.
     fn begun_incarnations(&self) -> Vec<Incarnation> {
         Vec::new()
@@ -105,7 +111,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 }
 
-fn require_session(began: Option<Session>, now: Option<Session>) -> Result<()> {
+pub(crate) fn require_session(began: Option<Session>, now: Option<Session>) -> Result<()> {
     if began != now {
         return Err(Error::Unavailable("the connection to the registry has been replaced".into()));
     }

@@ -10,6 +10,7 @@ mod etcd;
 #[cfg(test)]
 mod fingerprint;
 pub mod first_start;
+mod fork_guard;
 mod health;
 mod incarnations;
 mod location;
@@ -28,6 +29,7 @@ pub use anabranch_wire::calls::registry::{
 };
 pub use backend::{Backend, MAX_VALUE_BYTES, Session, Update};
 pub use boots::KnownBoots;
+pub use fork_guard::{ForkGuard, IfStale, MarkRequirement};
 pub use location::Location;
 pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;

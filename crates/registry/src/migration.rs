@@ -40,6 +40,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<HostRecord>("HostRecord")
         .added("HostRecord", "zone")
         .reads::<LogRecord>("LogRecord")
+        .added("LogRecord", "leaders")
         .reads::<TokenRecord>("TokenRecord")
         .reads::<QuotaRecord>("QuotaRecord")
         .reads::<ReleasedReceipt>("StorageReceipt")

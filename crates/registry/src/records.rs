@@ -10,10 +10,14 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
+use anabranch_wire::calls::orders::RecentLeaders;
 use serde::{Deserialize, Serialize};
 
 pub use crate::continuity::{ContinuityNonce, DeletionClaim};
-use crate::{Record, Registry, Swap};
+use crate::{Marks, Record, Registry, Swap};
+
+/// That of three copies. In a time that a registry has lost, a log may have had so few, whatever it had before or has now.
+pub const LEAST_QUORUM: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cluster {
@@ -223,6 +227,18 @@ pub struct LostDisk {
 impl LostDisk {
     /// How an operator gives that word, for the messages of whatever waits for it.
     pub const COMMAND: &str = "anabranch node declare-lost";
+
+    /// The log servers that have been declared lost, and have not written to the registry since.
+    pub async fn servers(registry: &Registry) -> Result<BTreeSet<NodeName>, Error> {
+        let (declarations, marks) =
+            futures::try_join!(registry.list_patiently::<Self>(), Marks::read(registry))?;
+        let standing = declarations.entries.into_iter().filter_map(|(name, declaration)| {
+            name.parse()
+                .ok()
+                .filter(|name| marks.of(name).is_some_and(|it| it.number == declaration.value.mark))
+        });
+        Ok(standing.collect())
+    }
 }
 
 impl Record for LostDisk {
@@ -372,6 +388,8 @@ pub struct LogRecord {
     pub deletions: u64,
     /// Oldest first. Each ends where the next begins, and the last is open. Empty only in a new log.
     pub ledgers: Vec<Ledger>,
+    /// Only in the controller's log. Hosts compare them with the leaders that they have had.
+    pub leaders: RecentLeaders,
 }
 
 impl LogRecord {
@@ -384,6 +402,7 @@ impl LogRecord {
             snapshot_bytes: 0,
             deletions: 0,
             ledgers: Vec::new(),
+            leaders: RecentLeaders::default(),
         }
     }
 

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::fork_guard::Gate;
 use crate::health::HealthChecks;
 use crate::incarnations::KnownIncarnations;
 use crate::records::{Drainable, WriteProbe};
@@ -34,6 +35,8 @@ pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct Registry {
     pub(crate) env: Env,
     pub(crate) backend: Arc<dyn Backend>,
+    /// The same as `backend`.
+    pub(crate) gate: Arc<Gate>,
     pub(crate) watches: Arc<Watches>,
     pub(crate) incarnations: Arc<KnownIncarnations>,
     pub(crate) health_checks: Arc<HealthChecks>,
@@ -46,9 +49,11 @@ pub struct Registry {
 
 impl Registry {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
+        let gate = Arc::new(Gate::new(env, backend));
         Self {
             env: env.clone(),
-            backend,
+            backend: gate.clone(),
+            gate,
             watches: Arc::default(),
             incarnations: Arc::default(),
             health_checks: Arc::default(),
@@ -203,7 +208,10 @@ impl Registry {
         self.backend.watch(&path::<R>(key), revision).await
     }
 
-    async fn persevere<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+    pub(crate) async fn persevere<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
         let mut backoff = Backoff::default();
         let mut warned = false;
         loop {

@@ -47,6 +47,20 @@ pub const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A status waits no longer for that test. A later status has its outcome.
 pub const HEALTH_CHECK_WAIT: Duration = Duration::from_millis(500);
 
+/// A node first asks so many log servers whether a new registry is its own, and all of them only if most of those do not say
+/// so. Each question costs the registry a read, and after a restart of it every node asks at once.
+pub const FORK_CHECK_SAMPLE: usize = 5;
+
+/// A log server that is silent for this long in such a check is done without until the next round.
+pub const FORK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The pauses between those rounds. Servers that start with the registry are there within the first few.
+pub const FORK_CHECK_PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+
+/// A node that could go on by restarting first gives the log servers that may have kept running this long to confirm the
+/// registry. They find it again within [`KEEP_ALIVE`] and its jitter.
+pub const SURVIVORS_WAIT: Duration = Duration::from_secs(5);
+
 /// The pause before another try at something that has been failing for so long, before jitter. Recovery is then late by at
 /// most an eighth of the outage, and a long outage brings each member about as few requests as idling does.
 pub fn retry_pause(failing_for: Duration) -> Duration {

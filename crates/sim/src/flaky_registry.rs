@@ -164,6 +164,10 @@ impl Backend for Path {
         self.real.session()
     }
 
+    async fn serving_incarnation(&self) -> Result<Option<Incarnation>> {
+        self.counted(self.real.serving_incarnation(), |_| 0).await
+    }
+
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         self.flaky.traffic.lock().requests += 1;
         self.real.incarnations()

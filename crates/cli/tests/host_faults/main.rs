@@ -4,6 +4,7 @@ mod handover;
 mod objects;
 mod outbox;
 mod partial_failures;
+mod restart;
 mod shared_folder;
 mod stale_registry;
 mod throttling;

@@ -21,7 +21,7 @@ use anabranch_model::{Address, ClusterId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::first_start::AWAITING_INIT;
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_registry::{Registry, Tokens};
+use anabranch_registry::{Incarnation, Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::health::{Component, HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, LeaderStatus, StandbyCall};
@@ -93,7 +93,8 @@ impl SlowLeaders {
     }
 }
 
-/// Runs a controller. It ends only for a fault that no retry can mend, such as a log of a later release.
+/// Runs a controller. It ends only for a fault that no retry can mend, such as a log of a later release, or if it
+/// [must restart](Error::MustRestart).
 pub async fn run(
     env: &Env,
     registry: Registry,
@@ -107,10 +108,27 @@ pub async fn run(
     };
     let register = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone());
     let (logs, incarnations) = futures::join!(register, registry.incarnations());
-    let logs = match logs {
-        Ok(logs) => logs,
+    let guarded = async { Ok((logs.as_ref().map_err(Error::clone)?.guard_against_forks().await?, logs?)) };
+    let (fork_guard, logs) = match guarded.await {
+        Ok(guarded) => guarded,
         Err(error) => return error,
     };
+    tokio::select! {
+        biased;
+        error = fork_guard => error,
+        error = serve(env, (node, cluster), registry, logs, incarnations, listener, settings) => error,
+    }
+}
+
+async fn serve(
+    env: &Env,
+    (node, cluster): (Node, ClusterId),
+    registry: Registry,
+    logs: LogClient,
+    incarnations: Vec<Incarnation>,
+    listener: Box<dyn Listener>,
+    settings: Settings,
+) -> Error {
     let peer_settings = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
     let peers = Arc::new(Peers::of_node(env, peer_settings, logs.registration()));
     let tokens = env.is_secure().then(|| Tokens::follow(env, registry.clone()));

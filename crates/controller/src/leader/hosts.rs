@@ -92,8 +92,16 @@ impl Leader {
                     (self.context.clone(), self.events.clone(), self.order_senders.assignments());
                 let heard = self.hosts.heard.clone();
                 let news = self.hosts.delays.keep_told(&self.context.env, peer.clone());
-                let monitor =
-                    Monitor { context, events, epoch: self.epoch, host: host.clone(), peer, assign, heard };
+                let monitor = Monitor {
+                    context,
+                    events,
+                    epoch: self.epoch,
+                    recent_leaders: self.journal.recent_leaders(),
+                    host: host.clone(),
+                    peer,
+                    assign,
+                    heard,
+                };
                 self.hosts.monitors.insert(host, self.context.env.spawn(join(monitor.run(), news).map(drop)));
             }
         }
@@ -107,7 +115,7 @@ impl Leader {
         HostReport {
             host,
             boot,
-            former_leader,
+            lost_leader,
             containers,
             ready_for,
             out_of_reach,
@@ -119,7 +127,7 @@ impl Leader {
             ..
         }: HostReport,
     ) {
-        self.check_former_leader(&host, former_leader);
+        lost_leader.into_iter().for_each(|lost| self.on_lost_leader(&host, lost));
         let is_new_boot = self.state().placement.boots.get(&host) != Some(&boot);
         if self.context.env.is_secure() && is_new_boot && self.may_place() {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));

@@ -8,7 +8,7 @@ use anabranch_platform::Backoff;
 use anabranch_registry::Registry;
 use anabranch_registry::records::{ControllerRecord, HostRecord, LogServerRecord};
 use anabranch_wire::calls::health::{Component, LinkReport, Observation, Observe};
-use anabranch_wire::calls::orders::{Assign, Continuity, LeaderId, Report, SetContinuity};
+use anabranch_wire::calls::orders::{Assign, Continuity, LeaderId, RecentLeaders, Report, SetContinuity};
 use anabranch_wire::rpc::Peer;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
@@ -89,6 +89,7 @@ pub struct Monitor {
     pub context: ControllerContext,
     pub events: Events,
     pub epoch: OwnerEpoch,
+    pub recent_leaders: RecentLeaders,
     pub host: NodeName,
     pub peer: Peer,
     pub assign: watch::Receiver<Arc<Assign>>,
@@ -122,6 +123,7 @@ impl Monitor {
         let request = Report {
             interval_ms: settings.report_interval.as_millis() as u32,
             leader: (self.epoch, self.context.logs.address().clone(), self.context.logs.boot()),
+            recent_leaders: self.recent_leaders.clone(),
         };
         let mut reports = self.peer.subscribe(&request, REPORT_WINDOW_BYTES);
         let mut next = loop {

@@ -3,9 +3,10 @@
 //! Its own log may then have forgotten ids that containers still use, so it hands out none, and queues no order. It
 //! places containers, says which streams and segments it knows of, and passes on an operator's word to give up a piece.
 
-use anabranch_model::{NodeName, OwnerEpoch, Result};
+use anabranch_model::{NodeName, Result};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::orders::LeaderId;
 
 use super::Leader;
 
@@ -38,8 +39,8 @@ impl Leader {
     }
 
     /// A leader asks for reports only once its ledger is in the registry, so a sound log knows of every such leader.
-    pub(super) fn check_former_leader(&mut self, host: &NodeName, former: OwnerEpoch) {
-        if former > self.journal.predecessor() && self.salvage.is_none() {
+    pub(super) fn on_lost_leader(&mut self, host: &NodeName, LeaderId { epoch: former, .. }: LeaderId) {
+        if self.salvage.is_none() {
             let evidence =
                 format!("host {host} has had a leader of epoch {former}, which the controller's log lacks");
             self.declare_out_of_step_once_confirmed(Salvage { evidence, may_deliver_orders: false });

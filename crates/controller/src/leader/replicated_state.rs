@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::{BodyPlace, Confirmation, Replicated, SpaceClass, StateMachine};
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::formats::CONTROLLER_LOG;
-use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result};
+use anabranch_model::{ContainerId, Error, Lsn, Result};
 use anabranch_schema::Migration;
 use anabranch_wire::rpc::{Call, Responder};
 
@@ -90,9 +90,8 @@ impl ReplicatedState {
         self.replicated.state()
     }
 
-    /// The last leader before this one that the log knows of.
-    pub fn predecessor(&self) -> OwnerEpoch {
-        self.replicated.log().predecessor()
+    pub fn recent_leaders(&self) -> anabranch_wire::calls::orders::RecentLeaders {
+        self.replicated.log().recent_leaders()
     }
 
     /// Every entry before this is durable.

@@ -10,13 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anabranch_ledger::{IfMissing, Log, Preload, Replicated, Stopped, Wait};
-use anabranch_model::{Address, BootId, ContainerId, Error, LogId, OwnerEpoch, Result};
+use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::health::Reach;
 use anabranch_wire::calls::orders::{Appended, Assign, ContainerReport, HostReport, Phase, Report};
 use anabranch_wire::rpc::Inbound;
 use rustc_hash::FxHashMap;
 
+use super::lost_leader::LastLeader;
 use super::successor::{Readiness, Successor};
 use super::takeover_buffer::TakeoverBuffer;
 use crate::container::Container;
@@ -26,8 +27,7 @@ use crate::tuning::{BLOCKED_TAKEOVER_AWAITED_FOR, TIMER_GRAIN};
 #[derive(Default)]
 pub(crate) struct ContainerSlots {
     assigned: Assign,
-    /// The leader that last asked for reports, and the latest of the others.
-    leaders: BTreeSet<(OwnerEpoch, BootId)>,
+    last_leader: LastLeader,
     /// Where other hosts' containers are.
     routes: FxHashMap<ContainerId, Address>,
     /// A drained or sick host relays nothing for clients, so that they ask for routes, and find another gateway.
@@ -36,15 +36,6 @@ pub(crate) struct ContainerSlots {
     successors: BTreeMap<ContainerId, Successor>,
     /// With whether they were started for a sick host.
     log_probes: Option<(bool, Task<Infallible>)>,
-}
-
-impl ContainerSlots {
-    /// Gives [`HostReport::former_leader`].
-    fn note_leader(&mut self, leader: (OwnerEpoch, BootId)) -> OwnerEpoch {
-        let former = self.leaders.iter().rfind(|known| **known != leader).copied();
-        self.leaders = former.into_iter().chain([leader]).collect();
-        former.map(|(epoch, _)| epoch).unwrap_or_default()
-    }
 }
 
 struct ContainerSlot {
@@ -332,10 +323,10 @@ impl Host {
 
     pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
         let interval = Duration::from_millis(request.interval_ms.into()).max(TIMER_GRAIN);
-        let former_leader = self.slots.lock().note_leader((request.leader.0, request.leader.2));
+        let lost_leader = self.slots.lock().last_leader.compare_with(&request.recent_leaders);
         while responder.ready().await {
             let changed = self.context.report_due.notified();
-            if let Err(error) = responder.push(&HostReport { former_leader, ..self.host_report() }, &[]) {
+            if let Err(error) = responder.push(&HostReport { lost_leader, ..self.host_report() }, &[]) {
                 return responder.fail(&error);
             }
             self.env.timeout(interval, changed).await;
@@ -380,7 +371,7 @@ impl Host {
             host: self.name.clone(),
             boot: self.boot,
             assigned: slots.assigned.version,
-            former_leader: OwnerEpoch::default(),
+            lost_leader: None,
             continuity,
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),

@@ -256,6 +256,7 @@ impl Rig {
         let Settings { name: node, address, .. } = self.settings.clone();
         let (members, stand_ins) = Default::default();
         let record = LogRecord {
+            leaders: Default::default(),
             owner: Owner { epoch: pen.owner, claim: BootId(1), node, address, boot: BootId(1) },
             start: Lsn(start),
             checkpoint: Lsn(start),

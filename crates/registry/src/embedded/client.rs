@@ -78,6 +78,10 @@ impl Backend for Client {
         self.request().call(&CountWrites { prefix: prefix.into() }).await
     }
 
+    async fn serving_incarnation(&self) -> Result<Option<Incarnation>> {
+        self.request().call(&GetIncarnation).await.map(Some)
+    }
+
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         stream::once(self.request().call(&GetIncarnation)).flat_map(stream::iter).boxed()
     }

@@ -157,6 +157,10 @@ impl Backend for Client {
         self.members.begun_incarnations()
     }
 
+    async fn serving_incarnation(&self) -> Result<Option<Incarnation>> {
+        Ok(self.members.serving_incarnation())
+    }
+
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         self.members.incarnations()
     }

@@ -24,7 +24,7 @@ pub enum Handling {
 
 pub fn handling(kind: RegistryFaultKind) -> Handling {
     match kind {
-        Unreachable | NoLeader | Overloaded | NotServing | Foreign | Other => Handling::Retry,
+        Unreachable | NoLeader | Overloaded | NotServing | Foreign | Other | Unconfirmed => Handling::Retry,
         Full | Corrupt => Handling::Hold,
         Denied | Rejected => Handling::Refuse,
     }

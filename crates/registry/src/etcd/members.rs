@@ -41,6 +41,10 @@ impl Members {
         self.router.session()
     }
 
+    pub fn serving_incarnation(&self) -> Option<Incarnation> {
+        self.router.serving_incarnation()
+    }
+
     pub fn health(&self) -> RegistryHealth {
         let fault = self.failures.lock().iter().flatten().next().map(|(fault, _)| fault.clone());
         RegistryHealth { fault, members: self.router.member_faults() }

@@ -23,7 +23,7 @@ use super::messages::{Range, Txn, TxnReply};
 use crate::tuning::{
     FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN, retry_pause,
 };
-use crate::{RegistryFault, RegistryFaultKind, Session};
+use crate::{Incarnation, RegistryFault, RegistryFaultKind, Session};
 
 pub struct Router {
     pub env: Env,
@@ -114,6 +114,10 @@ impl Router {
     /// The first route belongs to the session that a process has before it has any.
     pub fn session(&self) -> Session {
         self.state.borrow().route.as_ref().map_or(Session(0), |route| route.session)
+    }
+
+    pub fn serving_incarnation(&self) -> Option<Incarnation> {
+        self.state.borrow().route.as_ref().map(|route| route.connection.incarnation)
     }
 
     /// Waits until no search is on, and the route is one that is `wanted`.

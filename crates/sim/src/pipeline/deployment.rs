@@ -113,7 +113,11 @@ impl Deployment {
                 let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
                 let has_met_bare_mount = world.count(VANISHED_MOUNT) > 0 && !has_returned;
                 let has_met_copy = world.count(COPY_STARTED) > 0 && matches!(error, Error::Damaged(_));
-                assert!((lacks_badge && has_met_bare_mount) || has_met_copy, "a host stopped: {error}");
+                let must_restart = matches!(error, Error::MustRestart(_));
+                assert!(
+                    (lacks_badge && has_met_bare_mount) || has_met_copy || must_restart,
+                    "a host stopped: {error}"
+                );
             }
         });
         self.hosts.lock().push(host);
@@ -204,7 +208,7 @@ fn add_controller(cluster: &Cluster, number: usize, tuning: &Tuning) -> Arc<Proc
             }
             let listener = listen(&env, &node.address).await;
             let error = anabranch_controller::run(&env, registry, listener, node, settings).await;
-            panic!("a controller stopped: {error}");
+            assert!(matches!(error, Error::MustRestart(_)), "a controller stopped: {error}");
         }
     })
 }

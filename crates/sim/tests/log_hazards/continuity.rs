@@ -26,8 +26,12 @@ pub async fn unbroken_since(world: &World, host: &Node) -> Option<u64> {
     let peer =
         Peer::new(&world.env(), host.address(PORT), PeerSettings { cluster: None, rpc_timeout: 5 * SECOND });
     let leader = (OwnerEpoch(0), world.node("observer").address(PORT), BootId(0));
-    let (report, _) =
-        peer.subscribe(&Report { interval_ms: 1000, leader }, 1 << 20).next().await.unwrap().unwrap();
+    let (report, _) = peer
+        .subscribe(&Report { interval_ms: 1000, leader, recent_leaders: Default::default() }, 1 << 20)
+        .next()
+        .await
+        .unwrap()
+        .unwrap();
     report.continuity.unbroken_since.map(|it| it.0)
 }
 

@@ -2,6 +2,7 @@
 
 mod claims;
 mod foreign;
+mod forks;
 mod strays;
 
 use std::collections::{BTreeMap, BTreeSet};

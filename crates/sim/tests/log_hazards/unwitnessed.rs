@@ -361,20 +361,13 @@ fn a_leader_does_not_count_as_merged_an_order_that_its_predecessor_never_sent() 
 fn hosts_and_containers_show_the_controllers_log_to_be_old_if_its_takeover_has_not() {
     let mut tuning = Tuning::default();
     tuning.controller.log.believe_after = Some(AGES);
-    let outcome = commit_before_the_first_answer_in(tuning.clone(), Loss::RollAndSweeps, true, false);
-    assert!(outcome.is_none_or(|(_, events)| events == 2), "an acknowledged commit is lost");
+    for loss in [Loss::Takeover, Loss::RollAndSweeps] {
+        let outcome = commit_before_the_first_answer_in(tuning.clone(), loss, true, false);
+        assert!(outcome.is_none_or(|(_, events)| events == 2), "an acknowledged commit is lost");
+    }
     if let Some((Ok(()), events)) = commit_before_the_first_answer_in(tuning, Loss::Roll, true, true) {
         assert_eq!(events, 2, "a commit that was never merged is called readable");
     }
-}
-
-#[test]
-#[should_panic(expected = "an acknowledged commit is lost")] // Known bug 238
-fn hosts_show_that_the_controllers_log_has_lost_a_takeover() {
-    let mut tuning = Tuning::default();
-    tuning.controller.log.believe_after = Some(AGES);
-    let outcome = commit_before_the_first_answer_in(tuning, Loss::Takeover, true, false);
-    assert!(outcome.is_none_or(|(_, events)| events == 2), "an acknowledged commit is lost");
 }
 
 #[test]

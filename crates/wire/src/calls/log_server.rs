@@ -28,7 +28,25 @@ crate::service! {
         10: CheckIncarnations -> bool,
         20: GetUnbrokenSince -> Option<OwnerEpoch>,
         21: SetUnbrokenSince -> (),
+        22: FindNonce -> NonceSearch,
     }
+}
+
+/// Asks whether the server's registry has the nonce that a node has just written to its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindNonce {
+    pub node: Address,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NonceSearch {
+    /// The two share a registry, which has every mark that the server knows of.
+    Found,
+    /// The server's own registry answers, and is another one.
+    Absent,
+    /// The server has no registry that it trusts.
+    Unknown,
 }
 
 /// Asks for the lowest value that this boot of the server has been given. Any other boot fails the call.

@@ -35,6 +35,33 @@ pub struct LeaderId {
     pub boot: BootId,
 }
 
+/// The latest leaders that have completed a takeover of the controller's log, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentLeaders(Vec<LeaderId>);
+
+impl RecentLeaders {
+    /// A loss goes unnoticed only if so many leaders in a row reach none of the hosts that knew the lost one.
+    const KEPT: usize = 64;
+
+    pub fn push(&mut self, leader: LeaderId) {
+        self.0.drain(..self.0.len().saturating_sub(Self::KEPT - 1));
+        self.0.push(leader);
+    }
+
+    pub fn newest(&self) -> Option<LeaderId> {
+        self.0.last().copied()
+    }
+
+    pub fn contains(&self, leader: LeaderId) -> bool {
+        self.0.contains(&leader)
+    }
+
+    /// Whether `leader` is too old for its absence to mean anything.
+    pub fn may_have_dropped(&self, leader: LeaderId) -> bool {
+        self.0.len() >= Self::KEPT && leader.epoch < self.0[0].epoch
+    }
+}
+
 /// A leader's word on how long the cluster has certainly kept running. It is never stored, so a copy of the cluster lacks it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Continuity {
@@ -125,6 +152,8 @@ pub struct Report {
     pub interval_ms: u32,
     /// The controller that asks, to which clients' calls should go unless a later one is known.
     pub leader: (OwnerEpoch, Address, BootId),
+    /// As its log's record has them, so it is the newest.
+    pub recent_leaders: RecentLeaders,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,8 +162,8 @@ pub struct HostReport {
     pub boot: BootId,
     /// The version of the [`Assign`] that it follows, or 0.
     pub assigned: u64,
-    /// The latest leader that has asked it for reports, other than the one that asks now, or 0.
-    pub former_leader: OwnerEpoch,
+    /// A leader that has asked it for reports, and that [`Report::recent_leaders`] lacks.
+    pub lost_leader: Option<LeaderId>,
     pub continuity: Continuity,
     pub containers: Vec<ContainerReport>,
     /// Those of [`Assignment::successor_for`] that it has caught up with.

@@ -130,6 +130,8 @@ pub enum RegistryFaultKind {
     Rejected,
     /// A failure that this build does not know.
     Other,
+    /// It answers, but the log servers have not shown that it is the one which this process had before.
+    Unconfirmed,
 }
 
 impl RegistryFaultKind {
@@ -155,6 +157,7 @@ impl fmt::Display for RegistryFault {
             Foreign => "belongs to another etcd cluster, and is not used",
             Rejected => "rejects a request",
             Other => "fails",
+            Unconfirmed => "is not known to be this cluster's own, and is not used",
         };
         write!(f, "{what} ({})", self.detail)
     }

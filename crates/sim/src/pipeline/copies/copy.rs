@@ -97,8 +97,11 @@ impl ClusterCopy {
                 async move {
                     let Err(error) =
                         anabranch_host::run(&env, node, registry, storage, listener, settings).await;
-                    assert!(matches!(error, Error::Damaged(_)), "a host of the copy stopped: {error}");
-                    env.count(COPY_REFUSED);
+                    match error {
+                        Error::Damaged(_) => env.count(COPY_REFUSED),
+                        Error::MustRestart(_) => {}
+                        error => panic!("a host of the copy stopped: {error}"),
+                    }
                 }
             });
             copy.hosts.push(address);

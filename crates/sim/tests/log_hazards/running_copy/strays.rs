@@ -1,22 +1,66 @@
 //! A node of the original keeps running, and comes to reach the copy's registry, as when a name in DNS is changed. It knows
 //! that the cluster has had no break, and must not pass that on to the copy.
+//!
+//! A node does not use such a registry at all: see `forks`. The rules for breaks must hold without that, so here they are
+//! tried on a node that cannot tell one registry from another.
 
 use std::sync::Arc;
 
 use anabranch_ledger::Node;
-use anabranch_model::Address;
+use anabranch_model::{Address, Error, Result};
 use anabranch_platform::{Env, Socket};
-use anabranch_registry::Location;
+use anabranch_registry::{
+    Backend, Incarnation, Listing, Location, Registry, Revision, Session, Swap, Versioned,
+};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::FileStore;
 use anabranch_world::World;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
 
 use super::{Copy, PORT, snapshots};
 use crate::continuity::{leaders_epoch, unbroken_since};
 use crate::rig::{Rig, SECOND};
 
+pub const STRAY_MUST_RESTART: &str = "stray_must_restart";
+
+/// It does not name the incarnation that serves it, so the fork guard lets everything through.
+struct Unguarded(Arc<dyn Backend>);
+
+#[async_trait]
+impl Backend for Unguarded {
+    async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
+        self.0.get(key).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
+        self.0.list(prefix).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
+        self.0.swap(key, expected, value).await
+    }
+
+    async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
+        self.0.watch(prefix, since).await
+    }
+
+    fn session(&self) -> Option<Session> {
+        self.0.session()
+    }
+
+    async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
+        self.0.count_writes(prefix).await
+    }
+
+    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        self.0.incarnations()
+    }
+}
+
 /// Breaks the connections through the name, and has later ones lead to `registry`.
-fn point_name_at(world: &World, registry: &str) {
+pub fn point_name_at(world: &World, registry: &str) {
     let (name, target) = (world.node("name"), world.node(registry).address(PORT));
     let address = name.address(PORT);
     name.crash();
@@ -38,7 +82,7 @@ async fn forward(env: Env, mut caller: Socket, target: Address) -> std::io::Resu
 }
 
 /// Adds a node to the original, which reaches the registry by the name. It may stop once that has changed.
-fn add_stray(rig: &Rig, role: &'static str) {
+pub fn add_stray(rig: &Rig, role: &'static str, is_guarded: bool) {
     let (world, tuning) = (&rig.world, rig.deployment.tuning.clone());
     let (machine, location) = (world.node("stray"), Location::Embedded(world.node("name").address(PORT)));
     let node = Node {
@@ -50,18 +94,22 @@ fn add_stray(rig: &Rig, role: &'static str) {
     let (disk, files) = (Arc::new(machine.disk()), world.node("files-0").address(PORT));
     point_name_at(world, "registry");
     machine.start(|env| async move {
-        let (registry, listener) = (location.connect(&env), env.listen(&node.address).await.unwrap());
-        match role {
+        let (backend, listener) = (location.backend(&env), env.listen(&node.address).await.unwrap());
+        let registry = Registry::new(&env, if is_guarded { backend } else { Arc::new(Unguarded(backend)) });
+        let error = match role {
             "log server" => {
                 let settings =
                     anabranch_log_server::Settings::new(node.name, node.machine, node.address, 64 << 20);
-                anabranch_log_server::run(&env, disk, registry, listener, settings).await;
+                anabranch_log_server::run(&env, disk, registry, listener, settings).await
             }
             "host" => {
                 let storage = Arc::new(FileStore::new(&env, &[files]));
-                _ = anabranch_host::run(&env, node, registry, storage, listener, tuning.host).await;
+                anabranch_host::run(&env, node, registry, storage, listener, tuning.host).await.unwrap_err()
             }
-            _ => _ = anabranch_controller::run(&env, registry, listener, node, tuning.controller).await,
+            _ => anabranch_controller::run(&env, registry, listener, node, tuning.controller).await,
+        };
+        if matches!(error, Error::MustRestart(_)) {
+            env.count(STRAY_MUST_RESTART);
         }
     });
 }
@@ -72,7 +120,7 @@ fn stray_to_a_copy(role: &'static str) {
             let mut tuning = Tuning::default();
             tuning.shape.log_servers -= usize::from(role == "log server");
             let rig = Rig::start(&world, tuning, 3).await;
-            add_stray(&rig, role);
+            add_stray(&rig, role, false);
             rig.deployment.controllers.iter().filter(|_| role == "leader").for_each(|it| it.crash());
             world.sleep(40 * SECOND).await;
             assert_eq!(unbroken_since(&world, &world.node("host-0")).await, Some(0));
@@ -133,13 +181,12 @@ fn a_host_that_reaches_a_copys_registry_drops_what_its_own_leader_told_it() {
     stray_to_a_copy("host");
 }
 
-/// The stray still owns a container of the original, and the copy's log servers take it for one of their own.
+/// The stray still owns a container of the original, and the copy's log servers would take it for one of their own.
 #[test]
-#[should_panic(expected = "the cluster is read-only")] // Known bug 235
 fn a_host_that_reaches_a_copys_registry_acknowledges_only_what_the_original_keeps() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning::default(), 3).await;
-        add_stray(&rig, "host");
+        add_stray(&rig, "host", true);
         world.sleep(20 * SECOND).await;
         rig.scale(12).await;
         world.sleep(20 * SECOND).await;

@@ -1,0 +1,228 @@
+//! A [`Backend`] that gives a process no answer from a registry that is not known to be its own.
+//!
+//! A session counts if it leads to an incarnation that has counted before. So a connection that merely broke, or a move to
+//! another member of etcd that was connected all along, asks nothing of any log server.
+
+use std::collections::VecDeque;
+use std::future::ready;
+use std::sync::Arc;
+
+use anabranch_model::{Address, Error, Result};
+use anabranch_platform::Env;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
+
+use crate::tuning::REQUEST_TIMEOUT;
+use crate::{
+    Backend, Incarnation, Listing, RegistryFault, RegistryHealth, Revision, Session, Swap, Update, Versioned,
+};
+
+/// Several times as many as can last at once. One that is forgotten is only checked again.
+const KEPT_INCARNATIONS: usize = 32;
+
+/// It lets everything through until [`Gate::close_after`].
+pub(crate) struct Gate {
+    env: Env,
+    pub inner: Arc<dyn Backend>,
+    state: watch::Sender<State>,
+}
+
+/// A session that leads to an incarnation which the process has not used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Stranger {
+    pub session: Session,
+    incarnation: Incarnation,
+}
+
+#[derive(Default)]
+struct State {
+    /// Of the process's own registry, newest first.
+    own: VecDeque<Incarnation>,
+    /// The last session that was found to lead to one of those.
+    admitted: Option<Session>,
+    stranger: Option<Stranger>,
+    /// Why that has not been admitted, once it has been checked.
+    refusal: Option<RegistryFault>,
+}
+
+impl Gate {
+    pub fn new(env: &Env, inner: Arc<dyn Backend>) -> Self {
+        Self { env: env.clone(), inner, state: watch::Sender::default() }
+    }
+
+    /// From now on, only the registry that has answered `read` is used. It stays open if the backend cannot name that.
+    pub(super) async fn close_after<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let session = self.inner.session();
+        let (found, incarnation) = (read.await?, self.inner.serving_incarnation().await?);
+        self.require_session(session)?;
+        if let Some(incarnation) = incarnation {
+            let own = [incarnation].into_iter().chain(self.inner.begun_incarnations()).collect();
+            self.state.send_replace(State { own, admitted: session, ..State::default() });
+        }
+        Ok(found)
+    }
+
+    /// Gives the present session, unless that leads to the process's own registry.
+    pub(super) async fn stranger(&self) -> Result<Option<Stranger>> {
+        let (admitted, last) = {
+            let state = self.state.borrow();
+            (state.admitted, state.stranger)
+        };
+        let Some(session) = self.inner.session().filter(|now| admitted.is_some_and(|it| it != *now)) else {
+            return Ok(None);
+        };
+        if last.is_some_and(|it| it.session == session) {
+            return Ok(last);
+        }
+        let incarnation = self.inner.serving_incarnation().await?.expect("the backend has named one before");
+        self.require_session(Some(session))?;
+        let stranger = Some(Stranger { session, incarnation })
+            .filter(|_| !self.state.borrow().own.contains(&incarnation));
+        self.state.send_modify(|state| {
+            state.refusal.take_if(|_| state.stranger != stranger);
+            state.stranger = stranger;
+            state.admitted = if stranger.is_none() { Some(session) } else { state.admitted };
+        });
+        Ok(stranger)
+    }
+
+    pub(super) async fn next_stranger(&self, last: Option<Stranger>) -> Stranger {
+        let mut states = self.state.subscribe();
+        let state = states.wait_for(|it| it.stranger.is_some() && it.stranger != last).await;
+        state.ok().and_then(|it| it.stranger).expect("this holds the sender")
+    }
+
+    pub(super) fn admit(&self, stranger: Stranger) {
+        self.state.send_modify(|state| {
+            state.own.push_front(stranger.incarnation);
+            state.own.truncate(KEPT_INCARNATIONS);
+            if state.stranger.take_if(|it| it.incarnation == stranger.incarnation).is_some() {
+                state.admitted = Some(stranger.session);
+                state
+                    .refusal
+                    .take()
+                    .inspect(|_| tracing::info!("the log servers have confirmed the registry"));
+            }
+        });
+    }
+
+    /// For a session that has ended, so that the requests which wait go on to the next.
+    pub(super) fn forget(&self, stranger: Stranger) {
+        self.state.send_if_modified(|state| state.stranger.take_if(|it| *it == stranger).is_some());
+    }
+
+    /// Each new reason is logged once.
+    pub(super) fn refuse(&self, stranger: Stranger, fault: RegistryFault) {
+        self.state.send_if_modified(|state| {
+            let is_news = state.stranger == Some(stranger) && state.refusal.as_ref() != Some(&fault);
+            if is_news {
+                tracing::warn!("the registry {fault}");
+                self.env.count("registry_refused");
+                state.refusal = Some(fault);
+            }
+            is_news
+        });
+    }
+
+    /// Waits for a check that is under way, for as long as a request may take. Gives the session.
+    async fn enter(&self) -> Result<Option<Session>> {
+        loop {
+            let (session, mut states) = (self.inner.session(), self.state.subscribe());
+            let stranger = self.stranger().await.map_err(Error::without_effect)?;
+            if stranger.is_none() {
+                return Ok(session);
+            }
+            let is_over = async { states.wait_for(|it| it.stranger != stranger).await.is_ok() };
+            if self.env.timeout(REQUEST_TIMEOUT, is_over).await.is_none() {
+                let refusal = self.state.borrow().refusal.as_ref().map(ToString::to_string);
+                let refusal = refusal.unwrap_or("has yet to be confirmed by the log servers".into());
+                return Err(Error::Unavailable(format!("the registry {refusal}")));
+            }
+        }
+    }
+
+    /// A backend may send a request on in its next session, so an answer counts only if the first one still lasts.
+    async fn pass<T, F: Future<Output = Result<T>>>(&self, request: impl Fn() -> F) -> Result<T> {
+        loop {
+            let session = self.enter().await?;
+            let answer = request().await?;
+            if self.require_if_closed(session).is_ok() {
+                return Ok(answer);
+            }
+        }
+    }
+
+    fn require_if_closed(&self, session: Option<Session>) -> Result<()> {
+        if self.state.borrow().admitted.is_some() { self.require_session(session) } else { Ok(()) }
+    }
+
+    fn require_session(&self, session: Option<Session>) -> Result<()> {
+        crate::backend::require_session(session, self.inner.session())
+    }
+}
+
+#[async_trait]
+impl Backend for Gate {
+    async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
+        self.pass(|| self.inner.get(key)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
+        self.pass(|| self.inner.list(prefix)).await
+    }
+
+    async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
+        self.pass(|| self.inner.list_changes(prefix, since)).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
+        self.pass(|| self.inner.swap(key, expected, value.clone())).await
+    }
+
+    async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
+        self.enter().await?;
+        self.inner.watch(prefix, since).await
+    }
+
+    fn follow<'a>(&'a self, prefix: &'a str) -> BoxStream<'a, Result<Update>> {
+        let follow = move |session| {
+            self.inner
+                .follow(prefix)
+                .and_then(move |update| ready(self.require_if_closed(session).map(|()| update)))
+        };
+        stream::once(self.enter()).map_ok(follow).try_flatten().boxed()
+    }
+
+    fn session(&self) -> Option<Session> {
+        self.inner.session()
+    }
+
+    async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
+        self.pass(|| self.inner.count_writes(prefix)).await
+    }
+
+    fn health(&self) -> RegistryHealth {
+        let (health, state) = (self.inner.health(), self.state.borrow());
+        let refusal =
+            state.refusal.clone().filter(|_| state.stranger.map(|it| it.session) == self.inner.session());
+        RegistryHealth { fault: health.fault.or(refusal), ..health }
+    }
+
+    fn addresses(&self) -> Vec<Address> {
+        self.inner.addresses()
+    }
+
+    fn begun_incarnations(&self) -> Vec<Incarnation> {
+        self.inner.begun_incarnations()
+    }
+
+    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
+        let ask = move |session| {
+            self.inner.incarnations().take_while(move |_| ready(self.require_if_closed(session).is_ok()))
+        };
+        stream::once(self.enter()).flat_map(stream::iter).flat_map(ask).boxed()
+    }
+}

@@ -1,0 +1,10 @@
+# Tests that changed with bugs 235 and 238
+
+No limit, seed or assertion was changed.
+
+| test | change |
+| --- | --- |
+| `a_host_that_reaches_a_copys_registry_acknowledges_only_what_the_original_keeps` | It has lost its mark |
+| `hosts_show_that_the_controllers_log_has_lost_a_takeover` | It is again a case of `hosts_and_containers_show_the_controllers_log_to_be_old_if_its_takeover_has_not`, exactly as before it was split off |
+| The four other tests in `running_copy/strays.rs` | Their stray has a backend that switches the fork guard off. With the guard it never uses the copy's registry, so the rules for breaks that they test would not be reached. `running_copy/forks.rs` tries the same four roles with the guard |
+| The simulator's supervisors of log servers, hosts and controllers | A node that ends with `Error::MustRestart` is started again, where any unexpected end failed the run |
