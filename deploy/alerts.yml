@@ -203,3 +203,19 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Group {{ $labels.group }} has events to read, and no members."
+      - alert: AnabranchCertificateExpiring
+        expr: anabranch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.file }} of {{ $labels.instance }} expires within 30 days. See \"Renewing certificates\" in the runbook."
+      - alert: AnabranchCertificateAboutToExpire
+        expr: anabranch_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.file }} of {{ $labels.instance }} expires within 3 days, and no one can then connect to the node."
+      - alert: AnabranchCertificateNotRenewed
+        expr: anabranch_certificate_renewal_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new certificates, and keeps the old ones. Its log says why."

@@ -46,6 +46,7 @@ async def connect(
     *,
     ca: str | os.PathLike[str] | None = None,
     token: str | None = None,
+    token_file: str | os.PathLike[str] | None = None,
     linger: float = 0.002,
     write_buffer_bytes: int = 32 << 20,
     write_deadline: float | None = None,
@@ -56,6 +57,7 @@ async def connect(
     Args:
         ca: A secure cluster's `ca.pem`. By default, `$ANABRANCH_CA`.
         token: A token for it. By default, what is in `$ANABRANCH_TOKEN_FILE`, or `$ANABRANCH_TOKEN`.
+        token_file: A file that holds the token. When it is replaced, the client goes on with the new one.
         linger: How long a writer's event may wait for others to travel with.
         write_buffer_bytes: The most that all writers hold unacknowledged. Beyond it, writes wait.
         write_deadline: How long writers, transactions and stages go on trying. None is for ever.
@@ -64,6 +66,7 @@ async def connect(
     options = dict(
         ca=ca,
         token=token,
+        token_file=token_file,
         linger=linger,
         write_buffer_bytes=write_buffer_bytes,
         write_deadline=write_deadline,

@@ -23,6 +23,7 @@ use crate::transaction::Transaction;
 pub struct ConnectOptions {
     ca: Option<PathBuf>,
     token: Option<String>,
+    token_file: Option<PathBuf>,
     linger: f64,
     write_buffer_bytes: u32,
     write_deadline: Option<f64>,
@@ -32,8 +33,15 @@ pub struct ConnectOptions {
 impl ConnectOptions {
     fn settings(self) -> PyResult<Settings> {
         let token = self.token.map(|token| token.parse()).transpose().map_err(exception)?;
+        let credentials = match (token, self.token_file) {
+            (Some(_), Some(_)) => {
+                Err(anabranch_client::Error::Invalid("give token or token_file, but not both".into()))
+            }
+            (None, file) => Credentials::find_with_token_file(self.ca, file.as_deref()),
+            (token, None) => Credentials::find(self.ca, token),
+        };
         Ok(Settings {
-            credentials: Credentials::find(self.ca, token).map_err(exception)?,
+            credentials: credentials.map_err(exception)?,
             linger: seconds(self.linger)?,
             write_buffer_bytes: self.write_buffer_bytes,
             write_deadline: self.write_deadline.map(seconds).transpose()?,

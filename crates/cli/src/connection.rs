@@ -97,12 +97,12 @@ impl ClientArgs {
     }
 
     fn credentials(&self) -> Result<Option<Credentials>> {
-        let token = self.token_file.as_deref().map(Credentials::read_token).transpose()?;
+        let token = self.token_file.as_deref();
         if let (Some(certs), None, None) = (&self.certs, &token, std::env::var_os(TOKEN_VARIABLE)) {
             return Ok(Some(NodeCerts::load(certs)?.credentials()));
         }
         let ca = self.ca.clone().or_else(|| self.certs.as_ref().map(|certs| certs.join(CA_FILE)));
-        Ok(Credentials::find(ca, token)?)
+        Ok(Credentials::find_with_token_file(ca, token)?)
     }
 
     /// The client would wait for a host to come back. Someone at a terminal would rather be told.

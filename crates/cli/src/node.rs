@@ -124,6 +124,10 @@ impl NodeArgs {
             .await
             .with_context(|| format!("cannot listen on {}", self.listen))?;
         self.require_safe(&listener.address())?;
+        if let Some(certs) = &self.certs {
+            // The registry and the file store advertise nothing, and so may listen at a name that they lack.
+            certs.keep_renewed(self.advertised(&*listener).ok().map(|address| address.host().into()))?;
+        }
         Ok(listener)
     }
 
@@ -224,5 +228,14 @@ pub struct RegistryArgs {
 impl RegistryArgs {
     pub fn connect(&self, env: &Env) -> Registry {
         self.registry.connect(env)
+    }
+}
+
+/// Runs a node until it ends, or until an upgrade that it had no part in has been finalised.
+pub async fn while_current<T>(registry: &Registry, node: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        ended = node => ended,
+        error = registry.follow_level() => Err(error.into()),
     }
 }

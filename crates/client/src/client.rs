@@ -195,8 +195,17 @@ impl Client {
 
     /// The secret is drawn here, and only its hash is sent.
     pub async fn create_token(&self, principal: Principal) -> Result<Secret> {
+        self.create_token_for(principal, None).await
+    }
+
+    /// As [`Client::create_token`], for one that expires after `lifetime`, if that is given.
+    pub async fn create_token_for(
+        &self,
+        principal: Principal,
+        lifetime: Option<std::time::Duration>,
+    ) -> Result<Secret> {
         let token = Secret::draw();
-        self.hosts.ask(&CreateToken { hash: token.hash(), principal }).await.map(|()| token)
+        self.hosts.ask(&CreateToken { hash: token.hash(), principal, lifetime }).await.map(|()| token)
     }
 
     pub async fn tokens(&self) -> Result<Vec<TokenDescription>> {

@@ -57,6 +57,7 @@ pub use anabranch_wire::calls::control::{
     SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
+pub use anabranch_wire::calls::releases::Releases;
 pub use anabranch_wire::calls::tokens::TokenDescription;
 pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;

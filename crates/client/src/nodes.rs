@@ -7,6 +7,7 @@ use anabranch_model::{Error, NodeName, Result, TxnId};
 use anabranch_wire::calls::control::{
     ChangeNode, GetDrain, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending, RotateKey,
 };
+use anabranch_wire::calls::releases::{GetReleases, Releases};
 
 use crate::Client;
 use crate::tuning::PROGRESS_POLL_INTERVAL;
@@ -48,6 +49,12 @@ impl Client {
     pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
         let request = GetPending { controllers };
         self.follow(|| self.hosts.query(&request), progress).await
+    }
+
+    /// Which release each node last started with, and which the clients run that are connected now. It takes the
+    /// monitor right.
+    pub async fn releases(&self) -> Result<Releases> {
+        self.hosts.query(&GetReleases).await
     }
 
     /// Replaces the key that hosts vouch for transactions' writes with, and the master keys of datagrams. Every

@@ -177,7 +177,7 @@ fn rpc_server(host: &Arc<Host>, cluster: ClusterId) -> Server {
         .with_membership(host.logs.membership())
         .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
     let connections = server.connection_counter();
-    server
+    crate::frontend::releases::serve(server, &host.env, &host.context.registry, host.logs.registration())
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve(move |call| for_health.take_health_call(call))

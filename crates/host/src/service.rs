@@ -74,7 +74,7 @@ impl Host {
                 self.answer(responder, |host| async move { host.forwarder.check_leader(&host.env).await })
             }
             EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
-                Some(tickets) => responder.finish(tickets.issue(request.token)),
+                Some(tickets) => responder.finish(tickets.issue(request)),
                 None => responder
                     .fail(&Error::Invalid("the cluster has no security, so it has no tickets".into())),
             },

@@ -339,3 +339,6 @@ pub const TIMED_STRETCHES_ONCE_SEALED: u64 = 256;
 pub const LEAST_TIMED_BYTES: u64 = 256 << 10;
 /// A sweep of the cache looks at every run while it holds the container's lock. This keeps that to about 1% of the time.
 pub const SWEEP_PAUSE_PER_RUN: Duration = Duration::from_micros(10);
+
+/// A host that is down must not hold up `anabranch status` for long. Its clients are then left out.
+pub const CLIENTS_COUNTED_WITHIN: Duration = Duration::from_secs(1);

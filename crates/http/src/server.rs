@@ -7,6 +7,7 @@ use std::time::Duration;
 use anabranch_platform::{Backoff, Env, Listener, Socket, TimeSlices};
 use axum::http::{Request, StatusCode};
 use axum::{Extension, Router};
+use futures::TryFutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -75,7 +76,8 @@ async fn converse(
     routes: Router,
     connection: Arc<Connection>,
 ) {
-    let socket = match guard {
+    let address = socket.peer;
+    let socket = match &guard {
         Some(guard) => env.timeout(PATIENCE, env.pace_handshake(socket.peer, guard.accept(socket))).await,
         None => Some(Ok(socket)),
     };
@@ -84,7 +86,10 @@ async fn converse(
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(connection.clone());
-        routes.call(request)
+        let log_if_denied = guard.as_ref().map(|guard| guard.watch(&request, address));
+        routes
+            .call(request)
+            .inspect_ok(|answer| log_if_denied.into_iter().for_each(|log| log(answer.status())))
     });
     let served = http1::Builder::new()
         .timer(Clock(env))

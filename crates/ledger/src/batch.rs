@@ -5,6 +5,7 @@
 //! the records' bodies are in its last entry.
 
 use anabranch_model::{Error, Result, codec};
+use anabranch_platform::Env;
 use anabranch_schema::Migration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -95,6 +96,30 @@ impl Decoder {
         match self {
             Self::Current => codec::decode_next(batch),
             Self::Released(migration) => Ok((codec::decode_next(batch)?, migration.decode_next(batch)?)),
+        }
+    }
+}
+
+/// Writes the batches of one version. Until an upgrade is finalised, that is the last release's.
+#[derive(Clone, Copy)]
+pub(crate) struct Encoder {
+    pub version: u8,
+    released: Option<&'static Migration>,
+}
+
+impl Encoder {
+    pub fn of<M: StateMachine>(env: &Env) -> Self {
+        let released = (!env.level().is_finalised()).then(|| M::migration(M::VERSION - 1)).flatten();
+        let released = released.filter(|migration| migration.is_written_at(env.level().get()));
+        Self { version: M::VERSION - u8::from(released.is_some()), released }
+    }
+
+    /// Panics for a value that the version cannot hold, since whoever allowed that has not checked the level.
+    pub fn encode_into<T: Serialize>(self, value: &T, out: &mut Vec<u8>) {
+        match self.released.map(|migration| migration.encode_into(value, out)) {
+            None => codec::encode_into(value, out),
+            Some(Ok(())) => {}
+            Some(Err(what)) => panic!("{what} cannot be logged until the upgrade is finalised"),
         }
     }
 }

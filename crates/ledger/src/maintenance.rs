@@ -57,7 +57,12 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
     let client = &log.client;
     let mut records = log.record.subscribe();
     let (mut last_surveyed, mut hurried_until) = (BTreeSet::new(), client.env.now());
+    let mut level = client.env.level().get();
     loop {
+        // An idle owner must wake too, and take the snapshot that retires the last release's entries.
+        if std::mem::replace(&mut level, client.env.level().get()) != level {
+            log.progress.send_modify(|_| ());
+        }
         let record = records.borrow_and_update().clone();
         let (ledger, first, followers) = {
             let window = log.window.lock();

@@ -6,7 +6,7 @@ use anabranch_model::{Error, Lsn};
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::Entry;
 
-use crate::batch::{Assembler, Contents, Decoder, begins_snapshot};
+use crate::batch::{Assembler, Contents, Decoder, Encoder, begins_snapshot};
 use crate::replicated::Snapshots;
 use crate::{BodyPlace, StateMachine, Stopped};
 
@@ -57,6 +57,9 @@ impl<M: StateMachine> Replay<M> {
         let Some((decoder, contents, batch)) = assembler.add::<M>(&entry.head)? else { return Ok(()) };
         if let Decoder::Released(_) = decoder {
             counts.iter_mut().for_each(|(_, count)| count.has_released_entries = true);
+        } else if Encoder::of::<M>(env).version != M::VERSION {
+            // The entry's writer knew that the upgrade had been finalised.
+            env.level().raise(env.level().build.level);
         }
         let replayed = env.confine(|| match contents {
             // A later snapshot than the first says nothing new.

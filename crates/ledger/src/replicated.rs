@@ -12,7 +12,7 @@ use anabranch_wire::calls::log_server::SpaceClass;
 use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::batch::{self, Contents, Framed};
+use crate::batch::{self, Contents, Encoder};
 use crate::ensemble::is_cramped;
 use crate::replay::Replay;
 use crate::{Log, Preload, Stopped, Wait, heads};
@@ -68,6 +68,7 @@ pub struct BodyPlace {
 pub struct Replicated<M> {
     log: Log,
     state: M,
+    encoder: Encoder,
     entry_bytes: usize,
     /// The open batch: its space class, if it has begun, its records and their bodies.
     space_class: Option<SpaceClass>,
@@ -136,6 +137,7 @@ impl<M: StateMachine> Replicated<M> {
         let (state, snapshots) = replay.finish(log.checkpoint());
         Ok(Self {
             state,
+            encoder: Encoder::of::<M>(env),
             entry_bytes: log.client().settings.entry_bytes,
             space_class: None,
             records: Vec::new(),
@@ -177,8 +179,10 @@ impl<M: StateMachine> Replicated<M> {
 
     pub fn propose_with(&mut self, record: M::Record, body: &[u8], space_class: SpaceClass) -> Lsn {
         let bytes = body.len() as u32;
+        self.follow_level();
         self.scratch.clear();
-        codec::encode_into::<Framed<_>>(&(bytes, &record), &mut self.scratch);
+        codec::encode_into(&bytes, &mut self.scratch);
+        self.encoder.encode_into(&record, &mut self.scratch);
         let overflows = self.open_bytes() + self.scratch.len() + body.len() > self.entry_bytes;
         let needs_buffer = self.bodies.capacity() - self.bodies.len() < body.len();
         if (overflows && !self.records.is_empty()) || (needs_buffer && !self.bodies.is_empty()) {
@@ -195,6 +199,15 @@ impl<M: StateMachine> Replicated<M> {
             self.flush();
         }
         place.lsn
+    }
+
+    /// Changes to this build's own format once the upgrade has been finalised. A snapshot then retires the older entries.
+    fn follow_level(&mut self) {
+        if self.encoder.version != M::VERSION && self.log.client().env.level().is_finalised() {
+            self.flush();
+            self.encoder = Encoder::of::<M>(&self.log.client().env);
+            self.snapshots.has_released_entries = true;
+        }
     }
 
     /// As [`Replicated::propose_with`], but a record that breaks an invariant halts only this log, not the process.
@@ -258,7 +271,7 @@ impl<M: StateMachine> Replicated<M> {
         let Some(space_class) = self.space_class.take().filter(|_| !self.is_halted) else { return };
         let body = if self.bodies.is_empty() { Bytes::new() } else { self.bodies.split().freeze() };
         let mut heads =
-            batch::heads(M::VERSION, Contents::Records, &self.records, self.entry_bytes).peekable();
+            batch::heads(self.encoder.version, Contents::Records, &self.records, self.entry_bytes).peekable();
         while let Some(head) = heads.next() {
             let body = if heads.peek().is_none() { body.clone() } else { Bytes::new() };
             self.snapshots.note_entry(head.len(), body.len());
@@ -289,6 +302,7 @@ impl<M: StateMachine> Replicated<M> {
         if self.is_halted {
             return;
         }
+        self.follow_level();
         let durable = self.durable();
         if let Some((first, _)) = self.snapshots.pending.take_if(|(_, last)| *last < durable) {
             self.snapshots.checkpoint = first;
@@ -337,7 +351,7 @@ impl<M: StateMachine> Replicated<M> {
         // A snapshot that replaces a much smaller one gives nothing back, so it is taken before events have the room.
         let has_grown = self.growth_bytes() > (last_bytes / 4).max(progress.room.total_bytes / GROWTH_SHARE)
             && self.state_bytes() < progress.room.free_bytes;
-        let is_outdated = self.snapshots.has_released_entries;
+        let is_outdated = self.snapshots.has_released_entries && self.encoder.version == M::VERSION;
         (is_long || is_outdated || has_grown || (holds_log_back && logged_bytes > worth_bytes))
             .then_some(SpaceClass::Control)
     }
@@ -349,9 +363,10 @@ impl<M: StateMachine> Replicated<M> {
     fn snapshot(&mut self, space_class: SpaceClass) {
         self.flush();
         let mut encoded = Vec::with_capacity(self.snapshots.last_bytes as usize * 5 / 4);
-        codec::encode_into(&self.state, &mut encoded);
+        self.encoder.encode_into(&self.state, &mut encoded);
         let first = self.log.next();
-        let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.snapshot_part_bytes());
+        let heads =
+            batch::heads(self.encoder.version, Contents::Snapshot, &encoded, self.snapshot_part_bytes());
         let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), space_class));
         let checkpoint = self.snapshots.checkpoint;
         let (pending, is_reclaim) = (Some((first, last)), space_class == SpaceClass::Reclaim);

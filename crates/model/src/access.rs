@@ -53,8 +53,14 @@ impl fmt::Debug for Secret {
 }
 
 /// A token as the cluster has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TokenHash([u8; 32]);
+
+impl fmt::Debug for TokenHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "TokenHash(of token {})", self.id())
+    }
+}
 
 impl TokenHash {
     pub fn id(&self) -> TokenId {

@@ -47,7 +47,10 @@ pub enum Error {
     Damaged(String),
     #[error("{what} of {bytes} bytes is over the limit of {limit_bytes}")]
     TooLarge { what: String, bytes: u64, limit_bytes: u64 },
-    #[error("{what} has version {found}, but this build supports version {supported}; run matching releases")]
+    #[error(
+        "{what} has version {found}, but this build supports version {supported}; run matching releases: {}",
+        version_advice(*.found > *.supported)
+    )]
     WrongVersion { what: String, found: u32, supported: u32 },
     #[error("{what} belongs to cluster {found}, not to cluster {expected}; check its path or address")]
     WrongCluster { what: String, found: ClusterId, expected: ClusterId },
@@ -150,6 +153,13 @@ pub enum AbortReason {
     SegmentGone,
     #[error("it wrote to the state of a group, which only that group's workers may do")]
     ForeignState,
+}
+
+fn version_advice(is_too_old: bool) -> &'static str {
+    match is_too_old {
+        true => "this program is too old, so upgrade it",
+        false => "this program is too new, so use an older one, or upgrade the rest one release at a time",
+    }
 }
 
 impl Error {

@@ -1,9 +1,14 @@
 //! The version of everything that one build writes and another may read.
 //!
-//! These are the versions that this build writes. Each one's layout is recorded in the folder `formats`, whose README
-//! says how to change one. A version is raised once between two releases, however often its layout changes meanwhile.
+//! These are the versions that this build writes at its own [`Level`]. Each one's layout is recorded in the folder
+//! `formats`, whose README says how to change one.
+//! A version is raised once between two releases, however often its layout changes meanwhile.
 
-use crate::{Error, Result};
+use crate::{Error, Level, Result};
+
+pub const LEVEL: Level = Level(1);
+/// The last release's, if this build can run beside that.
+pub const OLDEST_LEVEL: Level = Level(1);
 
 /// Every call and reply, the hello, frames, datagrams and events.
 pub const PROTOCOL: Format = Format::new("protocol", "the protocol", 19);

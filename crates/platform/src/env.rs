@@ -6,13 +6,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, Timestamp};
+use anabranch_model::{Address, Build, Timestamp};
 use async_trait::async_trait;
 use futures::future::{BoxFuture, Either, select};
 
 use crate::confine::confine;
 use crate::handshakes::Handshakes;
-use crate::{Caller, DatagramRole, DatagramSocket, Listener, Metrics, Socket, Task, TlsLayer};
+use crate::{Caller, ClusterLevel, DatagramRole, DatagramSocket, Listener, Metrics, Socket, Task, TlsLayer};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
 const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -64,6 +64,7 @@ pub struct Env {
     metrics: Arc<Metrics>,
     tls_layer: Option<Arc<dyn TlsLayer>>,
     pub(crate) handshakes: Arc<Handshakes>,
+    level: Arc<ClusterLevel>,
     is_urgent: bool,
 }
 
@@ -74,6 +75,7 @@ impl Env {
             metrics: Arc::default(),
             tls_layer: None,
             handshakes: Arc::default(),
+            level: Arc::new(ClusterLevel::new(Build::THIS)),
             is_urgent: false,
         }
     }
@@ -91,6 +93,20 @@ impl Env {
     #[must_use]
     pub fn urgent(&self) -> Self {
         Self { is_urgent: true, ..self.clone() }
+    }
+
+    /// The same machine, as if it had just started another build. It is for tests of upgrades.
+    #[must_use]
+    pub fn as_build(&self, build: Build) -> Self {
+        Self { level: Arc::new(ClusterLevel::new(build)), ..self.clone() }
+    }
+
+    pub fn level(&self) -> &Arc<ClusterLevel> {
+        &self.level
+    }
+
+    pub fn tls_layer(&self) -> Option<&dyn TlsLayer> {
+        self.tls_layer.as_deref()
     }
 
     pub fn is_secure(&self) -> bool {

@@ -5,7 +5,7 @@ use std::io;
 use anabranch_model::{Address, Secret};
 use async_trait::async_trait;
 
-use crate::Socket;
+use crate::{Reading, Socket, TokenFile};
 
 /// Who is at the other end of an accepted socket.
 #[derive(Debug)]
@@ -16,6 +16,8 @@ pub enum Caller {
     Node,
     /// It shows a token, which has yet to be checked.
     Bearer(Secret),
+    /// The same, for a client whose token has been replaced. See [`TokenFile`].
+    Renewed { token: Secret, first: Secret },
     /// It shows nothing.
     Stranger,
 }
@@ -29,5 +31,15 @@ pub trait TlsLayer: Send + Sync + 'static {
     /// For a server that is not Anabranch, and may use TLS in other ways.
     async fn connect_to_other_program(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
         self.connect(socket, address).await
+    }
+
+    /// Where its token comes from, if that can change.
+    fn token_file(&self) -> Option<&TokenFile> {
+        None
+    }
+
+    /// The metrics of its certificates.
+    fn readings(&self) -> Vec<Reading> {
+        Vec::new()
     }
 }

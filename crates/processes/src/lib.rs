@@ -8,6 +8,7 @@ mod known_bug;
 mod node;
 mod port;
 mod process;
+pub mod runbook;
 mod spawn;
 mod wait;
 

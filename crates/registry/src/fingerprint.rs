@@ -38,6 +38,7 @@ fn formats_have_not_changed_without_their_versions() {
     add::<ContinuityNonce>(&mut records);
     add::<DeletionClaim>(&mut records);
     add::<crate::fork_guard::SessionNonce>(&mut records);
+    add::<crate::levels::BuildRecord>(&mut records);
     add::<RollCall>(&mut records);
     add::<Waiting<LogServerAnswer>>(&mut records);
     add::<Waiting<HostAnswer>>(&mut records);

@@ -90,8 +90,9 @@ impl Registry {
             self.get_patiently::<Cluster>(Cluster::KEY),
             self.get_patiently::<LogRecord>(&LogId::Controller)
         );
-        let Some(Cluster { id, founding, versions }) = cluster?.map(|it| it.value) else { return Ok(None) };
-        crate::upgrade::require_current(versions)?;
+        let Some(cluster) = cluster? else { return Ok(None) };
+        self.adopt_level(&cluster.value).await?;
+        let Cluster { id, founding, .. } = cluster.value;
         // `init` makes only one write, so whoever comes next puts the first ledger where ledgers are looked for.
         if let (Some(founding), None) = (founding, log?) {
             self.swap(&LogId::Controller, None, &founding.into_log_record()).await?;
@@ -103,7 +104,8 @@ impl Registry {
     ///
     /// Without a `founding` no controller can ever lead, which suits only a log server that is tried by itself.
     pub async fn create_cluster(&self, id: ClusterId, founding: Option<Founding>) -> Result<ClusterId> {
-        let cluster = Cluster { id, founding, versions: STORED.map(|format| format.version) };
+        let (level, versions) = (self.env.level().build.level, STORED.map(|format| format.version));
+        let cluster = Cluster { id, founding, level, raising_to: None, versions };
         Ok(match self.swap(Cluster::KEY, None, &cluster).await? {
             Swap::Conflict(Some(existing)) => existing.value.id,
             Swap::Written(_) | Swap::Conflict(None) => id,

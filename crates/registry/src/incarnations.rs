@@ -11,8 +11,7 @@ use std::convert::Infallible;
 use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
-use anabranch_model::formats::REGISTRY;
-use anabranch_model::{Result, codec};
+use anabranch_model::Result;
 use anabranch_platform::{Env, Task};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -101,7 +100,7 @@ async fn learn(env: &Env, backend: &dyn Backend, known: &Mutex<Known>) -> Vec<In
 
 async fn read_surplus(backend: &dyn Backend) -> Result<u64> {
     backend.count_writes(JournalMark::FOLDER).await?.iter().try_fold(0u64, |surplus, (value, writes)| {
-        let mark: JournalMark = codec::decode_versioned(REGISTRY, value)?;
+        let mark: JournalMark = crate::migration::decode(value)?;
         Ok(surplus.wrapping_add(*writes).wrapping_sub(mark.number.0))
     })
 }

@@ -13,6 +13,7 @@ pub mod first_start;
 mod fork_guard;
 mod health;
 mod incarnations;
+mod levels;
 mod location;
 mod marks;
 mod migration;
@@ -30,6 +31,7 @@ pub use anabranch_wire::calls::registry::{
 pub use backend::{Backend, MAX_VALUE_BYTES, Session, Update};
 pub use boots::KnownBoots;
 pub use fork_guard::{ForkGuard, IfStale, MarkRequirement};
+pub use levels::Finalised;
 pub use location::Location;
 pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use anabranch_model::formats::REGISTRY;
 use anabranch_model::{Result, codec};
+use anabranch_platform::{ClusterLevel, not_finalised};
 use anabranch_schema::{Changes, Migration};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,8 @@ use crate::quotas::QuotaRecord;
 use crate::records::*;
 use crate::tokens::TokenRecord;
 
-const RELEASED_VERSION: u8 = 6;
+/// Newest first. A record may never be written again, so the rules for every release stay.
+static RELEASES: &[(u8, &LazyLock<Migration>)] = &[(6, &RELEASED)];
 
 static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     Changes::since(include_str!("../../../formats/released/registry-6.schema"))
@@ -42,9 +44,12 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<LogRecord>("LogRecord")
         .added("LogRecord", "leaders")
         .reads::<TokenRecord>("TokenRecord")
+        .added("TokenDescription", "expires")
         .reads::<QuotaRecord>("QuotaRecord")
         .reads::<ReleasedReceipt>("StorageReceipt")
         .added("Cluster", "founding")
+        .added("Cluster", "level")
+        .added("Cluster", "raising_to")
         .build()
 });
 
@@ -64,10 +69,20 @@ impl Record for ReleasedReceipt {
 }
 
 pub(crate) fn decode<R: Record>(bytes: &[u8]) -> Result<R> {
-    match bytes {
-        [RELEASED_VERSION, record @ ..] => RELEASED.decode(record),
-        _ => codec::decode_versioned(REGISTRY, bytes),
+    match RELEASES.iter().find(|(version, _)| bytes.first() == Some(version)) {
+        Some((_, released)) => released.decode(&bytes[1..]),
+        None => codec::decode_versioned(REGISTRY, bytes),
     }
+}
+
+/// Until an upgrade is finalised, every kind of record that the last release knows is written as it would be by that.
+pub(crate) fn encode<R: Record>(level: &ClusterLevel, record: &R) -> Result<Vec<u8>> {
+    let (version, released) = RELEASES[0];
+    if level.is_finalised() || !released.is_written_at(level.get()) || released.root_of::<R>().is_err() {
+        return Ok(codec::encode_versioned(REGISTRY.version, record));
+    }
+    let mut bytes = vec![version];
+    released.encode_into(record, &mut bytes).map(|()| bytes).map_err(not_finalised)
 }
 
 #[test]

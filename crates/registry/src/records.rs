@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use anabranch_model::formats::STORED;
 use anabranch_model::{
-    Address, BootId, ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
-    StreamId, Zone,
+    Address, BootId, ClusterId, ContainerId, Error, LedgerNumber, Level, LogId, Lsn, Machine, NodeName,
+    OwnerEpoch, StreamId, Zone,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
@@ -24,6 +24,9 @@ pub(crate) struct Cluster {
     pub id: ClusterId,
     /// `None` in a cluster that is older than `anabranch init`.
     pub founding: Option<Founding>,
+    pub level: Level,
+    /// While an upgrade is being finalised. See [`Registry::finalise`].
+    pub raising_to: Option<Level>,
     /// Of the formats in which the cluster stores its data.
     pub versions: [u8; STORED.len()],
 }

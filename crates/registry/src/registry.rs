@@ -5,8 +5,7 @@ use std::fmt::Display;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use anabranch_model::formats::REGISTRY;
-use anabranch_model::{NodeName, Result, codec};
+use anabranch_model::{NodeName, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::health::PROBE_PADDING;
 use anabranch_wire::rpc::OwnRegistration;
@@ -17,6 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::fork_guard::Gate;
 use crate::health::HealthChecks;
 use crate::incarnations::KnownIncarnations;
+use crate::levels::OwnBuild;
 use crate::records::{Drainable, WriteProbe};
 use crate::tokens::Following;
 use crate::watched::Watches;
@@ -44,6 +44,8 @@ pub struct Registry {
     pub(crate) tokens: Arc<Mutex<Weak<Following>>>,
     /// The first boot that this process has registered.
     pub(crate) own: OwnRegistration,
+    /// `None` unless the process is a node.
+    pub(crate) own_build: Option<Arc<OwnBuild>>,
     has_unanswered_write: Arc<AtomicBool>,
 }
 
@@ -59,6 +61,7 @@ impl Registry {
             health_checks: Arc::default(),
             tokens: Arc::default(),
             own: Arc::default(),
+            own_build: None,
             has_unanswered_write: Arc::default(),
         }
     }
@@ -136,7 +139,7 @@ impl Registry {
         expected: Option<Revision>,
         value: &R,
     ) -> Result<Swap<Bytes>> {
-        let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(REGISTRY.version, value)));
+        let (path, bytes) = (path::<R>(key), Bytes::from(migration::encode(self.env.level(), value)?));
         let write = || {
             self.has_unanswered_write.store(true, Relaxed);
             self.backend.swap(&path, expected, Some(bytes.clone()))
@@ -228,7 +231,7 @@ impl Registry {
     }
 }
 
-fn is_record(stored: &Versioned<Bytes>) -> bool {
+pub(crate) fn is_record(stored: &Versioned<Bytes>) -> bool {
     stored.value != TOMBSTONE
 }
 

@@ -5,7 +5,7 @@
 //! the old release's, or wholly this one's.
 
 use anabranch_model::formats::STORED;
-use anabranch_model::{ClusterId, Error, LogId, Result};
+use anabranch_model::{Build, ClusterId, Error, LogId, Result};
 
 use crate::migration::ReleasedReceipt;
 use crate::records::{Cluster, LogRecord};
@@ -34,7 +34,8 @@ impl FoundCluster {
             Some(record) if record.value.versions == RELEASED_VERSIONS => {
                 Ok(Self::Released(ReleasedCluster { registry: registry.clone(), record }.into()))
             }
-            Some(record) => require_current(record.value.versions).map(|()| Self::Current(record.value.id)),
+            Some(record) => require_runnable(&record.value, registry.env.level().build)
+                .map(|()| Self::Current(record.value.id)),
         }
     }
 }
@@ -62,6 +63,7 @@ impl ReleasedCluster {
                 cluster.id
             )));
         }
+        cluster.level = registry.env.level().build.level;
         cluster.versions = STORED.map(|format| format.version);
         match registry.swap(Cluster::KEY, Some(revision), &cluster).await? {
             Swap::Written(_) => Ok(()),
@@ -70,8 +72,8 @@ impl ReleasedCluster {
     }
 }
 
-/// Fails unless a cluster whose record has these versions is this build's to run.
-pub(crate) fn require_current(versions: [u8; STORED.len()]) -> Result<()> {
+/// Fails unless `build` can be part of the cluster.
+pub(crate) fn require_runnable(&Cluster { level, versions, .. }: &Cluster, build: Build) -> Result<()> {
     if versions == RELEASED_VERSIONS {
         return Err(Error::Invalid(
             "this cluster belongs to release 0.1.0, and nothing in it has been changed. Stop all its nodes, and run \
@@ -79,5 +81,17 @@ pub(crate) fn require_current(versions: [u8; STORED.len()]) -> Result<()> {
                 .into(),
         ));
     }
-    STORED.iter().zip(versions).try_for_each(|(format, found)| format.require(found))
+    let release = build.release;
+    match level {
+        _ if level > build.level => Err(Error::Invalid(format!(
+            "release {release} is too old for this cluster, whose upgrade to a later one has been finalised; run the \
+             release that `anabranch status` shows"
+        ))),
+        _ if level < build.oldest_level => Err(Error::Invalid(format!(
+            "release {release} is too new for this cluster, and nothing in it has been changed; upgrade one release at \
+             a time, and end each with `anabranch upgrade --finalise`"
+        ))),
+        _ if level < build.level => Ok(()),
+        _ => STORED.iter().zip(versions).try_for_each(|(format, found)| format.require(found)),
+    }
 }

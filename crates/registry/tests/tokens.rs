@@ -57,7 +57,7 @@ fn secret(number: u64) -> Secret {
 
 async fn create(tokens: &Tokens, number: u64) {
     let principal = Principal { client: "till".parse().unwrap(), grants: Vec::new() };
-    tokens.create(secret(number).hash(), principal).await.unwrap();
+    tokens.create(secret(number).hash(), principal, None).await.unwrap();
 }
 
 /// `test` gets the tokens of a node whose cost is counted, and those of another node. Returns the cost.

@@ -1,4 +1,4 @@
-//! Describes how types are encoded, and reads what an earlier release wrote.
+//! Describes how types are encoded, and converts between an earlier release's encoding and today's.
 //!
 //! The encoding names no fields, so bytes mean something only beside the types that wrote them. A [`Schema`] is those
 //! types as data. Each release's schemas are frozen as text in `formats/released`, which leaves the types in the code
@@ -9,5 +9,5 @@ mod shape;
 mod text;
 mod trace;
 
-pub use migration::{Changes, Migration};
+pub use migration::{Changes, Direction, Migration, Root};
 pub use shape::{Item, Scalar, Schema, Shape};

@@ -1,5 +1,8 @@
 //! One log on real servers: what its owner does about snapshots, missing copies and a stale registry.
 
+#[path = "log_upkeep/upgrade.rs"]
+mod upgrade;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -43,6 +43,10 @@ impl Authority {
 
     /// Makes or renews a folder for the nodes of a machine that is reached by any of `names`, or by loopback.
     pub fn issue(&self, names: &[&str]) -> Result<PathBuf> {
+        self.issue_for(names, NODE_LIFETIME)
+    }
+
+    pub(crate) fn issue_for(&self, names: &[&str], lifetime: Duration) -> Result<PathBuf> {
         let is_host = |name: &&&str| rustls::pki_types::ServerName::try_from(**name).is_ok();
         let name = names.first().filter(|_| names.iter().all(|name| is_host(&name)));
         let name =
@@ -50,7 +54,7 @@ impl Authority {
         let mut names = [names, &LOOPBACK_NAMES].concat();
         names.sort_unstable();
         names.dedup();
-        let mut params = params(name, &names, NODE_LIFETIME)?;
+        let mut params = params(name, &names, lifetime)?;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;

@@ -12,6 +12,7 @@ mod credentials;
 mod node;
 mod record_layer;
 mod records;
+mod renewal;
 mod short_chains;
 mod stream;
 

@@ -1,23 +1,25 @@
 //! A node's side: it shows its certificate both ways, and tells callers that have one from those that do not.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anabranch_model::{Address, Result, Secret};
-use anabranch_platform::{Caller, Socket, TlsLayer, text};
+use anabranch_platform::{Caller, Reading, Socket, TlsLayer, text};
 use async_trait::async_trait;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::AsyncReadExt;
 use tokio_rustls::TlsAcceptor;
 
 use crate::accepted::{self, by_record};
-use crate::credentials::{certificates, provider, roots, trusting, with_extractable_keys};
+use crate::credentials::{TWO_TOKENS, Token, provider, trusting, with_extractable_keys};
 use crate::record_layer::{self, Accepted};
+use crate::renewal::{Certificates, Renewable};
 use crate::short_chains::ShortChains;
 use crate::stream::join;
 use crate::{Credentials, unusable};
@@ -26,19 +28,23 @@ pub const CA_FILE: &str = "ca.pem";
 pub const CERTIFICATE_FILE: &str = "node.pem";
 pub const KEY_FILE: &str = "node.key";
 
+/// Its clones, and the credentials that it gives, all follow a [renewal](NodeCerts::keep_renewed).
 #[derive(Clone)]
 pub struct NodeCerts {
-    certificate: CertificateDer<'static>,
+    pub(crate) folder: PathBuf,
+    pub(crate) certificates: Renewable<Certificates>,
+    pub(crate) is_renewal_failing: Arc<AtomicBool>,
     own: Credentials,
-    for_bearers: Arc<ClientConfig>,
-    pub(crate) calls: Arc<ServerConfig>,
-    https: TlsAcceptor,
+    for_bearers: Renewable<ClientConfig>,
+    pub(crate) calls: Renewable<ServerConfig>,
+    https: Renewable<ServerConfig>,
 }
 
 impl NodeCerts {
     /// `folder` is one that [`Authority::issue`](crate::Authority::issue) made.
     pub fn load(folder: &Path) -> Result<Self> {
-        let (roots, chain) = (roots(&folder.join(CA_FILE))?, certificates(&folder.join(CERTIFICATE_FILE))?);
+        let certificates = Certificates::load(folder)?;
+        let (roots, chain) = (certificates.roots.clone(), certificates.chain.clone());
         let key_path = folder.join(KEY_FILE);
         // The parser's own words might quote the file.
         let key = text::read_file(&key_path)
@@ -62,20 +68,28 @@ impl NodeCerts {
         // etcd insists on this, and nodes ignore it.
         own.alpn_protocols = vec![b"h2".into()];
         Ok(Self {
-            certificate: chain[0].clone(),
-            own: Credentials { config: with_extractable_keys(own), token: None },
-            for_bearers: with_extractable_keys(trusting(roots).with_no_client_auth()),
-            calls: acceptor(Arc::new(ShortChains(verifier))).map_err(unusable(folder))?,
+            folder: folder.into(),
+            certificates: Arc::new(certificates).into(),
+            is_renewal_failing: Arc::default(),
+            own: Credentials { config: with_extractable_keys(own).into(), token: None },
+            for_bearers: with_extractable_keys(trusting(roots).with_no_client_auth()).into(),
+            calls: acceptor(Arc::new(ShortChains(verifier))).map_err(unusable(folder))?.into(),
             https: acceptor(WebPkiClientVerifier::no_client_auth()).map_err(unusable(folder))?.into(),
         })
     }
 
+    /// From now on, new connections use the other's files.
+    pub(crate) fn replace_with(&self, other: &Self) {
+        self.certificates.replace_with(&other.certificates);
+        self.own.config.replace_with(&other.own.config);
+        self.for_bearers.replace_with(&other.for_bearers);
+        self.calls.replace_with(&other.calls);
+        self.https.replace_with(&other.https);
+    }
+
     /// Whether its certificate is for a machine that is reached as `host`.
     pub fn names(&self, host: &str) -> bool {
-        let parsed = ParsedCertificate::try_from(&self.certificate).ok().zip(ServerName::try_from(host).ok());
-        parsed.is_some_and(|(certificate, name)| {
-            rustls::client::verify_server_name(&certificate, &name).is_ok()
-        })
+        self.certificates.get().names(host)
     }
 
     /// These may do anything, so never use them on a client's behalf.
@@ -85,12 +99,12 @@ impl NodeCerts {
 
     /// For acting on a client's behalf, with no more than its rights.
     pub fn credentials_for(&self, token: Secret) -> Credentials {
-        Credentials { config: self.for_bearers.clone(), token: Some(token) }
+        Credentials { config: self.for_bearers.clone(), token: Some(Token::Fixed(token)) }
     }
 
     /// Proves nothing about the caller.
     pub async fn accept_https(&self, socket: Socket) -> io::Result<Socket> {
-        Ok(accepted::socket(self.https.accept(by_record(join(socket))).await?))
+        Ok(accepted::socket(TlsAcceptor::from(self.https.get()).accept(by_record(join(socket))).await?))
     }
 }
 
@@ -105,15 +119,25 @@ impl TlsLayer for NodeCerts {
     }
 
     async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
-        match record_layer::accept(socket, self.calls.clone()).await? {
+        match record_layer::accept(socket, self.calls.get()).await? {
             Accepted::Plain(socket) => Ok((socket, Caller::Stranger)),
             Accepted::Certified(socket) => Ok((socket, Caller::Node)),
             Accepted::Anonymous(mut socket) => {
                 let mut token = Secret(Default::default());
                 socket.reader.read_exact(&mut token.0).await?;
-                Ok((socket, Caller::Bearer(token)))
+                if token.0 != TWO_TOKENS {
+                    return Ok((socket, Caller::Bearer(token)));
+                }
+                let mut first = token.clone();
+                socket.reader.read_exact(&mut token.0).await?;
+                socket.reader.read_exact(&mut first.0).await?;
+                Ok((socket, Caller::Renewed { token, first }))
             }
         }
+    }
+
+    fn readings(&self) -> Vec<Reading> {
+        self.certificate_readings()
     }
 }
 
@@ -139,9 +163,9 @@ mod tests {
         let machine = Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap();
         let certs = NodeCerts::load(&machine).unwrap();
         let (near, far) = tokio::io::duplex(1 << 16);
-        let connect = TlsConnector::from(certs.for_bearers.clone()).connect("a".try_into().unwrap(), near);
+        let connect = TlsConnector::from(certs.for_bearers.get()).connect("a".try_into().unwrap(), near);
         let (client, _server) =
-            tokio::try_join!(connect, TlsAcceptor::from(certs.calls).accept(far)).unwrap();
+            tokio::try_join!(connect, TlsAcceptor::from(certs.calls.get()).accept(far)).unwrap();
         let agreed = client.get_ref().1;
         assert_eq!(agreed.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
         assert_eq!(agreed.negotiated_cipher_suite().unwrap().suite(), CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -198,12 +222,12 @@ mod tests {
     async fn no_path_is_searched_for_among_a_strangers_many_certificates() {
         let folder = tempfile::tempdir().unwrap();
         let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
-        let mut caller = ClientConfig::clone(&certs.for_bearers);
+        let mut caller = ClientConfig::clone(&certs.for_bearers.get());
         caller.client_auth_cert_resolver = maze();
         let server = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
         let server = server.unwrap().with_no_client_auth().with_cert_resolver(maze());
-        let hostile_caller = (Arc::new(caller), TlsAcceptor::from(certs.calls.clone()));
-        let hostile_server = (certs.own.config.clone(), TlsAcceptor::from(Arc::new(server)));
+        let hostile_caller = (Arc::new(caller), TlsAcceptor::from(certs.calls.get()));
+        let hostile_server = (certs.own.config.get(), TlsAcceptor::from(Arc::new(server)));
         for (caller, server) in [hostile_caller, hostile_server] {
             let (near, far) = tokio::io::duplex(1 << 20);
             let connect = TlsConnector::from(caller).connect("a".try_into().unwrap(), near);
@@ -221,7 +245,7 @@ mod tests {
                 NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
             let (near, far) = tokio::io::duplex(1 << 22);
             let send = async {
-                let connector = TlsConnector::from(certs.for_bearers.clone());
+                let connector = TlsConnector::from(certs.for_bearers.get());
                 let mut client = connector.connect("a".try_into().unwrap(), near).await?;
                 for _ in 0..32 + 50_000 {
                     client.write_all(&[1]).await?;
@@ -242,7 +266,7 @@ mod tests {
     async fn send_records(port: Port, records: impl IntoIterator<Item = (ContentType, &[u8])>) -> io::Error {
         let folder = tempfile::tempdir().unwrap();
         let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
-        let mut config = ClientConfig::clone(&certs.for_bearers);
+        let mut config = ClientConfig::clone(&certs.for_bearers.get());
         config.enable_secret_extraction = true;
         let (near, far) = tokio::io::duplex(1 << 20);
         let connect = async {
@@ -309,7 +333,7 @@ mod tests {
             {
                 let (near, far) = tokio::io::duplex(pipe_bytes);
                 let send = async {
-                    let connector = TlsConnector::from(certs.for_bearers.clone());
+                    let connector = TlsConnector::from(certs.for_bearers.get());
                     let mut client = connector.connect("a".try_into().unwrap(), near).await?;
                     client.write_all(&[1; 32]).await?;
                     for part in data.chunks(48 << 10) {
@@ -341,7 +365,7 @@ mod tests {
                 NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
             let (near, far) = tokio::io::duplex(1 << 20);
             let connect = async {
-                let connector = TlsConnector::from(certs.for_bearers.clone());
+                let connector = TlsConnector::from(certs.for_bearers.get());
                 let mut client = connector.connect("a".try_into().unwrap(), near).await?;
                 client.write_all(&[1; 32]).await.map(|()| client)
             };

@@ -17,7 +17,7 @@ const MAX_INTERMEDIATES: usize = 3;
 #[derive(Debug)]
 pub struct ShortChains<V: ?Sized>(pub Arc<V>);
 
-fn require_short(intermediates: &[CertificateDer]) -> Result<(), Error> {
+pub fn require_short(intermediates: &[CertificateDer]) -> Result<(), Error> {
     if intermediates.len() > MAX_INTERMEDIATES {
         let reason = format!("too many certificates; at most {MAX_INTERMEDIATES} may follow the first");
         return Err(Error::General(reason));

@@ -77,7 +77,13 @@ async fn main() {
     let (mut host, mut clients) = (Host { deriver, nonces, tickets: FxHashMap::default() }, Vec::new());
     for _ in 0..CLIENTS {
         let serial = TicketSerial(env.random());
-        let ticket = Ticket { master_key: KeyNumber(0), token: TokenId(1), serial, expires: Timestamp(0) };
+        let ticket = Ticket {
+            master_key: KeyNumber(0),
+            token: TokenId(1),
+            serial,
+            expires: Timestamp(0),
+            first_token: None,
+        };
         let (key, mut session) = (host.deriver.key_of(&ticket), ClientSession::default());
         host.tickets
             .insert(serial, Entry { window: Default::default(), key, cipher: Box::new(key.cipher()) });

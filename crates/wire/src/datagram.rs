@@ -7,7 +7,8 @@
 //! checksum of the rest u32 | protocol version u8 | head | events
 //! ```
 //!
-//! One of another version is ignored, and the connection that its sender then tries says why.
+//! A client uses the version of the cluster's level, which every host speaks, and is answered in the same. One of a version
+//! that the host does not speak is ignored, and the connection that its sender then tries says why.
 //!
 //! The network may deliver a copy twice, and at any time. Marks make that harmless, given three rules:
 //!
@@ -18,6 +19,7 @@
 //! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and a [rejection](is_rejection) is believed only
 //!   if the network took under half that. So none is ever believed of an event that an earlier copy has stored.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use anabranch_model::formats::PROTOCOL;
@@ -27,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::events::{Append, Mark, Outcome, Sequenced, Source, Written};
 use crate::delays::ExpectedDelays;
+use crate::protocol::Protocol;
 use crate::routes::RouteChanges;
 
 /// What nearly every network carries in one piece.
@@ -146,6 +149,22 @@ impl Datagram {
         Some(())
     }
 
+    /// The version that an encoded datagram says that it has.
+    pub fn version_of(bytes: &[u8]) -> u8 {
+        bytes.get(CHECKSUM_BYTES).copied().unwrap_or_default()
+    }
+
+    /// Puts one that has been encoded into that version. `None` if it cannot be had there, or would be too large.
+    pub fn in_version(version: u8, bytes: &[u8]) -> Option<Cow<'_, [u8]>> {
+        if version == PROTOCOL.version {
+            return Some(bytes.into());
+        }
+        let rest = Protocol::of_this_build().rewrite::<Self>(version, &bytes[CHECKSUM_BYTES + 1..]).ok()?;
+        let rest = [&[version], &*rest].concat();
+        let bytes = [&Checksum::of(&rest).0.to_le_bytes(), &*rest].concat();
+        (bytes.len() <= MAX_DATAGRAM_BYTES).then_some(bytes.into())
+    }
+
     fn padding(&self) -> &'static [u8] {
         if matches!(self, Self::Probe(_)) { &PROBE_PADDING } else { &[] }
     }
@@ -156,8 +175,7 @@ impl Datagram {
             bytes.split_first_chunk().filter(|(sum, rest)| Checksum::of(rest).0.to_le_bytes() == **sum);
         match whole.and_then(|(_, rest)| rest.split_first()) {
             Some((&version, mut rest)) => {
-                PROTOCOL.require(version)?;
-                let datagram: Self = codec::decode_next(&mut rest)?;
+                let datagram: Self = Protocol::of_this_build().decode_next(version, &mut rest)?;
                 let events = rest.get(datagram.padding().len()..).unwrap_or_default();
                 Ok((datagram, events))
             }

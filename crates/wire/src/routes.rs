@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{Address, BootId, Checksum, ContainerId, Timestamp, codec};
+use anabranch_model::{Address, BootId, Checksum, ContainerId, Level, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::encryption::KeyNumber;
@@ -18,6 +18,8 @@ pub struct Routes {
     pub boots: Vec<BootId>,
     /// A ticket of an older one is of no more use.
     pub oldest_master_key: KeyNumber,
+    /// It says which version of datagrams every host takes.
+    pub level: Level,
 }
 
 /// All that the routes say of one host.
@@ -33,6 +35,7 @@ pub struct RouteChanges {
     /// `None` for one that has left the routes.
     pub hosts: Vec<(Address, Option<HostRoute>)>,
     pub oldest_master_key: KeyNumber,
+    pub level: Level,
     /// Of the whole result. A host that has skipped a version may not know all that changed in it.
     pub digest: u32,
 }
@@ -62,7 +65,12 @@ impl RouteMap {
         }
         let hosts =
             Vec::from_iter(hosts.into_iter().filter(|(host, route)| self.hosts.get(host) != route.as_ref()));
-        RouteChanges { digest: self.digest_with(&hosts), hosts, oldest_master_key: routes.oldest_master_key }
+        RouteChanges {
+            digest: self.digest_with(&hosts),
+            hosts,
+            oldest_master_key: routes.oldest_master_key,
+            level: routes.level,
+        }
     }
 
     /// Whether these changes are all that lie between this map and their sender's.

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anabranch_http::monitor;
 use anabranch_http::page::{self, Lookout};
+use anabranch_wire::calls::releases::ServerRole;
 use anyhow::Result;
 use clap::Args;
 
 use crate::logs::LogArgs;
-use crate::node::{NodeArgs, RegistryArgs, announce};
+use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
 use crate::units;
 
 #[derive(Args)]
@@ -79,7 +80,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         crate::headroom::keep_under_load(&env, &[anabranch_platform::Timing::Commit]);
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
-        let registry = settings.registry.connect(&env);
+        let registry = settings.registry.connect(&env).for_node(ServerRole::Controller, &node.name);
         let lookout = Lookout::new(&env, registry.clone());
         settings
             .node
@@ -90,6 +91,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             )
             .await?;
         announce(&listener.address());
-        Err(anabranch_controller::run(&env, registry, listener, node, chosen).await.into())
+        let controller = anabranch_controller::run(&env, registry.clone(), listener, node, chosen);
+        while_current(&registry, async { Err(controller.await.into()) }).await
     })
 }

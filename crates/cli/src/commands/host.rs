@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anabranch_http::{api, monitor};
 use anabranch_storage::Location;
+use anabranch_wire::calls::releases::ServerRole;
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 
 use crate::logs::LogArgs;
-use crate::node::{NodeArgs, RegistryArgs, announce};
+use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
 use crate::{allocator, units};
 
 const MIN_MEMORY_BYTES: u64 = 100_000_000;
@@ -89,11 +90,12 @@ pub fn run(settings: &Settings) -> Result<()> {
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
-        let registry = settings.registry.connect(&env);
+        let registry = settings.registry.connect(&env).for_node(ServerRole::Host, &node.name);
         let routes = api::routes(&env, node.address.clone(), &registry).merge(monitor::routes(&env, None));
         settings.node.serve_http(&env, Some(&registry), routes).await?;
         crate::compactor::start(&node, settings.node.certs().cloned(), memory_bytes)?;
         announce(&listener.address());
-        Ok(anabranch_host::run(&env, node, registry, storage, listener, chosen).await?)
+        let host = anabranch_host::run(&env, node, registry.clone(), storage, listener, chosen);
+        while_current(&registry, async { Ok(host.await?) }).await
     })
 }

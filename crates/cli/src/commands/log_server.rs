@@ -8,10 +8,11 @@ use anabranch_http::monitor;
 use anabranch_log_server::LogServer;
 use anabranch_model::{Machine, NodeName, Zone};
 use anabranch_platform::RealDisk;
+use anabranch_wire::calls::releases::ServerRole;
 use anyhow::{Context, Result};
 use clap::Args;
 
-use crate::node::{NodeArgs, RegistryArgs, announce};
+use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
 use crate::units;
 
 #[derive(Args)]
@@ -67,15 +68,15 @@ pub fn run(settings: &Settings) -> Result<()> {
             least_files: anabranch_log_server::Settings::LEAST_FILES,
             accepts_stale_registry: settings.accept_stale_registry,
         };
-        let registry = settings.registry.connect(&env);
+        let registry = settings.registry.connect(&env).for_node(ServerRole::LogServer, &settings.name);
         settings.node.serve_http(&env, Some(&registry), monitor::routes(&env, None)).await?;
         // Whoever starts servers one after another must get on to those that this one waits for.
         let (announced, address) = (Once::new(), listener.address());
         let announce = || announced.call_once(|| announce(&address));
-        let server = LogServer::start(&env, Arc::new(disk), registry, chosen, &announce)
+        let server = LogServer::start(&env, Arc::new(disk), registry.clone(), chosen, &announce)
             .await
             .with_context(context)?;
         announce();
-        Err(env.spawn(server.serve(listener)).await.into())
+        while_current(&registry, async { Err(env.spawn(server.serve(listener)).await.into()) }).await
     })
 }

@@ -13,6 +13,7 @@ mod node;
 mod position;
 mod read;
 mod registry;
+mod releases;
 mod salvage;
 mod status;
 mod stream;
@@ -53,7 +54,7 @@ pub enum Command {
     Status(ClientArgs),
     /// Drains and removes hosts and log servers, and waits until the cluster is whole
     Node(node::Settings),
-    /// Hands a stopped cluster from release 0.1.0 to this one. CHANGELOG.md has the steps
+    /// Finalises a rolling upgrade, or hands a stopped cluster from release 0.1.0 to this one
     Upgrade(upgrade::Settings),
     /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
     Salvage(salvage::Settings),

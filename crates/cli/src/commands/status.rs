@@ -14,9 +14,14 @@ use anyhow::Result;
 use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
 
+const RELEASES_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub fn run(client: &ClientArgs) -> Result<()> {
-    let shown = client.run(async |_, client, output| {
-        let status = client.checked_status().await?;
+    let shown = client.run(async |env, client, output| {
+        // The rest is worth having without the releases.
+        let releases =
+            async { Ok(env.timeout(RELEASES_TIMEOUT, client.releases()).await.and_then(Result::ok)) };
+        let (status, releases) = futures::try_join!(client.checked_status(), releases)?;
         let (leader, open) = (&status.leader, status.open_transactions);
         let why = status
             .verdict_on_predecessor
@@ -30,12 +35,15 @@ pub fn run(client: &ClientArgs) -> Result<()> {
             merges(&status),
             problems(&status)
         );
+        let mut json = serde_json::to_value(&status)?;
+        json["releases"] = releases.as_ref().map(super::releases::json).into();
         output.show(
-            &status,
+            &json,
             joined(
                 [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)]
                     .into_iter()
-                    .chain(zones(&status)),
+                    .chain(zones(&status))
+                    .chain(releases.as_ref().map(super::releases::text)),
                 "\n\n",
             ),
         )

@@ -1,7 +1,9 @@
 //! `anabranch token`.
 
+use std::time::Duration;
+
 use anabranch_client::TokenDescription;
-use anabranch_model::{ClientName, Grant, Principal, Right, StreamName, TokenId};
+use anabranch_model::{ClientName, Grant, Principal, Right, StreamName, Timestamp, TokenId};
 use anabranch_registry::Tokens;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
@@ -44,6 +46,10 @@ enum Action {
         /// Lets it see the cluster's status, metrics and streams' descriptions, but no events
         #[arg(long)]
         monitor: bool,
+
+        /// How long it lasts, such as 30d. By default, until it is revoked
+        #[arg(long, value_name = "DURATION", value_parser = lifetime)]
+        expires_in: Option<Duration>,
     },
     /// Lists the tokens, without their secrets
     List,
@@ -67,8 +73,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Action::RevokeAll { registry } = &settings.action {
         return revoke_all(&settings.client, registry);
     }
-    settings.client.run(async |_, cluster, output| match &settings.action {
-        Action::Create { client, read, write, admin, monitor } => {
+    settings.client.run(async |env, cluster, output| match &settings.action {
+        Action::Create { client, read, write, admin, monitor, expires_in } => {
             let rights = [(Right::Read, read), (Right::Write, write), (Right::Admin, admin)];
             let grants = rights.into_iter().flat_map(|(right, prefixes)| {
                 prefixes.iter().map(move |prefix| Grant { right, prefix: prefix.clone() })
@@ -80,7 +86,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 !principal.grants.is_empty(),
                 "give the token a right with --read, --write, --admin or --monitor"
             );
-            let token = cluster.create_token(principal).await?;
+            let token = cluster.create_token_for(principal, *expires_in).await?;
             output.confirm(
                 &json!({ "id": token.hash().id().to_string(), "token": token.reveal() }),
                 token.reveal(),
@@ -92,7 +98,9 @@ pub fn run(settings: &Settings) -> Result<()> {
                 json["id"] = json!(token.id.to_string());
                 json
             };
-            output.list(&cluster.tokens().await?, json, "ID\tCLIENT\tRIGHTS\tCREATED\tSTATE", row)
+            output.list(&cluster.tokens().await?, json, "ID\tCLIENT\tRIGHTS\tCREATED\tSTATE", |token| {
+                row(token, env.wall_clock())
+            })
         }
         Action::Revoke { id } => {
             require_confirmed(&format!("token {id} is revoked"), &cluster.revoke_token(*id).await?)?;
@@ -110,9 +118,16 @@ fn revoke_all(args: &ClientArgs, registry: &RegistryArgs) -> Result<()> {
     })
 }
 
-fn row(TokenDescription { id, principal, created, revoked }: &TokenDescription) -> String {
+fn row(
+    TokenDescription { id, principal, created, expires, revoked }: &TokenDescription,
+    now: Timestamp,
+) -> String {
     let rights = principal.grants.iter().map(|grant| format!("{} {}*", grant.right, grant.prefix));
-    let state = if *revoked { "revoked" } else { "good" };
+    let state = match (revoked, *expires) {
+        (true, _) => "revoked".into(),
+        (false, None) => "good".into(),
+        (false, Some(end)) => format!("{} {}", if now < end { "good until" } else { "expired" }, time(end)),
+    };
     format!("{id}\t{}\t{}\t{}\t{state}", principal.client, joined(rights, ", "), time(*created))
 }
 
@@ -123,6 +138,16 @@ fn prefix(text: &str) -> Result<String> {
         prefix.parse::<StreamName>()?;
     }
     Ok(prefix.into())
+}
+
+fn lifetime(text: &str) -> Result<Duration> {
+    const LONGEST: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
+    let lifetime = crate::units::duration(text).map_err(anyhow::Error::msg)?;
+    ensure!(
+        !lifetime.is_zero() && lifetime <= LONGEST,
+        "give more than 0s and at most 100y, or leave the flag out"
+    );
+    Ok(lifetime)
 }
 
 fn id(text: &str) -> Result<TokenId> {

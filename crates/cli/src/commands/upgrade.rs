@@ -1,15 +1,15 @@
-//! `anabranch upgrade`.
+//! `anabranch upgrade`, which ends a rolling upgrade, or takes a stopped cluster over from release 0.1.0.
 //!
-//! All its checks come before its one write, so it can be interrupted and run again at any point.
+//! Either takes effect by one write, so it can be interrupted and run again at any point.
 
 use std::path::Path;
 use std::time::Duration;
 
-use anabranch_model::{Address, ClusterId, Error, LogId, NodeName};
+use anabranch_model::{Address, ClusterId, Error, LogId, NodeName, ReleaseNumber};
 use anabranch_platform::Env;
 use anabranch_processes::Launcher;
 use anabranch_registry::records::{Badge, HostRecord, LogRecord, LogServerRecord, Salvage};
-use anabranch_registry::{FoundCluster, Registry, ReleasedCluster};
+use anabranch_registry::{Finalised, FoundCluster, Registry, ReleasedCluster};
 use anabranch_storage::{Location, LongTerm};
 use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::health::Probe;
@@ -22,20 +22,32 @@ use tokio::runtime::Builder;
 
 use crate::connection::ClientArgs;
 use crate::node::RegistryArgs;
-use crate::output::{joined, note};
+use crate::output::{Output, joined, note};
+use crate::units;
 
 /// A node that is silent for this long counts as stopped. If it is not, it is fenced as any former owner is.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 #[command(
-    after_help = "First stop every host, controller and log server. Keep etcd running, or run the embedded \
-                        registry and any file stores with this program. Afterwards, the old release refuses the cluster."
+    after_help = "For a rolling upgrade, restart the nodes one at a time with the new program, and then run this with \
+                  --finalise. Until then you can roll back.\n\n\
+                  To come from release 0.1.0, first stop every host, controller and log server. Keep etcd running, or run \
+                  the embedded registry and any file stores with this program. Then run this with --long-term.\n\n\
+                  Either way, the old release refuses the cluster afterwards."
 )]
 pub struct Settings {
+    /// Start to use this release's formats and features, once every node runs it. There is no way back
+    #[arg(long, alias = "finalize")]
+    finalise: bool,
+
+    /// Nodes that last ran the old release, and are gone for good
+    #[arg(long, requires = "finalise", value_delimiter = ',', value_parser = units::item::<NodeName>, value_name = "NAME,...")]
+    forget: Vec<NodeName>,
+
     /// Long-term storage, as the hosts are given it. It is only read, to check that it goes with the registry
-    #[arg(long, value_name = "LOCATION")]
-    long_term: Location,
+    #[arg(long, value_name = "LOCATION", required_unless_present = "finalise")]
+    long_term: Option<Location>,
 
     #[command(flatten)]
     registry: RegistryArgs,
@@ -47,6 +59,9 @@ pub struct Settings {
 pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run_as_node(async |env, output| {
         let registry = settings.registry.connect(env);
+        let Some(long_term) = settings.long_term.as_ref().filter(|_| !settings.finalise) else {
+            return finalise(&registry, &settings.forget, output).await;
+        };
         let cluster = match FoundCluster::in_registry(&registry).await? {
             FoundCluster::Released(cluster) => *cluster,
             FoundCluster::None => bail!("the registry holds no cluster; check --registry"),
@@ -56,10 +71,32 @@ pub fn run(settings: &Settings) -> Result<()> {
             }
         };
         require_stopped(env, &registry).await?;
-        let id = upgrade(cluster, &registry, &*settings.long_term.connect(env)?).await?;
+        let id = upgrade(cluster, &registry, &*long_term.connect(env)?).await?;
         let text = format!("{} Start its nodes with this program.", announcement(id));
         output.confirm(&json!({ "state": "upgraded", "cluster": id.to_string() }), text)
     })
+}
+
+async fn finalise(registry: &Registry, gone: &[NodeName], output: Output) -> Result<()> {
+    // A program that cannot run in the cluster must change nothing.
+    registry.find_cluster().await?;
+    let (_, mut nodes) = registry.builds().await?;
+    if let Some(unknown) = gone.iter().find(|name| nodes.iter().all(|node| node.name != **name)) {
+        note(format_args!("there is no node named {unknown}, or it has been forgotten already"));
+    }
+    nodes.retain(|node| gone.contains(&node.name));
+    registry.forget_builds(nodes).await?;
+    let release = ReleaseNumber::THIS.to_string();
+    match registry.finalise().await? {
+        Finalised::Now => {
+            let text = format!("Finalised the upgrade to release {release}.");
+            output.confirm(&json!({ "state": "finalised", "release": release }), text)
+        }
+        Finalised::Already => {
+            let text = format!("The cluster already uses the formats of release {release}.");
+            output.show(&json!({ "state": "current", "release": release }), text)
+        }
+    }
 }
 
 /// For `anabranch up`, whose lock on its folder shows that the old release has stopped.
@@ -68,10 +105,18 @@ pub(super) fn upgrade_if_released(launcher: &Launcher, certs: Option<&Path>) -> 
     Builder::new_current_thread().enable_all().build()?.block_on(async {
         let env = Env::real().with_tls(certs);
         let registry = launcher.registry.parse::<anabranch_registry::Location>()?.connect(&env);
-        if let FoundCluster::Released(cluster) = FoundCluster::in_registry(&registry).await? {
-            let storage = launcher.long_term.parse::<Location>()?.connect(&env)?;
-            let upgraded = upgrade(*cluster, &registry, &*storage).await;
-            note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
+        match FoundCluster::in_registry(&registry).await? {
+            FoundCluster::Released(cluster) => {
+                let storage = launcher.long_term.parse::<Location>()?.connect(&env)?;
+                let upgraded = upgrade(*cluster, &registry, &*storage).await;
+                note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
+            }
+            FoundCluster::Current(_) => {
+                let (_, nodes) = registry.builds().await?;
+                registry.forget_builds(nodes.into_iter().filter(|it| it.build != env.level().build)).await?;
+                registry.finalise().await?;
+            }
+            FoundCluster::None => {}
         }
         Ok(())
     })

@@ -41,7 +41,7 @@ async fn a_malformed_or_oversized_frame_or_a_wrong_version_gets_a_clear_error_an
     rig.take_over()?;
     let offences = [
         (b"GET / HTTP/1.1\r\nHost: server\r\n\r\n".to_vec(), "does not speak Anabranch's protocol"),
-        (hello(PROTOCOL_VERSION + 1), "run matching releases"),
+        (hello(PROTOCOL_VERSION + 2), "run matching releases"),
         ([hello(PROTOCOL_VERSION), vec![7; HEADER_BYTES]].concat(), "does not match its checksum"),
         (append(&[], MAX_BODY_BYTES as u32 + 1), "is over the limit"),
         (append(&[0xff; 40], 0), "malformed data"),

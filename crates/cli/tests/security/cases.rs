@@ -8,6 +8,7 @@ use anabranch_wire::calls::events::{
     GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes,
     Write, WriterChange,
 };
+use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
 };
@@ -299,6 +300,8 @@ impl Scene {
         let name = "gone".parse().unwrap();
         vec![
             (Request::of(GetCheckedStatus), &[Watcher, Root]),
+            (Request::of(GetReleases), &[Watcher, Root]),
+            (Request::of(CountClients), &[]),
             (Request::of(GetStatus), &[Watcher, Root]),
             (Request::of(GetPending { controllers: 1 }), &[Root]),
             (Request::of(GetDrain { role: NodeRole::Host, name: "no-such-host".parse().unwrap() }), &[Root]),
@@ -311,7 +314,14 @@ impl Scene {
                 }),
                 &[Root],
             ),
-            (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),
+            (
+                Request::of(CreateToken {
+                    hash,
+                    principal: Principal { client, grants: Vec::new() },
+                    lifetime: None,
+                }),
+                &[Root],
+            ),
             (Request::of(ListTokens), &[Root]),
             (Request::of(GetQuotas), &[Root]),
             (Request::of(GetUsage), &[Root]),

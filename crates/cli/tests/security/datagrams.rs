@@ -3,9 +3,9 @@
 use std::net::UdpSocket;
 
 use anabranch_client::Right;
-use anabranch_model::Address;
+use anabranch_model::{Address, ContainerId};
 use anabranch_wire::calls::events::GetTicket;
-use anabranch_wire::datagram::{Datagram, DatagramId, MAX_DATAGRAM_BYTES};
+use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
 use anabranch_wire::encryption::{ClientSession, Recipient};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result};
@@ -21,6 +21,25 @@ fn socket_to(host: &Address) -> Result<UdpSocket> {
 
 fn probe(id: u64) -> Vec<u8> {
     Datagram::Probe(DatagramId(id)).encode(&[]).expect("a probe is small")
+}
+
+/// Sends one datagram to a container's owner, with a ticket that `peer` has asked for.
+pub async fn exchange(rig: &Rig, peer: &Peer, container: ContainerId, datagram: &[u8]) -> Result<Answer> {
+    let (mut session, routes) = (ClientSession::default(), rig.root.routes().await?);
+    session.adopt(peer.call(&GetTicket::default()).await?);
+    let owner = routes.hosts.iter().zip(&routes.boots).find(|((_, owned), _)| owned.contains(&container));
+    let ((host, _), boot) = owner.context("it has no owner")?;
+    let (socket, buffer) = (socket_to(host)?, &mut [0; MAX_DATAGRAM_BYTES]);
+    // The owner drops it until it has heard of the token.
+    socket.set_read_timeout(Some(2 * anabranch_wire::datagram::REPEATS_IGNORED_FOR))?;
+    let bytes = anabranch_processes::wait_for("an answer", || {
+        socket.send(session.encrypt(Recipient::new(host, *boot), datagram, buffer).context("no ticket")?)?;
+        Ok(socket.recv(buffer).ok())
+    })?;
+    match Datagram::decode(session.decrypt(&mut buffer[..bytes]).context("the answer is not authentic")?)? {
+        (Datagram::Answer(answer), _) => Ok(answer),
+        other => anyhow::bail!("{other:?}"),
+    }
 }
 
 /// A host takes one socket's packets in order, so the second answer shows that nothing before it was answered twice.

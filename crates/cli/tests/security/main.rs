@@ -1,6 +1,7 @@
 //! Real clusters against callers that lack rights, or mean harm.
 
 mod abuse;
+mod access_log;
 mod advertised;
 mod cases;
 mod clients;
@@ -10,5 +11,7 @@ mod every_call;
 mod neighbours;
 mod raw;
 mod read_only;
+mod renewed_certificates;
+mod replaced_tokens;
 mod rig;
 mod setup;

@@ -57,6 +57,18 @@ impl Rig {
         self.cluster.addresses(Role::Host)
     }
 
+    /// A shell in the cluster's folder, whose `anabranch` may do anything.
+    pub fn shell(&self, script: &str) -> std::process::Command {
+        let mut shell = anabranch_processes::runbook::shell(BINARY.as_ref(), script);
+        shell
+            .current_dir(&self.cluster.launcher.folder)
+            .envs(self.cluster.certs.iter().map(|it| ("ANABRANCH_CERTS", it)));
+        shell
+            .env("ANABRANCH_CONNECT", self.cluster.hosts())
+            .env("ANABRANCH_REGISTRY", &self.cluster.launcher.registry);
+        shell
+    }
+
     pub async fn stream(&self, name: &str) -> Result<Stream> {
         Ok(self.root.create_stream(name, 1, Default::default()).await?)
     }

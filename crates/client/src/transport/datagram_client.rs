@@ -2,11 +2,13 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Instant;
 
-use anabranch_model::{Address, ContainerId};
+use anabranch_model::{Address, ContainerId, Level};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env, Task};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
+use anabranch_wire::protocol::Protocol;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -41,6 +43,8 @@ struct Waiter {
 
 pub struct DatagramClient {
     pub encryption: Encryption,
+    /// Of the protocol.
+    version: AtomicU8,
     awaited: Awaited,
     endpoints: Mutex<FxHashMap<Address, SocketAddr>>,
     /// Opened for the first datagram, with the task that empties it.
@@ -82,7 +86,12 @@ impl Expected {
 impl DatagramClient {
     pub fn new(env: &Env) -> Self {
         let (awaited, endpoints, udp) = Default::default();
-        Self { encryption: Encryption::new(env), awaited, endpoints, udp }
+        let version = Protocol::of_this_build().version.into();
+        Self { encryption: Encryption::new(env), version, awaited, endpoints, udp }
+    }
+
+    pub fn set_level(&self, level: Level) {
+        self.version.store(Protocol::of_this_build().version_at(level), Relaxed);
     }
 
     /// `None` for a write if too many are unanswered.
@@ -130,6 +139,7 @@ impl DatagramClient {
 
     fn send_to(&self, env: &Env, bytes: &[u8], host: &Address, to: SocketAddr) -> Option<()> {
         let buffer = &mut [0; MAX_DATAGRAM_BYTES];
+        let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
         self.open(env, to)?.send(to, self.encryption.encrypt(host, bytes, buffer)?);
         Some(())
     }

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::Address;
-use anabranch_platform::Env;
+use anabranch_model::{Address, Result};
+use anabranch_platform::{Env, TokenInUse};
 use anabranch_wire::calls::events::GetTicket;
 use anabranch_wire::datagram::MAX_DATAGRAM_BYTES;
-use anabranch_wire::encryption::{ClientSession, KeyNumber, REQUEST_OVERHEAD_BYTES, Recipient};
+use anabranch_wire::encryption::{ClientSession, IssuedTicket, KeyNumber, REQUEST_OVERHEAD_BYTES, Recipient};
 use anabranch_wire::routes::RouteChanges;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -30,6 +30,8 @@ struct State {
     renew_at: Option<Instant>,
     recipients: FxHashMap<Address, Recipient>,
     oldest_key: KeyNumber,
+    /// `None` unless it comes from a file.
+    token: Option<TokenInUse>,
 }
 
 impl Encryption {
@@ -47,13 +49,17 @@ impl Encryption {
                 renew_at,
                 recipients,
                 oldest_key,
+                token: None,
             }))
         }))
     }
 
     /// Whether a datagram of this length still fits in a packet once it is encrypted.
     pub fn fits(&self, datagram: &[u8]) -> bool {
-        self.0.is_none() || datagram.len() + REQUEST_OVERHEAD_BYTES <= MAX_DATAGRAM_BYTES
+        self.0.as_ref().is_none_or(|state| {
+            let extra_bytes = state.lock().session.ticket().map_or(0, |ticket| ticket.extra_bytes());
+            datagram.len() + extra_bytes + REQUEST_OVERHEAD_BYTES <= MAX_DATAGRAM_BYTES
+        })
     }
 
     pub fn learn(&self, changes: &RouteChanges, now: Instant) {
@@ -90,24 +96,44 @@ impl State {
     fn is_ticket_retired(&self) -> bool {
         self.session.ticket().is_some_and(|ticket| ticket.master_key < self.oldest_key)
     }
+
+    /// A token that has been replaced may be revoked at any moment, and hosts would then drop its datagrams in silence.
+    fn is_ticket_of_former_token(&self) -> bool {
+        self.token.zip(self.session.ticket()).is_some_and(|(token, ticket)| ticket.token != token.id)
+    }
 }
 
 impl Hosts {
     /// Whether it has any ticket that datagrams need. It fetches one in the background when that is due.
     pub(super) fn has_ticket(self: &Arc<Self>) -> bool {
         let Some(shared) = &self.post.encryption.0 else { return true };
+        let token = self.env.tls_layer().and_then(|it| it.token_file()).map(|file| file.in_use(&self.env));
         let (mut state, now) = (shared.lock(), self.env.now());
+        if std::mem::replace(&mut state.token, token) != token {
+            state.renew_at = Some(now);
+        }
         if state.renew_at.take_if(|due| *due <= now).is_some() {
             self.env.spawn(self.clone().fetch_ticket(shared.clone())).detach();
         }
-        now < state.usable_until && !state.is_ticket_retired()
+        now < state.usable_until && !state.is_ticket_retired() && !state.is_ticket_of_former_token()
+    }
+
+    /// A ticket is for the token of the connection that asks for it, and an open connection may have a former one.
+    async fn ask_for_ticket(self: &Arc<Self>, token: Option<TokenInUse>) -> Result<IssuedTicket> {
+        if token.is_none_or(|token| token.changes == 0) {
+            return self.call_once(&GetTicket::default(), super::Wait::Suspicious).await;
+        }
+        let gateway = self.route(super::Need::Controller)?.peer.afresh();
+        gateway.call(&GetTicket::default()).await
     }
 
     async fn fetch_ticket(self: Arc<Self>, state: Arc<Mutex<State>>) {
-        let asked = self.env.now();
-        let answer = self.call_once(&GetTicket::default(), super::Wait::Suspicious).await;
+        let (asked, token) = (self.env.now(), state.lock().token);
+        let answer = self.ask_for_ticket(token).await;
         let (mut state, (earliest, latest)) = (state.lock(), TICKET_RENEWED_BETWEEN);
         state.renew_at = match answer {
+            // Another has been asked for since.
+            _ if state.token != token => return,
             // A host that is cut off from the controller may still issue tickets that the others refuse.
             Ok(issued) if issued.ticket.master_key >= state.oldest_key => {
                 let lifetime = issued.lifetime;

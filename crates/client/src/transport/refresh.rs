@@ -125,6 +125,7 @@ impl Hosts {
         watches.end_all();
         (*search, *routes_fetched_at) = (None, None);
         self.post.encryption.learn(changes, now);
+        self.post.set_level(changes.level);
         self.post.abandon(|host, container| routing.owner(container) != Some(host));
         self.routes_version.store(version, Release);
         self.routes_changed.notify_waiters();

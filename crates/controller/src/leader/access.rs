@@ -33,14 +33,15 @@ pub fn caller_of(call: &ControlCall) -> Result<Option<OnBehalfOf>> {
 impl Leader {
     pub(super) fn authorize(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         let state = self.state();
-        match (caller, call) {
+        let allowed = match (caller, call) {
             (Some(OnBehalfOf { principal, .. }), _) => Rules { principal, state }.check(call),
             (None, _) if !self.context.env.is_secure() => Ok(()),
             (None, ControlCall::JoinGroup(call)) => require_trusted_group(state, &call.request.group, None),
             // A node's group has no owner, so a reader can take it while the node is a member.
             (None, ControlCall::Poll(call)) => require_trusted_group(state, &call.request.member.group, None),
             (None, _) => Ok(()),
-        }
+        };
+        allowed.map(|()| log_stream_change(state, call, caller.as_ref()))
     }
 
     /// The host that passed the call on may not have heard of a revocation.
@@ -240,6 +241,20 @@ impl Rules<'_> {
         streams.try_for_each(|stream| self.stream(Right::Write, stream))?;
         receipt.advances.iter().try_for_each(|advance| self.group(&advance.member.group))
     }
+}
+
+/// The host's [access log](anabranch_wire::access_log) has the call and its outcome, but only the stream's id.
+fn log_stream_change(state: &State, call: &ControlCall, caller: Option<&OnBehalfOf>) {
+    let (request, id) = match call {
+        ControlCall::ConfigureStream(call) => ("ConfigureStream", call.request.stream),
+        ControlCall::DeleteStream(call) => ("DeleteStream", call.request.stream),
+        ControlCall::Scale(call) => ("Scale", call.request.stream),
+        ControlCall::SetCompaction(call) => ("SetCompaction", call.request.stream),
+        _ => return,
+    };
+    let Ok(stream) = state.streams.get(id).map(|it| it.name.as_str()) else { return };
+    let (client, token) = caller.map(|it| (it.principal.client.as_str(), it.token.to_string())).unzip();
+    tracing::info!(target: "access", client, token, request, stream, %id, "allowed");
 }
 
 /// A group's owner chose where it starts, and can move its position. So an administrator, or a node, may work in another

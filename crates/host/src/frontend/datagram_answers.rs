@@ -26,6 +26,8 @@ pub(super) struct Sender {
     /// `None` without security.
     pub bearer: Option<Bearer>,
     pub request_bytes: usize,
+    /// Of the protocol. It is answered in the same.
+    pub version: u8,
 }
 
 /// What is needed to answer a write, a probe, a watch or an enquiry.
@@ -167,7 +169,8 @@ impl<'a> AnswerSender<'a> {
     fn answer(&mut self, request: &Request, written: Written, now: Instant) -> Answer {
         let Request { id, arrived, known_routes, container, .. } = *request;
         let held_ms = (now - arrived).as_millis() as u32;
-        let (routes_version, route_changes) = self.routes.changes_since(known_routes);
+        let (routes_version, mut route_changes) = self.routes.changes_since(known_routes);
+        route_changes.iter_mut().for_each(|changes| changes.level = self.env.level().get());
         let refusing_for = container.map(|container| self.time_refusal(container, &written, now));
         // A client with later routes may know that the container has just been given to this host.
         let refusing_for_ms =
@@ -222,9 +225,10 @@ impl<'a> AnswerSender<'a> {
     /// `None` if its packet would be over the limit.
     fn send(&mut self, to: &Sender, limit_bytes: usize, datagram: &Datagram) -> Option<()> {
         datagram.encode_into(&[], &mut self.encoded)?;
+        let encoded = Datagram::in_version(to.version, &self.encoded)?;
         let packet = match &to.bearer {
-            Some(bearer) => bearer.encrypt(&self.encoded, &mut self.encrypted)?,
-            None => &self.encoded,
+            Some(bearer) => bearer.encrypt(&encoded, &mut self.encrypted)?,
+            None => &encoded,
         };
         (packet.len() <= limit_bytes).then(|| self.outgoing.push(to.address, packet))?;
         if self.outgoing.is_full() {

@@ -101,7 +101,8 @@ impl Host {
                 },
                 None => (None, &*packet),
             };
-            self.take_datagram(datagrams, Sender { address, bearer, request_bytes: bytes.len() }, bytes);
+            let (request_bytes, version) = (bytes.len(), Datagram::version_of(bytes));
+            self.take_datagram(datagrams, Sender { address, bearer, request_bytes, version }, bytes);
         };
         (0..DATAGRAM_BATCHES_PER_TURN).all(|_| datagrams.udp.take_batch(&mut take))
     }

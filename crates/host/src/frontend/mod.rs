@@ -9,6 +9,7 @@ pub mod forward;
 mod refusals;
 pub mod relay;
 pub mod relay_timer;
+pub(crate) mod releases;
 pub mod routes;
 pub mod subscription;
 pub mod tickets;

@@ -91,7 +91,8 @@ impl RouteTable {
     }
 
     pub fn get(&self, env: &Env) -> Result<Routes> {
-        let routes = Routes { stamp: env.wall_clock(), ..self.0.borrow().routes.clone() };
+        let routes =
+            Routes { stamp: env.wall_clock(), level: env.level().get(), ..self.0.borrow().routes.clone() };
         match routes.hosts.is_empty() {
             true => Err(Error::NoLeader("the host has not heard from a controller yet".into())),
             false => Ok(routes),
@@ -104,7 +105,12 @@ impl RouteTable {
         let changes = (routes.version > known).then(|| {
             let changed = changed_in.iter().filter(|(_, version)| **version > known);
             let hosts = changed.map(|(host, _)| (host.clone(), map.hosts().get(host).cloned())).collect();
-            RouteChanges { hosts, oldest_master_key: routes.oldest_master_key, digest: map.digest() }
+            RouteChanges {
+                hosts,
+                oldest_master_key: routes.oldest_master_key,
+                level: routes.level,
+                digest: map.digest(),
+            }
         });
         (routes.version, changes)
     }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use anabranch_model::{CallerId, ClientId, Error, Principal, Result, TokenId};
 use anabranch_platform::Env;
-use anabranch_wire::calls::events::Append;
+use anabranch_wire::access_log::{AccessLog, Who};
+use anabranch_wire::calls::events::{Append, GetTicket};
+use anabranch_wire::calls::tokens::BAD_TOKEN;
 use anabranch_wire::datagram::DatagramId;
 use anabranch_wire::encryption::{
     AnswerNonces, IssuedTicket, KeyDeriver, KeyNumber, MasterKeys, Recipient, ReplayWindow, RequestHeader,
@@ -31,6 +33,7 @@ use crate::tuning::{REQUEST_WINDOW_WORDS, TICKETS_PER_CONNECTION};
 pub(crate) struct Tickets {
     env: Env,
     access: Arc<Access>,
+    log: AccessLog,
     own: Recipient,
     /// For each master key.
     max_tickets: u64,
@@ -65,6 +68,7 @@ pub(crate) struct Bearer {
 #[derive(Clone)]
 pub(crate) struct Rights {
     caller: CallerId,
+    token: TokenId,
     principal: Arc<Principal>,
     /// An earlier process at this address may have acted on the request, so this one must not.
     is_for_earlier_boot: bool,
@@ -105,7 +109,15 @@ impl Tickets {
     pub fn new(env: &Env, access: Arc<Access>, own: Recipient, max_tickets: u64) -> Self {
         let id_hasher = SipHasher13::new_with_keys(env.secret(), env.secret());
         let answering = Arc::new(Secrets { nonces: AnswerNonces::draw(env), id_hasher });
-        Self { env: env.clone(), access, own, max_tickets, keys: Mutex::default(), answering }
+        Self {
+            env: env.clone(),
+            access,
+            log: AccessLog::new(env),
+            own,
+            max_tickets,
+            keys: Mutex::default(),
+            answering,
+        }
     }
 
     /// They must be no older than the last, or a key could come back without its replay windows.
@@ -141,7 +153,7 @@ impl Tickets {
         keys.oldest
     }
 
-    pub fn issue(&self, token: TokenId) -> Result<IssuedTicket> {
+    pub fn issue(&self, GetTicket { token, first_token }: GetTicket) -> Result<IssuedTicket> {
         if token == TokenId::default() {
             return Err(Error::Invalid("only the bearer of a token gets a ticket".into()));
         }
@@ -149,7 +161,8 @@ impl Tickets {
         let master_key =
             keys.issuing.ok_or_else(|| Error::Unavailable("the host has no master key yet".into()))?;
         let (serial, lifetime) = (TicketSerial(self.env.secret()), keys.ticket_lifetime);
-        let ticket = Ticket { master_key, token, serial, expires: self.env.wall_clock() + lifetime };
+        let ticket =
+            Ticket { master_key, token, serial, expires: self.env.wall_clock() + lifetime, first_token };
         self.env.count("ticket_issued");
         Ok(IssuedTicket { ticket, key: keys.in_use[&master_key].deriver.key_of(&ticket), lifetime })
     }
@@ -174,8 +187,11 @@ impl Tickets {
         if ticket.expires <= self.env.wall_clock() {
             return Err(Rejection::Expired);
         }
-        let principal = self.access.principal(ticket.token).ok_or(Rejection::Revoked)?;
-        let caller = CallerId { client: ClientId::of(&principal.client), token: ticket.token };
+        let principal = self.principal(ticket.token).ok_or(Rejection::Revoked)?;
+        let caller = CallerId {
+            client: ClientId::of(&principal.client),
+            token: ticket.first_token.unwrap_or(ticket.token),
+        };
         if !recipient.has_address_of(self.own) {
             return Err(Rejection::Replayed);
         }
@@ -190,13 +206,24 @@ impl Tickets {
         if is_for_earlier_boot {
             self.env.count("datagram_for_earlier_boot");
         }
-        let (rights, answering) = (Rights { caller, principal, is_for_earlier_boot }, self.answering.clone());
+        let (rights, answering) =
+            (Rights { caller, token: ticket.token, principal, is_for_earlier_boot }, self.answering.clone());
         Ok((Bearer { rights, key, number, ticket, answering }, datagram))
+    }
+
+    fn principal(&self, token: TokenId) -> Option<Arc<Principal>> {
+        let principal = self.access.principal(token);
+        if principal.is_none() {
+            self.log.denied(&Who { token: Some(token), ..Who::default() }, "a datagram", BAD_TOKEN);
+        }
+        principal
     }
 
     async fn screen(&self, rights: &Rights, mut appends: Vec<Append>) -> Result<Vec<Append>> {
         let screened = self.access.screen_appends(rights.caller, &rights.principal, &mut appends).await;
-        if matches!(screened, Err(Error::Denied(_))) {
+        if let Err(error @ Error::Denied(_)) = &screened {
+            let (token, client) = (Some(rights.token), Some(rights.principal.client.clone()));
+            self.log.denied(&Who { token, client, ..Who::default() }, "a datagram", error);
             self.env.count("datagram_denied");
         }
         screened.map(|()| appends)
@@ -264,7 +291,7 @@ impl Host {
             host.env.count("datagram_awaited_its_stream");
             let screened =
                 host.env.timeout(host.settings.rpc_timeout, host.secure().screen(&rights, appends)).await;
-            match host.secure().access.principal(rights.caller.token) {
+            match host.secure().principal(rights.token) {
                 Some(_) => then(&host, screened.unwrap_or_else(unknown)),
                 None => {
                     host.env.count(Rejection::Revoked.counter());

@@ -122,6 +122,7 @@ async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
         REGISTRY_REQUESTS.is(env.metrics().registry_requests()),
     ]);
     exposition.extend(health_report.readings);
+    exposition.extend(env.tls_layer().into_iter().flat_map(|layer| layer.readings()));
     ALARMING.into_iter().for_each(|event| *counts.entry(event).or_default() += 0);
     exposition.extend(counts.into_iter().map(|(event, count)| OCCURRENCES.is(count).of("what", event)));
     for (timing, metric) in TIMINGS {

@@ -10,9 +10,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, NodeName, Principal, Result, Secret, TokenHash, TokenId};
+use anabranch_model::{Error, NodeName, Principal, Result, Secret, Timestamp, TokenHash, TokenId};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::tokens::TokenDescription;
+use anabranch_wire::calls::tokens::{BAD_TOKEN, TokenDescription};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(1);
 /// The registry goes through all tokens to find the changed ones, so changes that come together are fetched together.
 const CHANGES_INTERVAL: Duration = Duration::from_millis(50);
+/// The wall clock may jump, so a connection whose token will expire looks at it this often.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const CONCURRENT_REVOCATIONS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +60,13 @@ pub(crate) struct Following {
     _task: Task<Infallible>,
 }
 
-type Issued = BTreeMap<TokenId, (TokenHash, Arc<Principal>)>;
+type Issued = BTreeMap<TokenId, IssuedToken>;
+
+struct IssuedToken {
+    hash: TokenHash,
+    principal: Arc<Principal>,
+    expires: Option<Timestamp>,
+}
 
 struct Known {
     env: Env,
@@ -104,21 +112,30 @@ impl Tokens {
     }
 
     pub async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>> {
+        self.identify(token).await?;
+        self.principal(token.hash().id()).ok_or_else(|| Error::Denied(BAD_TOKEN.into()))
+    }
+
+    /// What a token stands for, or stood for until it was revoked or expired.
+    pub async fn identify(&self, token: &Secret) -> Result<Arc<Principal>> {
         let (hash, known) = (token.hash(), &self.0.known);
         if !known.issued.borrow().contains_key(&hash.id()) {
             known.look_up(hash.id()).await?;
         }
-        let is_genuine = known.issued.borrow().get(&hash.id()).is_some_and(|(genuine, _)| *genuine == hash);
-        let principal = self.principal(hash.id()).filter(|_| is_genuine);
-        principal.ok_or_else(|| Error::Denied("the token is unknown, or has been revoked".into()))
+        let issued = known.issued.borrow();
+        let genuine = issued.get(&hash.id()).filter(|genuine| genuine.hash == hash);
+        genuine.map(|it| it.principal.clone()).ok_or_else(|| Error::Denied(BAD_TOKEN.into()))
     }
 
-    /// `None` if the token is revoked, or has not been heard of here. No two tokens have the same id.
+    /// `None` if the token is revoked, has expired, or has not been heard of here. No two tokens have the same id.
     pub fn principal(&self, id: TokenId) -> Option<Arc<Principal>> {
-        let principal = self.0.known.issued.borrow().get(&id).map(|(_, principal)| principal.clone());
+        let Known { env, issued, .. } = &*self.0.known;
+        let is_in_date = |token: &&IssuedToken| token.expires.is_none_or(|end| env.wall_clock() < end);
+        let principal = issued.borrow().get(&id).filter(is_in_date).map(|token| token.principal.clone());
         principal.filter(|_| !self.gossip().is_revoked(id))
     }
 
+    /// Also returns when the token expires.
     /// A token that a restored registry lacks counts as revoked, since no one could revoke it.
     pub async fn revoked(&self, token: &Secret) {
         let (id, Known { issued, relisted, gossip, .. }) = (token.hash().id(), &*self.0.known);
@@ -127,13 +144,20 @@ impl Tokens {
             biased;
             () = gossip.revoked(id) => {}
             _ = relisted.wait_for(|()| !issued.borrow().contains_key(&id)) => {}
+            () = self.0.known.expired(id) => {}
         }
     }
 
-    pub async fn create(&self, hash: TokenHash, principal: Principal) -> Result<()> {
+    pub async fn create(
+        &self,
+        hash: TokenHash,
+        principal: Principal,
+        lifetime: Option<Duration>,
+    ) -> Result<()> {
         let Known { env, registry, .. } = &*self.0.known;
-        let description =
-            TokenDescription { id: hash.id(), principal, created: env.wall_clock(), revoked: false };
+        let created = env.wall_clock();
+        let expires = lifetime.map(|lifetime| created + lifetime);
+        let description = TokenDescription { id: hash.id(), principal, created, expires, revoked: false };
         match registry.swap(&hash.id(), None, &TokenRecord { hash, description }).await? {
             Swap::Conflict(Some(found)) if found.value.hash != hash => {
                 Err(Error::Invalid("another token has the same id; create a new one".into()))
@@ -182,6 +206,14 @@ impl Known {
             biased;
             never = self.follow() => never,
             never = self.gossip.run() => never,
+        }
+    }
+
+    async fn expired(&self, id: TokenId) {
+        let expires = self.issued.borrow().get(&id).and_then(|token| token.expires);
+        let Some(end) = expires else { return std::future::pending().await };
+        while self.env.wall_clock() < end {
+            self.env.sleep(end.since(self.env.wall_clock()).min(EXPIRY_CHECK_INTERVAL)).await;
         }
     }
 
@@ -240,7 +272,9 @@ impl Known {
         let records = records.into_iter().filter(|(key, record)| record.belongs_at(key));
         let records = Vec::from_iter(records.map(|(_, record)| record));
         self.gossip.note_revoked(records.iter().filter(|it| it.description.revoked).map(|it| it.hash.id()));
-        let entry = |it: TokenRecord| (it.hash.id(), (it.hash, Arc::new(it.description.principal)));
+        let entry = |TokenRecord { hash, description: TokenDescription { principal, expires, .. } }| {
+            (hash.id(), IssuedToken { hash, principal: Arc::new(principal), expires })
+        };
         records.into_iter().map(entry).collect()
     }
 }

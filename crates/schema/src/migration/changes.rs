@@ -4,13 +4,14 @@ use std::any::type_name;
 use std::cell::Cell;
 use std::sync::Arc;
 
+use anabranch_model::Level;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Migration;
 use super::plan::plan;
 use super::steps::Function;
-use crate::{Schema, Shape};
+use crate::{Item, Schema, Shape};
 
 /// A function of a released struct or variant, for [`Changes`]. Its parameters are the fields of the same names.
 #[macro_export]
@@ -35,9 +36,15 @@ macro_rules! fields {
 pub struct Changes {
     pub(super) released: Schema,
     pub(super) today: Schema,
-    /// The released name of each value, and the name and shape of the type that it is now read as, if any.
-    pub(super) roots: Vec<(&'static str, Option<(&'static str, Shape)>)>,
+    /// Each of the released values, and the name and shape of the type that it is now read as, if any.
+    pub(super) roots: Vec<(Value, Option<(&'static str, Shape)>)>,
     pub(super) rules: Vec<Rule>,
+    pub(super) written_at: Option<Level>,
+}
+
+pub(super) enum Value {
+    Named(&'static str),
+    Item(usize),
 }
 
 pub(super) struct Rule {
@@ -54,6 +61,8 @@ pub(super) enum Change {
     AddedEmpty,
     Derived(Conversion),
     Converted(Conversion),
+    Dispensable,
+    Reverted(Conversion),
 }
 
 pub(super) struct Conversion {
@@ -66,18 +75,29 @@ impl Changes {
     /// Takes the text of a file in `formats/released`.
     pub fn since(released: &str) -> Self {
         let released = released.parse().expect("a released schema parses");
-        Self { released, today: Schema::default(), roots: Vec::new(), rules: Vec::new() }
+        Self { released, today: Schema::default(), roots: Vec::new(), rules: Vec::new(), written_at: None }
     }
 
     /// One of the schema's values is now a `T`.
     pub fn reads<T: DeserializeOwned>(mut self, value: &'static str) -> Self {
-        self.roots.push((value, Some((type_name::<T>(), self.today.trace::<T>()))));
+        self.roots.push((Value::Named(value), Some((type_name::<T>(), self.today.trace::<T>()))));
         self
+    }
+
+    /// The same, for a value that is known by its place among the schema's items.
+    pub fn reads_item<T: DeserializeOwned>(&mut self, item: usize) {
+        self.roots.push((Value::Item(item), Some((type_name::<T>(), self.today.trace::<T>()))));
+    }
+
+    /// The place of a sample among the schema's items.
+    pub fn find_sample(&self, sample: impl std::fmt::Debug) -> Option<usize> {
+        let sample = Item::Sample(format!("{sample:?}"));
+        self.released.items.iter().position(|item| *item == sample)
     }
 
     /// One of the schema's values is no longer read.
     pub fn ignores(mut self, value: &'static str) -> Self {
-        self.roots.push((value, None));
+        self.roots.push((Value::Named(value), None));
         self
     }
 
@@ -126,11 +146,41 @@ impl Changes {
         self.converted(name, "", convert)
     }
 
+    /// A field that is `added` or `derived` is left out of what is written for the release, whatever it holds. Without
+    /// this, it must hold just what reading would give it.
+    pub fn dispensable(self, owner: &'static str, field: &'static str) -> Self {
+        self.with(owner, field, Change::Dispensable)
+    }
+
+    /// How to write something for the release. The function gives `None` for a value that the release cannot hold.
+    ///
+    /// | `member` is | the function takes | and gives |
+    /// | --- | --- | --- |
+    /// | a field that is `converted`, or `""` for a type that is `replaced` | today's value | the released one |
+    /// | a field that is `dropped` | today's [`fields!`], or `()` | the field |
+    /// | a new variant | its contents | another value of the whole enum |
+    pub fn reverted<New: DeserializeOwned + 'static, Old: Serialize + DeserializeOwned + 'static>(
+        mut self,
+        owner: &'static str,
+        member: &'static str,
+        revert: fn(New) -> Option<Old>,
+    ) -> Self {
+        let conversion = self.conversion(revert);
+        self.with(owner, member, Change::Reverted(conversion))
+    }
+
+    /// As [`Changes::build`], for a version that is still written while the cluster is at `level`.
+    pub fn build_reversible(self, level: Level) -> Migration {
+        Self { written_at: Some(level), ..self }.build()
+    }
+
     /// Panics, saying what to declare, unless the rules account for exactly the differences that there are.
     pub fn build(self) -> Migration {
         plan(&self).unwrap_or_else(|problems| {
             let problems = problems.join("\n");
-            panic!("\nReleased data could not be read. In this crate's migration.rs:\n{problems}\n")
+            panic!(
+                "\nReleased data could not be read or written. In this crate's migration.rs:\n{problems}\n"
+            )
         })
     }
 

@@ -5,42 +5,54 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Migration;
-use super::changes::{Change, Changes, Conversion, Rule};
+use super::changes::{Change, Changes, Conversion, Rule, Value};
 use super::steps::{Source, Step, StepId, Steps, zero_bytes};
+use super::{Migration, Root};
 use crate::text::Names;
 use crate::{Item, Scalar, Schema, Shape};
 
 /// What a released value is being read as.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Reading {
+pub(super) enum Reading {
     /// One of today's types, which must have a place for all of it.
     Whole,
     /// The argument of [`Changes::derived`], which takes only the fields that it wants.
     Part,
     /// Itself, only to find where it ends.
     Skipped,
+    /// Not at all: it is being written, from one of today's types.
+    Written,
 }
 
-struct Planner<'a> {
-    changes: &'a Changes,
-    steps: Steps,
+pub(super) struct Planner<'a> {
+    pub changes: &'a Changes,
+    pub steps: Steps,
     planned: BTreeMap<(&'a str, &'a str, Reading), StepId>,
     problems: BTreeSet<String>,
 }
 
 pub(super) fn plan(changes: &Changes) -> Result<Migration, Vec<String>> {
     let (steps, planned, problems) = Default::default();
-    let (mut planner, mut roots) = (Planner { changes, steps, planned, problems }, BTreeMap::new());
-    for item in &changes.released.items {
+    let mut planner = Planner { changes, steps, planned, problems };
+    let (mut roots, mut by_type, names) = (BTreeMap::new(), BTreeMap::new(), Names::of(&changes.released));
+    for (index, item) in changes.released.items.iter().enumerate() {
         let Item::Value(old) = item else { continue };
-        let name = Names::of(&changes.released).inline(old);
-        let readers = Vec::from_iter(changes.roots.iter().filter(|(released, _)| *released == name));
+        let name = names.inline(old);
+        let readers = Vec::from_iter(changes.roots.iter().filter(|(value, _)| match value {
+            Value::Named(released) => *released == name,
+            Value::Item(item) => *item == index,
+        }));
         if readers.is_empty() {
             planner.object(format!("Nothing reads `{name}`: declare `reads` or `ignores`."));
         }
         for (today, new) in readers.into_iter().filter_map(|(_, reader)| reader.as_ref()) {
-            roots.insert(*today, planner.plan(&name, old, new, Reading::Whole));
+            let read = planner.plan(&name, old, new, Reading::Whole);
+            let write = changes.written_at.map(|_| planner.plan_reverse(&name, old, new));
+            let is_unchanged =
+                write.into_iter().chain([read]).all(|step| planner.steps.changes_nothing(step));
+            let root = Root { today, read, write, is_unchanged };
+            roots.insert(index, root);
+            by_type.insert(*today, root);
         }
     }
     for Rule { owner, member, .. } in changes.rules.iter().filter(|rule| !rule.is_used.get()) {
@@ -49,13 +61,13 @@ pub(super) fn plan(changes: &Changes) -> Result<Migration, Vec<String>> {
         ));
     }
     match planner.problems.is_empty() {
-        true => Ok(Migration { steps: planner.steps, roots }),
+        true => Ok(Migration { steps: planner.steps, roots, by_type, written_at: changes.written_at }),
         false => Err(planner.problems.into_iter().collect()),
     }
 }
 
 impl<'a> Planner<'a> {
-    fn object(&mut self, problem: String) {
+    pub fn object(&mut self, problem: String) {
         self.problems.insert(problem);
     }
 
@@ -64,7 +76,7 @@ impl<'a> Planner<'a> {
     }
 
     /// What `pick` makes of the first of `owner`'s rules that it wants. It is given each one's member and change.
-    fn rule<T>(
+    pub fn rule<T>(
         &self,
         owner: &str,
         reading: Reading,
@@ -75,7 +87,7 @@ impl<'a> Planner<'a> {
         rules.find_map(|rule| pick(rule.member, &rule.change).inspect(|_| rule.is_used.set(true)))
     }
 
-    fn conversion(&self, owner: &str, member: &str, reading: Reading) -> Option<&'a Conversion> {
+    pub fn conversion(&self, owner: &str, member: &str, reading: Reading) -> Option<&'a Conversion> {
         self.rule(owner, reading, |name, change| match change {
             Change::Converted(conversion) if name == member => Some(conversion),
             _ => None,
@@ -83,7 +95,13 @@ impl<'a> Planner<'a> {
     }
 
     /// Today's name for a released member. The argument of a function may go by the released name.
-    fn new_name(&self, owner: &str, member: &str, today: &[(String, &Shape)], reading: Reading) -> String {
+    pub fn new_name(
+        &self,
+        owner: &str,
+        member: &str,
+        today: &[(String, &Shape)],
+        reading: Reading,
+    ) -> String {
         let renamed = self.rule(owner, reading, |name, change| match change {
             Change::Renamed { to } if name == member && today.iter().any(|(it, _)| it == to) => Some(*to),
             _ => None,
@@ -93,6 +111,17 @@ impl<'a> Planner<'a> {
 
     /// `place` says where in the released schema `old` is, for rules and for messages.
     fn plan(&mut self, place: &str, old: &'a Shape, new: &'a Shape, reading: Reading) -> StepId {
+        self.once(old, new, reading, |planner| planner.step(place, old, new, reading))
+    }
+
+    /// Plans each pair of named types only once, so that a type may contain itself.
+    pub fn once(
+        &mut self,
+        old: &'a Shape,
+        new: &'a Shape,
+        reading: Reading,
+        step: impl FnOnce(&mut Self) -> Step,
+    ) -> StepId {
         let id = self.steps.reserve();
         if let (Shape::Named(old), Shape::Named(new)) = (old, new) {
             if let Some(planned) = self.planned.get(&(old.as_str(), new.as_str(), reading)) {
@@ -100,7 +129,7 @@ impl<'a> Planner<'a> {
             }
             self.planned.insert((old, new, reading), id);
         }
-        let step = self.step(place, old, new, reading);
+        let step = step(self);
         self.steps.fill(id, step);
         id
     }
@@ -214,14 +243,10 @@ impl<'a> Planner<'a> {
         let sources = Vec::from_iter(
             sources.map(|(it, (name, new))| it.unwrap_or_else(|| self.added(owner, name, new))),
         );
-        let is_in_place = |(index, source)| matches!(source, &Source::Field(from) if from == index);
-        match sources.len() == steps.len() && sources.iter().enumerate().all(is_in_place) {
-            true => Step::Sequence(steps),
-            false => Step::Rearrange(steps, sources),
-        }
+        Step::fields(steps, sources, Vec::new())
     }
 
-    fn derived(
+    pub fn derived(
         &mut self,
         owner: &str,
         field: &str,
@@ -237,7 +262,7 @@ impl<'a> Planner<'a> {
         Some(Source::Derived(self.steps.add(call)))
     }
 
-    fn added(&mut self, owner: &str, field: &str, new: &Shape) -> Source {
+    pub fn added(&mut self, owner: &str, field: &str, new: &Shape) -> Source {
         let wanted = |name, change: &_| (name == field && matches!(change, Change::AddedEmpty)).then_some(());
         if self.rule(owner, Reading::Whole, wanted).is_none() {
             self.object(format!("The field ({owner:?}, {field:?}) is new: declare it `added` or `derived`."));
@@ -246,7 +271,7 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn members(shape: &Shape) -> Vec<(String, &Shape)> {
+pub(super) fn members(shape: &Shape) -> Vec<(String, &Shape)> {
     match shape {
         Shape::Struct(members) | Shape::Enum(members) => {
             members.iter().map(|(name, it)| (name.clone(), it)).collect()
@@ -256,7 +281,7 @@ fn members(shape: &Shape) -> Vec<(String, &Shape)> {
 }
 
 /// Whether the two differ at most in the names of types.
-fn is_alike(schema: &Schema, one: &Shape, other: &Shape) -> bool {
+pub(super) fn is_alike(schema: &Schema, one: &Shape, other: &Shape) -> bool {
     let (one, other) = (schema.resolve(one), schema.resolve(other));
     let (ours, theirs) = (one.parts(), other.parts());
     one == other

@@ -1,4 +1,4 @@
-//! Rewrites a released value's bytes as today's types would encode it, in one pass.
+//! Rewrites a value's bytes as another version's types would encode it, in one pass.
 //!
 //! It follows postcard's wire format: a length, an option's tag and a variant's index are varints, as is every integer
 //! that is wider than a byte, and a struct is only its fields in order.
@@ -17,17 +17,49 @@ pub(super) type Function = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync>;
 #[derive(Clone, Copy)]
 pub(super) struct StepId(usize);
 
-/// Reads one released value, and writes one of today's.
+pub(super) enum Fault {
+    Malformed(Error),
+    /// The release has no place for this field or variant.
+    Unwritable(Arc<str>),
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Malformed(error)
+    }
+}
+
+/// Reads one value of one version, and writes one of the other. These comments take the first to be the released one.
 pub(super) enum Step {
     Scalar(Scalar),
     List(StepId),
     Sequence(Vec<StepId>),
     /// A step for each released field, and where each of today's fields comes from.
-    Rearrange(Vec<StepId>, Vec<Source>),
+    Rearrange(Vec<StepId>, Vec<Source>, Vec<Implied>),
     /// For each released variant, today's index for it, unless its step writes the whole enum.
     Variants(Vec<(Option<usize>, StepId)>),
     /// Gives the function what the step has written.
     Call(StepId, Function),
+    /// The second reads what the first has written.
+    Chain(StepId, StepId),
+    Refuse(Arc<str>),
+}
+
+impl Step {
+    pub fn fields(steps: Vec<StepId>, sources: Vec<Source>, implied: Vec<Implied>) -> Self {
+        let is_in_place = |(index, source)| matches!(source, &Source::Field(from) if from == index);
+        match sources.len() == steps.len() && sources.iter().enumerate().all(is_in_place) {
+            true => Self::Sequence(steps),
+            false => Self::Rearrange(steps, sources, implied),
+        }
+    }
+}
+
+/// A field that is left out, and must hold just what a reader would put in its place.
+pub(super) struct Implied {
+    pub field: usize,
+    pub value: Source,
+    pub name: Arc<str>,
 }
 
 pub(super) enum Source {
@@ -57,9 +89,33 @@ impl Steps {
         self.0[reserved.0] = step;
     }
 
-    pub fn run(&self, id: StepId, old: &mut &[u8], new: &mut Vec<u8>, depth: usize) -> Result<()> {
+    /// Whether it writes every value just as it reads it.
+    pub fn changes_nothing(&self, id: StepId) -> bool {
+        let (mut seen, mut unseen) = (vec![false; self.0.len()], vec![id]);
+        while let Some(StepId(id)) = unseen.pop() {
+            match &self.0[id] {
+                _ if std::mem::replace(&mut seen[id], true) => {}
+                Step::Scalar(_) => {}
+                Step::List(element) => unseen.push(*element),
+                Step::Sequence(fields) => unseen.extend(fields),
+                Step::Variants(all) if all.iter().enumerate().all(|(index, (to, _))| *to == Some(index)) => {
+                    unseen.extend(all.iter().map(|(_, contents)| contents));
+                }
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    pub fn run(
+        &self,
+        id: StepId,
+        old: &mut &[u8],
+        new: &mut Vec<u8>,
+        depth: usize,
+    ) -> std::result::Result<(), Fault> {
         if depth > MAX_DEPTH {
-            return Err(Error::DeserializeBadEncoding);
+            return Err(Error::DeserializeBadEncoding.into());
         }
         let run = |step: &StepId, old: &mut &[u8], new: &mut Vec<u8>| self.run(*step, old, new, depth + 1);
         match &self.0[id.0] {
@@ -73,17 +129,26 @@ impl Steps {
                 (0..length).try_for_each(|_| run(element, old, new))?;
             }
             Step::Sequence(fields) => fields.iter().try_for_each(|field| run(field, old, new))?,
-            Step::Rearrange(fields, sources) => {
+            Step::Rearrange(fields, sources, implied) => {
                 let (whole, mut bounds) = (*old, vec![new.len()]);
                 for field in fields {
                     run(field, old, new)?;
                     bounds.push(new.len());
                 }
-                for source in sources {
+                let write = |source: &Source, mut whole: &[u8], new: &mut Vec<u8>| {
                     match source {
                         Source::Field(index) => new.extend_from_within(bounds[*index]..bounds[index + 1]),
                         Source::Constant(bytes) => new.extend_from_slice(bytes),
-                        Source::Derived(step) => run(step, &mut { whole }, new)?,
+                        Source::Derived(step) => return run(step, &mut whole, new),
+                    }
+                    Ok(())
+                };
+                sources.iter().try_for_each(|source| write(source, whole, new))?;
+                for Implied { field, value, name } in implied {
+                    let mut read_back = Vec::new();
+                    write(value, &new[bounds[fields.len()]..], &mut read_back)?;
+                    if read_back != new[bounds[*field]..bounds[field + 1]] {
+                        return Err(Fault::Unwritable(name.clone()));
                     }
                 }
                 new.drain(bounds[0]..bounds[fields.len()]);
@@ -101,6 +166,12 @@ impl Steps {
                 let result = function(&new[start..])?;
                 new.splice(start.., result);
             }
+            Step::Chain(first, second) => {
+                let mut between = Vec::new();
+                run(first, old, &mut between)?;
+                run(second, &mut &between[..], new)?;
+            }
+            Step::Refuse(name) => return Err(Fault::Unwritable(name.clone())),
         }
         Ok(())
     }

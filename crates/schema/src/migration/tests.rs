@@ -1,3 +1,5 @@
+mod writing;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};

@@ -44,8 +44,11 @@ impl TicketHolder {
     ) -> Result<Self> {
         let (world, home) = (deployment.world(), deployment.host_addresses().swap_remove(0));
         let (token, grants) = (draw_secret(&mut world.rng()), vec![Grant { right, prefix: prefix.into() }]);
-        let create =
-            CreateToken { hash: token.hash(), principal: Principal { client: client.parse()?, grants } };
+        let create = CreateToken {
+            hash: token.hash(),
+            principal: Principal { client: client.parse()?, grants },
+            lifetime: None,
+        };
         Peer::new(&world.env(), home.clone(), SETTINGS).call(&create).await?;
         let env = world.node(client).env().with_tls(Some(Credential::bearer(&token)));
         let (session, routes) = Default::default();

@@ -17,8 +17,11 @@ pub fn draw_secret(rng: &mut Rng) -> Secret {
 /// Gives `client` the right to do anything. It asks each host in turn, until one succeeds.
 pub async fn create_token(env: &Env, hosts: &[Address], token: &Secret, client: &str) -> Result<()> {
     let grants = vec![Grant { right: Right::Admin, prefix: String::new() }];
-    let request =
-        CreateToken { hash: token.hash(), principal: Principal { client: client.parse()?, grants } };
+    let request = CreateToken {
+        hash: token.hash(),
+        principal: Principal { client: client.parse()?, grants },
+        lifetime: None,
+    };
     for host in hosts {
         match Peer::new(env, host.clone(), SETTINGS).call(&request).await {
             Err(error) if !error.is_refusal() => {}

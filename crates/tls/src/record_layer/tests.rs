@@ -28,7 +28,8 @@ struct Caller {
 impl Caller {
     async fn connect(certs: &NodeCerts) -> (Self, Socket) {
         let (near, far) = tokio::io::duplex(1 << 20);
-        let connect = TlsConnector::from(certs.credentials().config).connect("a".try_into().unwrap(), near);
+        let connect =
+            TlsConnector::from(certs.credentials().config.get()).connect("a".try_into().unwrap(), near);
         let (caller, (server, _)) = tokio::try_join!(connect, certs.accept(split(far))).unwrap();
         let (wire, tls) = caller.into_inner();
         (Self { wire, tls }, server)
@@ -61,7 +62,7 @@ async fn data_comes_back_whole_from_rustls_however_it_is_cut_up() {
         let data = Vec::from_iter((0..1_000_000.min(1000 * pipe_bytes)).map(|_| rng.u8(..)));
         let (near, far) = tokio::io::duplex(pipe_bytes);
         let echo = async {
-            let mut server = TlsAcceptor::from(certs.calls.clone()).accept(far).await?;
+            let mut server = TlsAcceptor::from(certs.calls.get()).accept(far).await?;
             let (mut rng, mut buffer) = (fastrand::Rng::with_seed(seed), vec![0; 1 << 19]);
             while let bytes @ 1.. = server.read(&mut buffer[..=size(&mut rng)]).await? {
                 if rng.u8(..8) == 0 {
@@ -73,7 +74,7 @@ async fn data_comes_back_whole_from_rustls_however_it_is_cut_up() {
         };
         let call = async {
             let Socket { mut reader, mut writer, kept_bytes, .. } =
-                connect(split(near), certs.credentials().config, "a".try_into().unwrap()).await?;
+                connect(split(near), certs.credentials().config.get(), "a".try_into().unwrap()).await?;
             let (mut rest, mut write_rng) = (&data[..], rng.fork());
             let write = async {
                 while !rest.is_empty() {
@@ -161,8 +162,9 @@ async fn a_record_that_is_too_long_is_not_waited_for() {
 #[tokio::test]
 async fn a_caller_with_another_authoritys_certificate_is_told_why_it_is_refused() {
     let (certs, (near, far)) = (certs(), tokio::io::duplex(1 << 16));
-    let mut config = rustls::ClientConfig::clone(&certs.credentials().config);
-    config.client_auth_cert_resolver = self::certs().credentials().config.client_auth_cert_resolver.clone();
+    let mut config = rustls::ClientConfig::clone(&certs.credentials().config.get());
+    config.client_auth_cert_resolver =
+        self::certs().credentials().config.get().client_auth_cert_resolver.clone();
     let call =
         async { connect(split(near), config.into(), "a".try_into().unwrap()).await?.reader.read_u8().await };
     let (called, accepted) = tokio::join!(call, certs.accept(split(far)));
@@ -198,7 +200,7 @@ fn a_changed_byte_in_a_handshake_brings_no_panic_and_no_wrong_data() {
         };
         let call = async {
             let mut socket =
-                connect(split(caller), certs.credentials().config, "a".try_into().unwrap()).await?;
+                connect(split(caller), certs.credentials().config.get(), "a".try_into().unwrap()).await?;
             socket.writer.write_u64(42).await.map(|()| socket)
         };
         let serve = async {

@@ -507,6 +507,7 @@ pub struct RouteRefresh {
 /// A new ticket, with which the bearer of a token can send encrypted datagrams to every host.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GetTicket {
-    /// The host fills it in, whatever the client has put here.
+    /// The host fills both in, whatever the client has put here.
     pub token: TokenId,
+    pub first_token: Option<TokenId>,
 }

@@ -11,7 +11,9 @@
 //! | 7 | [`standby`] | the controller that leads, for the others |
 //! | 8 | [`tokens`] | hosts, for administrators |
 //! | 9 | [`health`] | hosts and controllers, for each other |
+//! | 12 | [`releases`] | hosts, for operators |
 
+pub(crate) mod administrative;
 pub mod control;
 pub mod events;
 pub mod file_store;
@@ -19,5 +21,22 @@ pub mod health;
 pub mod log_server;
 pub mod orders;
 pub mod registry;
+pub mod releases;
 pub mod standby;
 pub mod tokens;
+
+use crate::rpc::{CallVisitor, Service};
+
+/// Shows `visitor` every call of every service.
+pub fn visit_all(visitor: &mut impl CallVisitor) {
+    registry::RegistryCall::visit_calls(visitor);
+    health::HealthCall::visit_calls(visitor);
+    log_server::LogServerCall::visit_calls(visitor);
+    file_store::FileStoreCall::visit_calls(visitor);
+    events::EventsCall::visit_calls(visitor);
+    control::ControlCall::visit_calls(visitor);
+    orders::OrdersCall::visit_calls(visitor);
+    standby::StandbyCall::visit_calls(visitor);
+    tokens::TokensCall::visit_calls(visitor);
+    releases::ReleasesCall::visit_calls(visitor);
+}

@@ -1,5 +1,7 @@
 //! What a cluster's administrator asks of any host, and how nodes spread revocations. No secret is ever in these.
 
+use std::time::Duration;
+
 use anabranch_model::{BootId, NodeName, Principal, QuotaTable, Timestamp, TokenHash, TokenId};
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +20,16 @@ crate::service! {
     }
 }
 
+/// A caller is not told which.
+pub const BAD_TOKEN: &str = "the token is unknown, or has been revoked, or has expired";
+
 /// Changes nothing if the token is known already, so a late repeat cannot undo a revocation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateToken {
     pub hash: TokenHash,
     pub principal: Principal,
+    /// From now, by the host's clock. With `None` it lasts until it is revoked.
+    pub lifetime: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +40,7 @@ pub struct TokenDescription {
     pub id: TokenId,
     pub principal: Principal,
     pub created: Timestamp,
+    pub expires: Option<Timestamp>,
     pub revoked: bool,
 }
 

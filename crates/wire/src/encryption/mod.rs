@@ -5,7 +5,7 @@
 //! the socket differs from a cluster without security. docs/security.md has the argument for each rule.
 //!
 //! ```text
-//! request:  version u8 | ticket 28 | recipient 12 | number u64 | ciphertext | tag 16
+//! request:  version u8 | ticket 28 or 36 | recipient 12 | number u64 | ciphertext | tag 16
 //! answer:   version u8 | the request's number u64 | nonce 12   | ciphertext | tag 16
 //! ```
 //!

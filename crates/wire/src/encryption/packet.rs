@@ -5,7 +5,6 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anabranch_model::formats::PROTOCOL;
 use anabranch_model::{Address, BootId, Checksum};
 use anabranch_platform::Env;
 use bytes::{Buf, BufMut};
@@ -13,7 +12,10 @@ use ring::aead::{Aad, MAX_TAG_LEN, NONCE_LEN, Nonce};
 
 use super::{Ticket, TicketCipher};
 
+/// Of this layout alone. The datagram inside has its own.
+const VERSION: u8 = 19;
 const REQUEST_HEADER_BYTES: usize = 1 + Ticket::BYTES + 12 + 8;
+const MAX_REQUEST_HEADER_BYTES: usize = REQUEST_HEADER_BYTES + Ticket::MAX_BYTES - Ticket::BYTES;
 const ANSWER_HEADER_BYTES: usize = 1 + 8 + NONCE_LEN;
 pub const REQUEST_OVERHEAD_BYTES: usize = REQUEST_HEADER_BYTES + MAX_TAG_LEN;
 const FROM_A_HOST: u32 = 1 << 31;
@@ -46,7 +48,7 @@ pub struct RequestHeader {
 impl RequestHeader {
     /// None of it may be believed until [`TicketCipher::decrypt_request`] has succeeded.
     pub fn peek(packet: &[u8]) -> Option<Self> {
-        let mut bytes = packet.get(..REQUEST_HEADER_BYTES)?.strip_prefix(&[PROTOCOL.version])?;
+        let mut bytes = packet.get(..MAX_REQUEST_HEADER_BYTES)?.strip_prefix(&[VERSION])?;
         let ticket = Ticket::read(&mut bytes);
         let recipient = Recipient { address: bytes.get_u32_le(), boot: BootId(bytes.get_u64_le()) };
         Some(Self { ticket, recipient, number: bytes.get_u64_le() })
@@ -56,8 +58,12 @@ impl RequestHeader {
         nonce(0, self.number)
     }
 
-    fn encode(&self) -> [u8; REQUEST_HEADER_BYTES] {
-        let mut header = [PROTOCOL.version; REQUEST_HEADER_BYTES];
+    fn bytes(&self) -> usize {
+        REQUEST_HEADER_BYTES + self.ticket.extra_bytes()
+    }
+
+    fn encode(&self) -> [u8; MAX_REQUEST_HEADER_BYTES] {
+        let mut header = [VERSION; MAX_REQUEST_HEADER_BYTES];
         let mut rest = &mut header[1..];
         self.ticket.write(&mut rest);
         rest.put_u32_le(self.recipient.address);
@@ -74,13 +80,13 @@ pub(super) struct AnswerHeader {
 
 impl AnswerHeader {
     pub fn peek(packet: &[u8]) -> Option<Self> {
-        let mut bytes = packet.get(..ANSWER_HEADER_BYTES)?.strip_prefix(&[PROTOCOL.version])?;
+        let mut bytes = packet.get(..ANSWER_HEADER_BYTES)?.strip_prefix(&[VERSION])?;
         let (number, prefix, counter) = (bytes.get_u64_le(), bytes.get_u32(), bytes.get_u64());
         (prefix & FROM_A_HOST != 0).then(|| Self { number, nonce: nonce(prefix, counter) })
     }
 
     fn encode(&self) -> [u8; ANSWER_HEADER_BYTES] {
-        let mut header = [PROTOCOL.version; ANSWER_HEADER_BYTES];
+        let mut header = [VERSION; ANSWER_HEADER_BYTES];
         let mut rest = &mut header[1..];
         rest.put_u64_le(self.number);
         rest.put_slice(&self.nonce);
@@ -125,11 +131,11 @@ impl TicketCipher {
         datagram: &[u8],
         buffer: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        self.encrypt(header.nonce(), &header.encode(), datagram, buffer)
+        self.encrypt(header.nonce(), &header.encode()[..header.bytes()], datagram, buffer)
     }
 
     pub fn decrypt_request<'a>(&self, header: &RequestHeader, packet: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.decrypt(header.nonce(), REQUEST_HEADER_BYTES, packet)
+        self.decrypt(header.nonce(), header.bytes(), packet)
     }
 
     /// `number` is that of the request.

@@ -18,7 +18,7 @@ fn master_key(seed: u8) -> MasterKey {
 
 fn issue(serial: u64) -> IssuedTicket {
     let (token, serial) = (TokenId(6), TicketSerial(serial));
-    let ticket = Ticket { master_key: KeyNumber(5), token, serial, expires: Timestamp(8) };
+    let ticket = Ticket { master_key: KeyNumber(5), token, serial, expires: Timestamp(8), first_token: None };
     IssuedTicket { ticket, key: master_key(1).deriver().key_of(&ticket), lifetime: HOUR }
 }
 
@@ -79,6 +79,7 @@ fn the_holder_of_a_ticket_cannot_change_any_part_of_it() {
     for ticket in [
         Ticket { master_key: KeyNumber(0), ..ticket },
         Ticket { token: TokenId(0), ..ticket },
+        Ticket { first_token: Some(TokenId(0)), ..ticket },
         Ticket { serial: TicketSerial(0), ..ticket },
         Ticket { expires: Timestamp(u64::MAX), ..ticket },
     ] {

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 const LABEL: &[u8] = b"anabranch datagram";
 /// The previous one, the one that issues tickets, and the next.
 const KEYS_IN_USE: usize = 3;
+/// The top bit of the master key's number, in a packet.
+const HAS_FIRST_TOKEN: u32 = 1 << 31;
 
 /// Master keys are numbered in the order in which they are drawn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,22 +34,34 @@ pub struct Ticket {
     pub token: TokenId,
     pub serial: TicketSerial,
     pub expires: Timestamp,
+    /// The token that its holder began with, if that was another. Its writers' marks are kept under that one.
+    pub first_token: Option<TokenId>,
 }
 
 impl Ticket {
+    /// Without a first token.
     pub(super) const BYTES: usize = 28;
+    pub(super) const MAX_BYTES: usize = Self::BYTES + 8;
 
-    pub(super) fn write(&self, out: &mut impl BufMut) {
-        out.put_u32_le(self.master_key.0);
-        [self.token.0, self.serial.0, self.expires.0].into_iter().for_each(|word| out.put_u64_le(word));
+    pub fn extra_bytes(&self) -> usize {
+        self.first_token.map_or(0, |_| Self::MAX_BYTES - Self::BYTES)
     }
 
+    pub(super) fn write(&self, out: &mut impl BufMut) {
+        out.put_u32_le(self.master_key.0 | self.first_token.map_or(0, |_| HAS_FIRST_TOKEN));
+        [self.token.0, self.serial.0, self.expires.0].into_iter().for_each(|word| out.put_u64_le(word));
+        self.first_token.into_iter().for_each(|token| out.put_u64_le(token.0));
+    }
+
+    /// There must be [`Ticket::MAX_BYTES`].
     pub(super) fn read(bytes: &mut &[u8]) -> Self {
+        let master_key = bytes.get_u32_le();
         Self {
-            master_key: KeyNumber(bytes.get_u32_le()),
+            master_key: KeyNumber(master_key & !HAS_FIRST_TOKEN),
             token: TokenId(bytes.get_u64_le()),
             serial: TicketSerial(bytes.get_u64_le()),
             expires: Timestamp(bytes.get_u64_le()),
+            first_token: (master_key & HAS_FIRST_TOKEN != 0).then(|| TokenId(bytes.get_u64_le())),
         }
     }
 }
@@ -90,11 +104,12 @@ pub struct KeyDeriver(hmac::Key);
 
 impl KeyDeriver {
     pub fn key_of(&self, ticket: &Ticket) -> TicketKey {
-        let mut input = [0; LABEL.len() + Ticket::BYTES];
+        let mut input = [0; LABEL.len() + Ticket::MAX_BYTES];
+        let input = &mut input[..LABEL.len() + Ticket::BYTES + ticket.extra_bytes()];
         let mut rest = &mut input[..];
         rest.put_slice(LABEL);
         ticket.write(&mut rest);
-        TicketKey(*hmac::sign(&self.0, &input).as_ref().first_chunk().expect("a hash is longer than a key"))
+        TicketKey(*hmac::sign(&self.0, input).as_ref().first_chunk().expect("a hash is longer than a key"))
     }
 }
 

@@ -10,13 +10,13 @@
 use std::fmt;
 use std::hash::Hasher;
 
-use anabranch_model::formats::PROTOCOL;
-use anabranch_model::{BootId, codec};
+use anabranch_model::{BootId, Level, codec, formats};
 use anabranch_platform::Env;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
 use crate::calls::health::{Component, Pressure};
+use crate::protocol::Protocol;
 
 pub const MAX_BEACON_BYTES: usize = 512;
 
@@ -39,16 +39,25 @@ impl BeaconKey {
     }
 
     pub fn seal(self, beacon: &Beacon) -> Vec<u8> {
-        let mut rest = vec![PROTOCOL.version];
-        codec::encode_into(beacon, &mut rest);
+        self.seal_at(formats::LEVEL, beacon)
+    }
+
+    /// In the version that every node of a cluster at this level speaks.
+    pub fn seal_at(self, level: Level, beacon: &Beacon) -> Vec<u8> {
+        let (protocol, encoded) = (Protocol::of_this_build(), codec::encode(beacon));
+        let version = protocol.version_at(level);
+        let beacon =
+            protocol.rewrite::<Beacon>(version, &encoded).expect("what is new in a beacon is dispensable");
+        let rest = [&[version], &*beacon].concat();
         [&self.hash(&rest).to_le_bytes(), &rest[..]].concat()
     }
 
-    /// `None` unless it was sealed with this key, by a node of this version.
+    /// `None` unless it was sealed with this key, in a version that this build speaks.
     pub fn open(self, datagram: &[u8]) -> Option<Beacon> {
         let (hash, rest) = datagram.split_first_chunk()?;
         (self.hash(rest) == u64::from_le_bytes(*hash)).then_some(())?;
-        codec::decode(rest.strip_prefix(&[PROTOCOL.version])?).ok()
+        let (version, mut beacon) = rest.split_first()?;
+        Protocol::of_this_build().decode_next(*version, &mut beacon).ok()
     }
 
     fn hash(self, bytes: &[u8]) -> u64 {

@@ -111,7 +111,7 @@ impl PressureGauge {
                     sockets.extend(open_socket(&env, &address).await.map(|it| (address.clone(), it)));
                 }
                 if let Some((to, socket)) = sockets.get(&address) {
-                    socket.send(*to, &key.seal(&beacon));
+                    socket.send(*to, &key.seal_at(env.level().get(), &beacon));
                 }
             }
         }

@@ -10,19 +10,22 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Address, BootId, Error, Result, codec};
-use anabranch_platform::{Env, Task};
+use anabranch_platform::{ClusterLevel, Env, Task};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::branch::branch;
+use super::calling_version::CallingVersion;
 use super::frame::{CallId, DEFERRAL_SLOWS_BY, Frame, Header, Kind};
 use super::hello::Hello;
 use super::inbox::{Broken, Inbox};
 use super::outbox::{Head, Outbox};
+use super::shown_token::ShownToken;
 use super::ticker::Ticker;
-use super::{ClusterPin, PeerSettings, Registration};
+use super::{ClusterPin, Method, PeerSettings, Registration};
+use crate::protocol::Protocol;
 
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
 const TICKS_PER_TIMEOUT: u32 = 4;
@@ -64,10 +67,21 @@ pub(super) struct Connection {
     is_cluster_checked: AtomicBool,
     /// How many patiences of silence it puts up with.
     stretch: Arc<AtomicU32>,
+    protocol: Protocol,
+    /// Only between two nodes of one cluster.
+    level: Option<Arc<ClusterLevel>>,
+}
+
+/// What a caller says in its hello.
+pub(super) struct Greeting {
+    pub protocol: Protocol,
+    pub boot: Option<BootId>,
+    pub caller: CallerRole,
 }
 
 #[derive(Default)]
 struct Calls {
+    version: CallingVersion,
     last_id: CallId,
     waiting: FxHashMap<CallId, Waiting>,
     closed: Option<Error>,
@@ -81,6 +95,7 @@ impl Calls {
 
 struct Waiting {
     waiter: Waiter,
+    method: Method,
     is_deferrable: bool,
 }
 
@@ -90,19 +105,19 @@ impl Connection {
         env: &Env,
         address: Address,
         settings: PeerSettings,
-        boot: Option<BootId>,
-        caller: CallerRole,
+        Greeting { protocol, boot, caller }: Greeting,
         pin: Option<ClusterPin>,
         stretch: Arc<AtomicU32>,
     ) -> (Arc<Self>, Task) {
         let (heartbeat, cluster) = (settings.rpc_timeout / TICKS_PER_TIMEOUT, settings.cluster);
         let registration = if let CallerRole::Node(registration) = caller { registration } else { None };
         let (names_caller, is_from_node) = (registration.is_some(), matches!(caller, CallerRole::Node(_)));
-        let mut hello = Hello { heartbeat, cluster, boot, names_caller, is_from_node }.encode();
+        let plain = Hello::new(protocol, env.level().build.release, cluster);
+        let mut hello = Hello { heartbeat, boot, names_caller, is_from_node, ..plain }.encode();
         registration.into_iter().for_each(|it| it.encode_into(&mut hello));
         let connection = Arc::new(Self {
             outbox: Outbox::starting_with(&hello, None),
-            calls: Mutex::default(),
+            calls: Mutex::new(Calls { version: CallingVersion::new(protocol), ..Calls::default() }),
             called: Notify::new(),
             ticker: Ticker::default(),
             heard: AtomicBool::new(false),
@@ -112,6 +127,8 @@ impl Connection {
             pin,
             is_cluster_checked: AtomicBool::new(settings.cluster.is_some()),
             stretch,
+            protocol,
+            level: registration.and(boot).map(|_| env.level().clone()),
         });
         let task = env.spawn(connection.clone().run(env.clone(), address, settings));
         (connection, task)
@@ -137,11 +154,10 @@ impl Connection {
     pub fn start(&self, request: Header, head: impl Head, body: &[Bytes], waiter: Waiter) -> CallId {
         let mut calls = self.calls.lock();
         calls.last_id += 1;
-        let header = Header { id: calls.last_id, ..request };
-        match calls.closed.clone().map_or_else(|| self.outbox.push(header, head, body), Err) {
-            Ok(_) => {
-                drop(calls.waiting.insert(header.id, Waiting { waiter, is_deferrable: header.is_deferrable }))
-            }
+        let level = self.level.as_deref().map(ClusterLevel::get).unwrap_or_default();
+        let header @ Header { method, is_deferrable, .. } = Header { id: calls.last_id, level, ..request };
+        match calls.closed.clone().map_or_else(|| calls.version.send(&self.outbox, header, head, body), Err) {
+            Ok(()) => drop(calls.waiting.insert(header.id, Waiting { waiter, method, is_deferrable })),
             Err(error) => waiter.finish(Err(error)),
         }
         self.called.notify_one();
@@ -197,11 +213,15 @@ impl Connection {
         address: &Address,
         settings: PeerSettings,
     ) -> Result<Infallible, Broken> {
+        let token = ShownToken::of(env);
         let socket = env.connect(address).await?;
+        token.require_unchanged()?;
         self.connected.store(true, Relaxed);
         let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
-            let hello = Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;
+            let hello =
+                Hello::accept(&inbox.take(Hello::BYTES).await?, address, self.protocol, settings.cluster);
+            let hello = hello.map_err(|broken| token.on_failure(broken))?;
             if let (Some(pin), Some(found)) = (&self.pin, hello.cluster) {
                 let expected = *pin.get_or_init(|| found);
                 if found != expected {
@@ -209,6 +229,8 @@ impl Connection {
                 }
             }
             self.is_cluster_checked.store(true, Relaxed);
+            token.on_accepted()?;
+            self.agree_on(hello.version);
             self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
                 Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
                 other => other,
@@ -221,16 +243,29 @@ impl Connection {
         }
     }
 
+    fn agree_on(&self, servers_version: u8) {
+        let Calls { version, waiting, .. } = &mut *self.calls.lock();
+        for (header, head, body) in version.agree(self.protocol, servers_version) {
+            if waiting.contains_key(&header.id)
+                && let Err(error) = version.send(&self.outbox, header, head, &body)
+            {
+                waiting.remove(&header.id).expect("it is waiting").waiter.finish(Err(error));
+            }
+        }
+    }
+
     async fn read_replies(&self, address: &Address, inbox: &mut Inbox) -> Result<Infallible, Broken> {
         loop {
             let on_bytes = || {
                 [&self.heard, &self.is_mid_frame].iter().for_each(|it| it.store(true, Relaxed));
                 self.ticker.interrupt();
             };
-            let frame = inbox.next(on_bytes).await?;
+            let mut frame = inbox.next(on_bytes).await?;
             self.is_mid_frame.store(inbox.has_bytes(), Relaxed);
-            let Header { kind, id, .. } = frame.header;
+            let Header { kind, id, level, .. } = frame.header;
+            self.level.iter().for_each(|ours| ours.raise(level));
             let mut calls = self.calls.lock();
+            calls.version.receive(&mut frame, || calls.waiting.get(&id).map(|call| call.method))?;
             let last = match (kind, calls.waiting.get(&id).map(|call| &call.waiter)) {
                 (Kind::Heartbeat, _) => continue,
                 (Kind::Reply, Some(Waiter::Stream(stream))) => {

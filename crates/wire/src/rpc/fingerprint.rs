@@ -10,7 +10,7 @@ use anabranch_model::{
 
 use super::frame::{HEADER_BYTES, Header, Kind};
 use super::hello::{Denial, Hello};
-use super::{Call, CallVisitor, Method, Service};
+use super::{Call, CallVisitor, Method};
 use crate::calls::*;
 use crate::datagram::{Datagram, DatagramId};
 use crate::voucher::VoucherKey;
@@ -24,34 +24,41 @@ impl CallVisitor for Layout {
 #[test]
 fn formats_have_not_changed_without_their_versions() {
     let mut protocol = Layout::default();
-    registry::RegistryCall::visit_calls(&mut protocol);
-    health::HealthCall::visit_calls(&mut protocol);
-    log_server::LogServerCall::visit_calls(&mut protocol);
-    file_store::FileStoreCall::visit_calls(&mut protocol);
-    events::EventsCall::visit_calls(&mut protocol);
-    control::ControlCall::visit_calls(&mut protocol);
-    orders::OrdersCall::visit_calls(&mut protocol);
-    standby::StandbyCall::visit_calls(&mut protocol);
-    tokens::TokensCall::visit_calls(&mut protocol);
+    visit_all(&mut protocol);
     protocol.shape::<Error>().shape::<control::OnBehalfOf>().shape::<Datagram>().event();
     protocol.shape::<crate::pressure::Beacon>();
     // It is never sent, but is declared here.
     protocol.shape::<events::PieceId>();
 
     let mut hello = Hello {
+        version: 4,
+        speaks_previous: true,
+        release: anabranch_model::ReleaseNumber { major: 5, minor: 6, patch: 7, is_final: true },
         is_from_node: true,
         heartbeat: Duration::from_millis(1),
         cluster: Some(ClusterId(2)),
         boot: None,
         names_caller: true,
-    }
-    .encode();
-    let version = Vec::from_iter(hello.drain(8..12));
-    assert_eq!(version, u32::from(formats::PROTOCOL.version).to_le_bytes(), "every build looks for it there");
-    protocol.sample(hello).sample(Denial::BEFORE_HELLO.map(Denial::encode)).shape::<Denial>();
+    };
+    protocol.sample(hello.encode());
+    hello.heartbeat = Duration::ZERO;
+    assert_eq!(hello.encode_as_server()[8..12], 4_u32.to_le_bytes(), "every build looks for it there");
+    protocol
+        .sample(hello.encode_as_server())
+        .sample(Denial::BEFORE_HELLO.map(Denial::encode))
+        .shape::<Denial>();
     for kind in Kind::ALL {
         let (method, mut frame) = (Method { service: 1, call: 2 }, [3; HEADER_BYTES + 4]);
-        Header { kind, method, id: 5, credit_bytes: 6, is_deferrable: true }.write(&mut frame, 7);
+        Header {
+            kind,
+            method,
+            id: 5,
+            credit_bytes: 6,
+            is_deferrable: true,
+            is_translated: true,
+            level: anabranch_model::Level(8),
+        }
+        .write(&mut frame, 7);
         protocol.sample((kind, frame));
     }
 

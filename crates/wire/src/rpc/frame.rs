@@ -1,14 +1,16 @@
 //! One message on a connection.
 //!
 //! ```text
-//! checksum u32 | kind u8 | service u8 | call u8 | deferrable u8 | id u64 | credit u32
+//! checksum u32 | kind u8 | service u8 | call u8 | flags u8 | id u64 | credit u32
 //! head bytes u32 | body bytes u32 | head's checksum u32 | head | body
 //! ```
+//!
+//! The flags are `is_deferrable` in the lowest bit, `is_translated` in the next, and `level` in the others.
 //!
 //! The first checksum covers the rest of the header, so that no one waits for the bytes of a damaged length.
 //! Bodies carry checksums of their own, made where the bytes were born.
 
-use anabranch_model::{Checksum, Error, Result};
+use anabranch_model::{Checksum, Error, Level, Result};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::Method;
@@ -68,11 +70,23 @@ pub(super) struct Header {
     pub credit_bytes: u32,
     /// The caller expects a long wait. While all its calls say so, heartbeats are [`DEFERRAL_SLOWS_BY`] times as rare.
     pub is_deferrable: bool,
+    /// A newer caller has put this request into the server's version.
+    pub is_translated: bool,
+    /// The cluster's, as far as the sender knows. Only a node's word on that counts.
+    pub level: Level,
 }
 
 impl Header {
     pub fn new(kind: Kind, id: CallId) -> Self {
-        Self { kind, method: Method::default(), id, credit_bytes: 0, is_deferrable: false }
+        Self {
+            kind,
+            method: Method::default(),
+            id,
+            credit_bytes: 0,
+            is_deferrable: false,
+            is_translated: false,
+            level: Level(0),
+        }
     }
 
     /// Fills in the first [`HEADER_BYTES`] of `frame`, the rest of which is the head.
@@ -83,7 +97,7 @@ impl Header {
             self.kind as u8,
             self.method.service,
             self.method.call,
-            self.is_deferrable.into(),
+            u8::from(self.is_deferrable) | u8::from(self.is_translated) << 1 | self.level.0 << 2,
         ]);
         fields.put_u64_le(self.id);
         fields.put_u32_le(self.credit_bytes);
@@ -100,6 +114,8 @@ pub(super) struct Frame {
     pub header: Header,
     pub head: Bytes,
     pub body: Bytes,
+    /// Its head may since have been translated.
+    pub sent_bytes: usize,
 }
 
 pub(super) enum Decoded {
@@ -115,7 +131,7 @@ impl Frame {
         };
         let checksum = Checksum(fields.get_u32_le());
         check(fields, checksum)?;
-        let [kind, service, call, max_defer] = fields.get_u32_le().to_le_bytes();
+        let [kind, service, call, flags] = fields.get_u32_le().to_le_bytes();
         let kind = *Kind::ALL
             .get(usize::from(kind))
             .ok_or_else(|| Error::Malformed(format!("a frame of kind {kind}")))?;
@@ -125,7 +141,9 @@ impl Frame {
             method,
             id: fields.get_u64_le(),
             credit_bytes: fields.get_u32_le(),
-            is_deferrable: max_defer != 0,
+            is_deferrable: flags & 1 != 0,
+            is_translated: flags & 2 != 0,
+            level: Level(flags >> 2),
         };
         let (head_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
         check_sizes(head_bytes, body_bytes)?;
@@ -137,12 +155,17 @@ impl Frame {
         check(&buffer[HEADER_BYTES..head_end], Checksum(fields.get_u32_le()))?;
         buffer.advance(HEADER_BYTES);
         let mut body = buffer.split_to(head_bytes + body_bytes).freeze();
-        Ok(Decoded::Frame(Self { header, head: body.split_to(head_bytes), body }))
+        Ok(Decoded::Frame(Self {
+            header,
+            head: body.split_to(head_bytes),
+            body,
+            sent_bytes: head_end + body_bytes,
+        }))
     }
 
     /// What the frame counts for against credit and other limits.
     pub fn bytes(&self) -> usize {
-        HEADER_BYTES + self.head.len() + self.body.len()
+        self.sent_bytes
     }
 }
 

@@ -1,7 +1,8 @@
 //! The first bytes in each direction, which keep strangers, other versions and other clusters out.
 //!
 //! ```text
-//! "anabrnch" | version u32 | heartbeat interval in ms u32 | cluster u64, or 0 for any
+//! caller:  "anabrnch" | version u8 | release 3 | heartbeat interval in ms u32 | cluster u64, or 0 for any
+//! server:  "anabrnch" | version u8 | zeros 3   | release 3 | flags u8         | cluster u64, or 0 for any
 //! ```
 //!
 //! A cluster that is restored from a backup has the original's id, and its registry has the original's addresses. So a
@@ -9,25 +10,30 @@
 //! sets the next bit, and adds its own boot u64 and the revision u64 of its [`Registration`](super::Registration). The bit
 //! after that is set by every node, so that a server without security can keep room and time for nodes.
 //!
-//! The layout up to the version must never change, so that any two builds can tell each other that they differ.
+//! Each side names its own version, and sets the fourth bit if it speaks the one before too. A caller sends its calls
+//! straight behind its hello. An older server passes over those, and the caller sends them again once it has heard why.
+//!
+//! This layout must never change, so that any two builds can tell each other that they differ.
 //!
 //! A server that will not talk to the caller sends a [`Denial`], having read none of its calls.
 
 use std::fmt::Display;
 use std::time::Duration;
 
-use anabranch_model::{BootId, ClusterId, Error, Result, formats};
+use anabranch_model::{BootId, ClusterId, Error, ReleaseNumber, Result, formats};
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 use super::inbox::Broken;
+use crate::protocol::Protocol;
 
 pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
 const MAGIC: &[u8; 8] = b"anabrnch";
 const NAMES_BOOT: u32 = 1 << 31;
 const NAMES_CALLER: u32 = 1 << 30;
 const FROM_NODE: u32 = 1 << 29;
-const INTERVAL_MASK: u32 = FROM_NODE - 1;
+const SPEAKS_PREVIOUS: u32 = 1 << 28;
+const INTERVAL_MASK: u32 = SPEAKS_PREVIOUS - 1;
 
 /// Why a server will not talk to a caller. It has read none of the caller's calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -36,7 +42,7 @@ pub(super) enum Denial {
         to_string = "the cluster is secure; give a client ANABRANCH_CA and ANABRANCH_TOKEN_FILE, or a node --certs"
     )]
     NoCredentials,
-    #[strum(to_string = "the token is unknown, or has been revoked")]
+    #[strum(to_string = "the token is unknown, or has been revoked, or has expired")]
     BadToken,
     #[strum(to_string = "this node serves only other nodes; connect to a host")]
     NodesOnly,
@@ -48,12 +54,14 @@ pub(super) enum Denial {
         to_string = "it does not know this node: it has lost the registry, or one of the two is in a copy"
     )]
     OtherRegistry,
+    #[strum(to_string = "the token is not of the same client as the one that this process began with")]
+    OtherClient,
 }
 
 impl Denial {
     /// Those that are sent in place of the server's hello. The others follow it, in a frame.
-    pub const BEFORE_HELLO: [Self; 4] =
-        [Self::NoCredentials, Self::BadToken, Self::NodesOnly, Self::TooManyConnections];
+    pub const BEFORE_HELLO: [Self; 5] =
+        [Self::NoCredentials, Self::BadToken, Self::NodesOnly, Self::TooManyConnections, Self::OtherClient];
 
     pub fn encode(self) -> [u8; Hello::BYTES] {
         let mut bytes = *b"anabranch denies access_";
@@ -64,12 +72,14 @@ impl Denial {
     /// Whether every node of the cluster would say the same. If not, the caller should go elsewhere, as it would if no one
     /// answered.
     pub fn is_final(self) -> bool {
-        matches!(self, Self::NoCredentials | Self::BadToken)
+        matches!(self, Self::NoCredentials | Self::BadToken | Self::OtherClient)
     }
 
     pub fn error(self) -> Error {
         match self {
-            Self::NoCredentials | Self::BadToken | Self::NodesOnly => Error::Denied(self.to_string()),
+            Self::NoCredentials | Self::BadToken | Self::NodesOnly | Self::OtherClient => {
+                Error::Denied(self.to_string())
+            }
             Self::TooManyConnections | Self::OtherBoot | Self::OtherRegistry => {
                 Error::Unavailable(self.to_string())
             }
@@ -78,6 +88,10 @@ impl Denial {
 }
 
 pub(super) struct Hello {
+    pub version: u8,
+    pub speaks_previous: bool,
+    /// A caller's.
+    pub release: ReleaseNumber,
     /// How often the caller wants to hear from a server that owes it an answer.
     pub heartbeat: Duration,
     pub cluster: Option<ClusterId>,
@@ -92,13 +106,38 @@ pub(super) struct Hello {
 impl Hello {
     pub const BYTES: usize = 24;
 
+    /// It names no boot, and asks for no heartbeats.
+    pub fn new(protocol: Protocol, release: ReleaseNumber, cluster: Option<ClusterId>) -> Self {
+        Self {
+            version: protocol.version,
+            speaks_previous: protocol.previous.is_some(),
+            release,
+            heartbeat: Duration::ZERO,
+            cluster,
+            boot: None,
+            names_caller: false,
+            is_from_node: false,
+        }
+    }
+
+    /// Release 0.1.0 takes the zeros for part of the version, which it shows to its user.
+    pub fn encode_as_server(&self) -> Vec<u8> {
+        let mut bytes = self.encode();
+        bytes[MAGIC.len() + 1..][..6].rotate_left(3);
+        bytes
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
-        bytes.put_u32_le(PROTOCOL_VERSION);
+        bytes.put_u8(self.version);
+        bytes.put_slice(&self.release.to_bytes());
         let heartbeat_ms = self.heartbeat.as_millis().min(u128::from(INTERVAL_MASK)) as u32;
         let names_caller = if self.names_caller { NAMES_CALLER } else { 0 };
         let from_node = if self.is_from_node { FROM_NODE } else { 0 };
-        bytes.put_u32_le(heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT) | names_caller | from_node);
+        let previous = if self.speaks_previous { SPEAKS_PREVIOUS } else { 0 };
+        bytes.put_u32_le(
+            heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT) | names_caller | from_node | previous,
+        );
         bytes.put_u64_le(self.boot.map(|boot| boot.0).or(self.cluster.map(|cluster| cluster.0)).unwrap_or(0));
         bytes
     }
@@ -107,6 +146,7 @@ impl Hello {
     pub fn accept(
         bytes: &[u8],
         sender: &dyn Display,
+        ours: Protocol,
         our_cluster: Option<ClusterId>,
     ) -> Result<Self, Broken> {
         if let Some(denial) = Denial::BEFORE_HELLO.into_iter().find(|denial| denial.encode() == bytes) {
@@ -115,12 +155,20 @@ impl Hello {
         let mut bytes = bytes
             .strip_prefix(MAGIC)
             .ok_or_else(|| Error::Malformed("the other end does not speak Anabranch's protocol".into()))?;
-        let version = bytes.get_u32_le();
-        if version != PROTOCOL_VERSION {
-            let what = format!("the protocol of {sender}");
-            return Err(Error::WrongVersion { what, found: version, supported: PROTOCOL_VERSION }.into());
-        }
+        let [version, release @ ..] = bytes.get_u32_le().to_le_bytes();
         let (interval, id) = (bytes.get_u32_le(), bytes.get_u64_le());
+        let (release, speaks_previous) =
+            (ReleaseNumber::from_bytes(release), interval & SPEAKS_PREVIOUS != 0);
+        let is_spoken = match i16::from(version) - i16::from(ours.version) {
+            -1 => ours.previous.is_some(),
+            0 => true,
+            1 => speaks_previous,
+            _ => false,
+        };
+        if !is_spoken {
+            let (what, found) = (format!("the protocol of {sender}"), version.into());
+            return Err(Error::WrongVersion { what, found, supported: ours.version.into() }.into());
+        }
         let heartbeat = Duration::from_millis((interval & INTERVAL_MASK).into());
         let names_caller = interval & NAMES_CALLER != 0 && id != 0;
         let boot = (interval & NAMES_BOOT != 0 && id != 0).then_some(BootId(id));
@@ -129,7 +177,16 @@ impl Hello {
             (Some(found), Some(expected)) if found != expected => {
                 Err(Error::WrongCluster { what: sender.to_string(), found, expected }.into())
             }
-            _ => Ok(Self { heartbeat, cluster, boot, names_caller, is_from_node: interval & FROM_NODE != 0 }),
+            _ => Ok(Self {
+                version,
+                speaks_previous,
+                release,
+                heartbeat,
+                cluster,
+                boot,
+                names_caller,
+                is_from_node: interval & FROM_NODE != 0,
+            }),
         }
     }
 }

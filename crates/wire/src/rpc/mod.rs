@@ -7,9 +7,12 @@
 //! A server sends heartbeats while it owes an answer. So a call may wait as long as the server needs, yet fails
 //! within the caller's timeout if the server freezes or is cut off.
 
+mod answering;
 mod arrivals;
 mod branch;
+mod calling_version;
 mod charge;
+mod client_releases;
 mod connection;
 mod connection_limits;
 #[cfg(test)]
@@ -27,8 +30,10 @@ mod responder;
 mod server;
 mod service;
 mod session;
+mod shown_token;
 mod ticker;
 
+pub use client_releases::ClientReleases;
 pub use connection_limits::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::Gate;

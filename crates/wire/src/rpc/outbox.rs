@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use anabranch_model::{Error, Result, codec};
+use anabranch_model::{Result, codec};
 use anabranch_platform::Env;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::FutureExt;
@@ -42,6 +42,15 @@ const TLS_BYTES: usize = 128 << 10;
 /// What a frame says ahead of its body.
 pub(super) trait Head {
     fn put(self, out: &mut BytesMut);
+
+    fn into_bytes(self) -> Bytes
+    where
+        Self: Sized,
+    {
+        let mut bytes = BytesMut::new();
+        self.put(&mut bytes);
+        bytes.freeze()
+    }
 }
 
 impl<T: Serialize> Head for &T {
@@ -160,13 +169,6 @@ impl Outbox {
 
     pub fn push_signal(&self, header: Header) {
         self.push(header, &(), &[]).expect("an empty frame is not too large");
-    }
-
-    pub fn push_error(&self, header: Header, error: &Error) {
-        // Only an error that quotes a huge request can be too large, and then the reason is enough.
-        if let Err(too_large) = self.push(header, error, &[]) {
-            self.push_error(header, &too_large);
-        }
     }
 
     /// Gives `false` if none is needed, since something else is unsent.

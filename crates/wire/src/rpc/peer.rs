@@ -15,11 +15,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
-use super::connection::{CallerRole, Connection, Waiter};
+use super::connection::{CallerRole, Connection, Greeting, Waiter};
 use super::frame::{CallId, Header, Kind};
 use super::outbox::Head;
 use super::replies::{Replies, Reply, ReplyFrame};
 use super::{Call, Method, OwnRegistration, Registration};
+use crate::protocol::Protocol;
 
 /// Boots are drawn at random, so none is this.
 const NO_BOOT: BootId = BootId(u64::MAX);
@@ -46,6 +47,7 @@ struct PeerState {
     settings: PeerSettings,
     boot: Mutex<Option<BootId>>,
     caller: OnceLock<CallerRole>,
+    protocol: OnceLock<Protocol>,
     pin: Option<ClusterPin>,
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
@@ -70,6 +72,7 @@ impl Peer {
             pin,
             boot: Mutex::default(),
             caller: OnceLock::new(),
+            protocol: OnceLock::new(),
             stretch,
             connection,
             connections_opened: AtomicU64::new(0),
@@ -94,6 +97,12 @@ impl Peer {
     /// From its next connection on, only a node whose registry lists `caller` takes its calls.
     pub fn call_as(&self, caller: Registration) -> &Self {
         self.0.caller.get_or_init(|| CallerRole::Node(Some(caller)));
+        self
+    }
+
+    /// Speaks as another build would. It is for tests of upgrades.
+    pub fn speak(&self, protocol: Protocol) -> &Self {
+        self.0.protocol.get_or_init(|| protocol);
         self
     }
 
@@ -260,7 +269,9 @@ impl Peer {
             self.0.connections_opened.fetch_add(1, Relaxed);
             let settings = PeerSettings { cluster, ..*settings };
             let (boot, caller) = (*boot.lock(), caller.get().copied().unwrap_or_default());
-            Connection::open(env, address.clone(), settings, boot, caller, pin.clone(), stretch.clone())
+            let greeting =
+                Greeting { protocol: *self.0.protocol.get_or_init(Protocol::of_this_build), boot, caller };
+            Connection::open(env, address.clone(), settings, greeting, pin.clone(), stretch.clone())
         });
         (connection.clone(), connection.start(request, head, body, waiter))
     }

@@ -4,15 +4,17 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use anabranch_model::{Error, Result, codec};
+use anabranch_model::{Error, Result, TokenId, codec};
 use anabranch_platform::Lull;
 use bytes::Bytes;
 
+use super::answering::Answering;
 use super::charge::Charge;
 use super::frame::{CallId, Frame, Header, Kind};
 use super::outbox::Head;
 use super::session::{Cost, Credit, Session};
 use super::{Call, Method, Peer};
+use crate::calls::administrative;
 
 pub struct Inbound<C> {
     pub request: C,
@@ -140,8 +142,8 @@ impl<C: Call> Responder<C> {
 
     /// Sends one reply of a stream. Call [`Responder::ready`] first.
     pub fn push(&self, reply: &C::Reply, body: &[Bytes]) -> Result<()> {
-        let PendingReply { session, id, .. } = &self.debt;
-        let bytes = session.outbox.push(Header::new(Kind::Reply, *id), reply, body)?;
+        let PendingReply { session, id, method, .. } = &self.debt;
+        let bytes = session.push_reply((*id, *method), reply, body, None)?;
         session.add_credit(*id, -(bytes as i64));
         Ok(())
     }
@@ -165,13 +167,34 @@ pub struct Unparsed {
 
 impl Unparsed {
     pub(super) fn new(session: &Arc<Session>, frame: Frame) -> Self {
-        let Header { id, credit_bytes, .. } = frame.header;
+        let Header { id, method, credit_bytes, .. } = frame.header;
         let cost = session.cost_of(&frame);
         let credit = session.begin_call(id, cost, credit_bytes);
         Self {
             frame,
-            debt: PendingReply { session: session.clone(), id, cost, credit, charge: None, settled: false },
+            debt: PendingReply {
+                session: session.clone(),
+                id,
+                method,
+                cost,
+                credit,
+                charge: None,
+                logged_as: None,
+                settled: false,
+            },
         }
+    }
+
+    /// An administrative call is logged now, and again with its outcome.
+    pub(super) fn log_if_administrative(&mut self) {
+        self.debt.logged_as = administrative::describe(self).map(String::into_boxed_str);
+        let Answering { who, log, .. } = &self.debt.session.answering;
+        self.debt.logged_as.iter().for_each(|request| log.requested(who, request));
+    }
+
+    /// The token that its caller was let in by, if any.
+    pub fn token(&self) -> Option<TokenId> {
+        self.debt.session.answering.who.token
     }
 
     pub fn method(&self) -> Method {
@@ -241,16 +264,19 @@ impl Unparsed {
 struct PendingReply {
     session: Arc<Session>,
     id: CallId,
+    method: Method,
     cost: Cost,
     credit: Option<Credit>,
     charge: Option<Charge>,
+    /// The request, if it is administrative and its outcome is yet to be logged.
+    logged_as: Option<Box<str>>,
     settled: bool,
 }
 
 impl PendingReply {
     fn settle(mut self, head: impl Head, body: &[Bytes]) {
-        let header = Header::new(Kind::Reply, self.id);
-        match self.session.outbox.push_charged(header, head, body, self.charge.take()) {
+        self.log(None);
+        match self.session.push_reply((self.id, self.method), head, body, self.charge.take()) {
             Ok(_) if self.credit.is_some() => self.end_with(Kind::End),
             Ok(_) => self.settled = true,
             Err(error) => self.fail(&Error::Interrupted(format!("the reply could not be sent ({error})"))),
@@ -263,8 +289,25 @@ impl PendingReply {
     }
 
     fn fail(mut self, error: &Error) {
-        self.session.outbox.push_error(Header::new(Kind::Failure, self.id), error);
+        self.log(Some(error));
+        self.session.push_error(Header::new(Kind::Failure, self.id), error);
         self.settled = true;
+    }
+
+    fn log(&mut self, error: Option<&Error>) {
+        let Answering { who, log, .. } = &self.session.answering;
+        match (self.logged_as.take(), error) {
+            (Some(request), _) => log.ended(who, &request, error),
+            // A node that passes a call on logs the denial itself, and knows whose it is.
+            (None, Some(error @ Error::Denied(_))) if !self.session.answering.is_node() => {
+                log.denied(
+                    who,
+                    std::fmt::from_fn(|f| f.write_str(&administrative::name(self.method))),
+                    error,
+                );
+            }
+            (None, _) => {}
+        }
     }
 }
 
@@ -272,7 +315,8 @@ impl Drop for PendingReply {
     fn drop(&mut self) {
         if !self.settled {
             let error = Error::Interrupted("the server gave up on the request".into());
-            self.session.outbox.push_error(Header::new(Kind::Failure, self.id), &error);
+            self.log(Some(&error));
+            self.session.push_error(Header::new(Kind::Failure, self.id), &error);
         }
         self.session.end_call(self.id, self.cost);
     }

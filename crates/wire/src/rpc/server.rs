@@ -5,23 +5,27 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anabranch_model::{BootId, CallerId, ClientId, ClusterId, Error, Principal, Secret};
+use anabranch_model::{BootId, ClientId, ClusterId, Error, Secret};
 use anabranch_platform::{Backoff, Caller, Env, Listener, Socket, TimeShare, TimeSlices};
 use futures::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
+use super::answering::Answering;
 use super::arrivals::{Line, NodeAddresses};
 use super::branch::branch;
 use super::connection_limits::{ConnectionLimits, ConnectionPermit};
 use super::frame::{CallId, Header, Kind};
+use super::gate::Guest;
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
 use super::session::Session;
-use super::{Gate, Membership, Registration, ServerLimits, Service, Unparsed};
+use super::{ClientReleases, Gate, Membership, Registration, ServerLimits, Service, Unparsed};
+use crate::access_log::{AccessLog, Who};
+use crate::protocol::Protocol;
 
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
 /// For a server that is full. A node sends its hello as soon as it is connected.
@@ -39,6 +43,9 @@ pub struct Server {
     crowd: Arc<ConnectionLimits>,
     slices: Arc<TimeSlices>,
     node_addresses: NodeAddresses,
+    protocol: Protocol,
+    access_log: Arc<AccessLog>,
+    client_releases: ClientReleases,
 }
 
 /// A node has neither of these, and a caller without security has no token.
@@ -46,14 +53,6 @@ pub struct Server {
 struct Admitted {
     seat: Option<Arc<ConnectionPermit>>,
     guest: Option<Guest>,
-}
-
-/// A caller that has been let in by its token.
-struct Guest {
-    gate: Arc<dyn Gate>,
-    token: Secret,
-    id: CallerId,
-    principal: Arc<Principal>,
 }
 
 impl Server {
@@ -68,7 +67,20 @@ impl Server {
             crowd: Arc::default(),
             slices: Arc::default(),
             node_addresses: NodeAddresses::default(),
+            protocol: Protocol::of_this_build(),
+            access_log: Arc::new(AccessLog::new(env)),
+            client_releases: ClientReleases::default(),
         }
+    }
+
+    /// Speaks as another build would. It is for tests of upgrades.
+    #[must_use]
+    pub fn speaking(self, protocol: Protocol) -> Self {
+        Self { protocol, ..self }
+    }
+
+    pub fn client_releases(&self) -> ClientReleases {
+        self.client_releases.clone()
     }
 
     /// Turns away callers that want another boot than this. See [`Peer::expect_boot`](super::Peer::expect_boot).
@@ -116,6 +128,8 @@ impl Server {
 
     /// Serves until it is dropped, which also closes its connections.
     pub async fn run(self, mut listener: Box<dyn Listener>) -> Infallible {
+        // Planning takes long enough to hold up other callers, so it is done before there are any.
+        self.protocol.previous.map(LazyLock::force);
         let server = Arc::new(self);
         let running = watch::Sender::new(());
         let mut backoff = Backoff::default();
@@ -146,11 +160,13 @@ impl Server {
     }
 
     async fn receive(self: Arc<Self>, socket: Socket, running: watch::Receiver<()>) {
-        let Some(Some((socket, admitted))) = self.env.timeout(HELLO_WITHIN, self.admit(socket)).await else {
+        let Some(Some((socket, admitted, who))) = self.env.timeout(HELLO_WITHIN, self.admit(socket)).await
+        else {
             return;
         };
         let Admitted { seat, guest } = admitted;
-        let session = Arc::new(Session::new(&self.hello(), seat, socket.damper.clone()));
+        let answering = Answering::new(who, &self.access_log);
+        let session = Arc::new(Session::new(&self.hello(), answering, seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
         let mut attend =
             Box::pin(async move { server.attend(socket, &attended, guest.as_ref(), running).await });
@@ -166,36 +182,48 @@ impl Server {
     }
 
     /// A caller that cannot be judged just now is dropped without a word, and so tries again.
-    async fn admit(&self, socket: Socket) -> Option<(Socket, Admitted)> {
-        let failed = |error: &std::io::Error| tracing::debug!(%error, "a handshake failed");
+    async fn admit(&self, socket: Socket) -> Option<(Socket, Admitted, Who)> {
+        let mut who = Who { address: socket.peer, ..Who::default() };
+        let failed = |error: &std::io::Error| match error.kind() {
+            std::io::ErrorKind::InvalidData => self.access_log.denied(&who, "a handshake", error),
+            _ => tracing::debug!(%error, "a handshake failed"),
+        };
         let (mut socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
-        let admitted = match (caller, self.gate.clone()) {
-            (Caller::Node, _) => {
+        who.has_certificate = matches!(caller, Caller::Node);
+        let admitted = match caller {
+            Caller::Node => {
                 self.node_addresses.insert(socket.peer);
                 Ok(Admitted::default())
             }
-            (Caller::Anyone, _) => match self.seat(None) {
+            Caller::Anyone => match self.seat(None) {
                 Some(admitted) => Ok(admitted),
                 None if self.says_it_is_a_node(&mut socket).await? => Ok(Admitted::default()),
                 None => Err(Denial::TooManyConnections),
             },
-            (Caller::Bearer(token), Some(gate)) => match gate.authenticate(&token).await {
-                Ok(principal) => {
-                    let id = CallerId { client: ClientId::of(&principal.client), token: token.hash().id() };
-                    self.seat(Some(Guest { gate, token, id, principal })).ok_or(Denial::TooManyConnections)
-                }
-                Err(Error::Denied(_)) => Err(Denial::BadToken),
-                Err(_) => return None,
-            },
-            (Caller::Bearer(_), None) => Err(Denial::NodesOnly),
-            (Caller::Stranger, _) => Err(Denial::NoCredentials),
+            Caller::Bearer(token) => self.admit_bearer(token, None, &mut who).await?,
+            Caller::Renewed { token, first } => self.admit_bearer(token, Some(first), &mut who).await?,
+            Caller::Stranger => Err(Denial::NoCredentials),
         };
-        match admitted {
-            Ok(admitted) => Some((socket, admitted)),
+        match admitted.inspect_err(|denial| self.access_log.denied(&who, "a connection", denial)) {
+            Ok(admitted) => Some((socket, admitted, who)),
             // The caller chooses how much there is to read, so this shares the time that handshakes have.
             Err(denial) => {
                 self.env.pace_handshake(socket.peer, self.deny(socket, denial)).await.ok().and(None)
             }
+        }
+    }
+
+    async fn admit_bearer(
+        &self,
+        token: Secret,
+        first: Option<Secret>,
+        who: &mut Who,
+    ) -> Option<Result<Admitted, Denial>> {
+        who.token = Some(token.hash().id());
+        let Some(gate) = self.gate.clone() else { return Some(Err(Denial::NodesOnly)) };
+        match Guest::admit(gate, token, first, who).await {
+            Ok(guest) => Some(self.seat(Some(guest)).ok_or(Denial::TooManyConnections)),
+            Err(denial) => denial.map(Err),
         }
     }
 
@@ -205,12 +233,13 @@ impl Server {
         self.env.timeout(NODES_HELLO_WITHIN, caller.reader.read_exact(&mut hello)).await?.ok()?;
         let rest = std::mem::replace(&mut caller.reader, Box::new(tokio::io::empty()));
         caller.reader = Box::new(std::io::Cursor::new(hello).chain(rest));
-        Some(Hello::accept(&hello, &"the caller", self.cluster).is_ok_and(|it| it.is_from_node))
+        Some(
+            Hello::accept(&hello, &"the caller", self.protocol, self.cluster).is_ok_and(|it| it.is_from_node),
+        )
     }
 
     async fn deny(&self, mut socket: Socket, denial: Denial) -> std::io::Result<()> {
         self.env.count("connection_denied");
-        tracing::debug!(error = %denial.error(), "turning a caller away");
         // A caller takes these denials as final. One that wants another cluster must learn only that this is not it.
         let answer = match denial {
             Denial::BadToken | Denial::NoCredentials if self.is_wrong_cluster_for(&mut socket).await => {
@@ -228,20 +257,13 @@ impl Server {
         let mut hello = [0; Hello::BYTES];
         caller.reader.read_exact(&mut hello).await.is_ok()
             && matches!(
-                Hello::accept(&hello, &"the caller", self.cluster),
+                Hello::accept(&hello, &"the caller", self.protocol, self.cluster),
                 Err(Broken::Protocol(Error::WrongCluster { .. }))
             )
     }
 
     fn hello(&self) -> Vec<u8> {
-        Hello {
-            heartbeat: Duration::ZERO,
-            cluster: self.cluster,
-            boot: None,
-            names_caller: false,
-            is_from_node: false,
-        }
-        .encode()
+        Hello::new(self.protocol, self.env.level().build.release, self.cluster).encode_as_server()
     }
 
     fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
@@ -305,9 +327,12 @@ impl Server {
                 session.outbox.push(Header::new(Kind::Denied, 0), &denial, &[]).ok();
             }
             Broken::Protocol(error) => {
-                tracing::warn!(%error, "closing a connection");
+                let Who { client, address, .. } = &session.answering.who;
+                let (client, address) =
+                    (client.as_ref().map(|it| it.as_str()), address.map(tracing::field::display));
+                tracing::warn!(%error, client, address, "closing a connection");
                 self.env.count("connection_rejected");
-                session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
+                session.push_error(Header::new(Kind::Goodbye, 0), &error);
             }
         }
         true
@@ -324,6 +349,7 @@ impl Server {
         let hello = Hello::accept(
             &hello.ok_or(Error::Malformed("no hello arrived".into()))??,
             &"the caller",
+            self.protocol,
             self.cluster,
         )?;
         if hello.boot.zip(self.boot).is_some_and(|(wanted, own)| wanted != own) {
@@ -336,12 +362,21 @@ impl Server {
         if is_node {
             self.node_addresses.insert(from);
         }
+        if guest.is_none() && hello.names_caller && hello.boot.is_some() && hello.boot == self.boot {
+            session.answering.level.get_or_init(|| self.env.level().clone());
+        }
+        if let Some(previous) = self.protocol.previous.filter(|_| hello.version < self.protocol.version) {
+            session.answering.translator.get_or_init(|| previous);
+        }
+        let client = || guest.map(|guest| guest.principal.client.clone());
+        let _counted = (!is_node).then(|| self.client_releases.count(hello.release, client()));
+        let is_newer = hello.version > self.protocol.version;
         let time = (!is_node).then(|| self.slices.share(&self.env, guest.map(|guest| guest.id.client)));
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {
             biased;
-            broken = self.read_requests(session, guest, time, inbox) => broken,
+            broken = self.read_requests(session, guest, is_newer, time, inbox) => broken,
             never = branch(session.send_heartbeats(&self.env, heartbeat)) => match never {},
         }
     }
@@ -369,12 +404,13 @@ impl Server {
         &self,
         session: &Arc<Session>,
         guest: Option<&Guest>,
+        is_newer: bool,
         mut time: Option<TimeShare>,
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
         let mut last_id = 0;
         loop {
-            let take = self.take_frame(session, guest, inbox, &mut last_id);
+            let take = self.take_frame(session, guest, is_newer, inbox, &mut last_id);
             match &mut time {
                 Some(time) => time.run(take).await?,
                 None => take.await?,
@@ -386,21 +422,32 @@ impl Server {
         &self,
         session: &Arc<Session>,
         guest: Option<&Guest>,
+        is_newer: bool,
         inbox: &mut Inbox,
         last_id: &mut CallId,
     ) -> Result<(), Broken> {
         session.room_for_request().await;
-        let frame = inbox.next(|| session.note_bytes()).await?;
+        let mut frame = inbox.next(|| session.note_bytes()).await?;
         session.note_frame();
-        let Header { kind, method, id, credit_bytes, .. } = frame.header;
+        let Header { kind, method, id, credit_bytes, is_translated, .. } = frame.header;
         match kind {
+            // The caller will send it again, once it has read this server's hello.
+            Kind::Request if is_newer && !is_translated => {}
             Kind::Request if id <= *last_id => {
                 return Err(Error::Malformed(format!("call {id} follows call {last_id}")).into());
             }
             Kind::Request => {
                 *last_id = id;
+                let translated = session.answering.receive(&mut frame);
                 let mut call = Unparsed::new(session, frame);
                 session.note_heard();
+                if let Err(error) = translated {
+                    call.fail(&error);
+                    return Ok(());
+                }
+                if !session.answering.is_node() {
+                    call.log_if_administrative();
+                }
                 match (self.screen(session, guest, &mut call).await, self.handlers.get(&method.service)) {
                     (Ok(()), Some(handle)) => handle(call),
                     (Ok(()), None) => call.turn_away_as_unserved(),

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, watch};
 
+use super::answering::Answering;
 use super::connection_limits::ConnectionPermit;
 use super::frame::{CallId, DEFERRAL_SLOWS_BY, Frame};
 use super::heartbeats::Heartbeats;
@@ -69,6 +70,7 @@ pub(super) type Credit = Arc<watch::Sender<Option<i64>>>;
 
 pub(super) struct Session {
     pub outbox: Outbox,
+    pub answering: Answering,
     pub seat: Option<Arc<ConnectionPermit>>,
     pub hastened: Notify,
     /// Held by the one reply that is waiting for room, so that a write wakes no other.
@@ -104,9 +106,15 @@ struct PendingReplies {
 }
 
 impl Session {
-    pub fn new(hello: &[u8], seat: Option<Arc<ConnectionPermit>>, damper: Damper) -> Self {
+    pub fn new(
+        hello: &[u8],
+        answering: Answering,
+        seat: Option<Arc<ConnectionPermit>>,
+        damper: Damper,
+    ) -> Self {
         Self {
             outbox: Outbox::starting_with(hello, seat.clone()),
+            answering,
             seat,
             hastened: Notify::new(),
             reply_turn: tokio::sync::Mutex::default(),

@@ -4,6 +4,7 @@ mod calls;
 mod deferrable;
 mod fairness;
 mod raw;
+mod releases;
 mod reserve;
 mod rig;
 mod silence;

@@ -20,6 +20,7 @@ use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
     GetRoutes, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
 };
+use anabranch_wire::calls::releases::GetReleases;
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
 use async_trait::async_trait;
@@ -70,14 +71,12 @@ impl Access {
     async fn take_tokens_call(self: Arc<Self>, call: TokensCall) {
         match call {
             TokensCall::CreateToken(Inbound { request, responder, .. }) => {
-                tracing::info!(token = %request.hash.id(), principal = ?request.principal, "creating a token");
-                responder.finish(self.tokens.create(request.hash, request.principal).await);
+                responder.finish(self.tokens.create(request.hash, request.principal, request.lifetime).await);
             }
             TokensCall::ListTokens(Inbound { responder, .. }) => {
                 responder.finish(Tokens::list(&self.registry).await)
             }
             TokensCall::RevokeToken(Inbound { request, responder, .. }) => {
-                tracing::info!(token = %request.id, "revoking a token");
                 responder.finish(self.tokens.revoke(request.id).await);
             }
             TokensCall::ExchangeRevocations(Inbound { request, responder, .. }) => {
@@ -88,7 +87,6 @@ impl Access {
             }
             TokensCall::GetQuotas(Inbound { responder, .. }) => responder.finish(self.quotas.get().await),
             TokensCall::SetQuotas(Inbound { request, responder, .. }) => {
-                tracing::info!(table = ?request.table, "setting quotas");
                 responder.finish(self.quotas.set(&request).await);
             }
         }
@@ -171,6 +169,10 @@ impl Gate for Access {
         self.tokens.authenticate(token).await
     }
 
+    async fn identify(&self, token: &Secret) -> Result<Arc<Principal>> {
+        self.tokens.identify(token).await
+    }
+
     fn connection_quota(&self, client: ClientId) -> u64 {
         self.quotas.table().limit(client, Resource::Connections)
     }
@@ -183,6 +185,7 @@ impl Gate for Access {
         if call.method().service == EventsCall::NUMBER {
             Error::require_size("a call about events", call.head_bytes(), MAX_EVENTS_CALL_BYTES)?;
         }
+        let token = call.token().unwrap_or(caller.token);
         match call.method() {
             Write::METHOD => {
                 let mut write: Write = call.peek()?;
@@ -230,7 +233,9 @@ impl Gate for Access {
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
             GetRoutes::METHOD | WatchRoutes::METHOD | CheckLeader::METHOD => {}
-            GetTicket::METHOD => call.amend(&GetTicket { token: caller.token }),
+            GetTicket::METHOD => call
+                .amend(&GetTicket { token, first_token: Some(caller.token).filter(|first| *first != token) }),
+            GetReleases::METHOD => principal.require_monitor()?,
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {
                 let stream = Identify::Stream(call.peek::<GetMap>()?.stream);
@@ -238,7 +243,7 @@ impl Gate for Access {
             }
             method if method.service == ControlCall::NUMBER => {
                 let quotas = self.quotas.table().of(caller.client);
-                let caller = OnBehalfOf { token: caller.token, principal: principal.clone(), quotas };
+                let caller = OnBehalfOf { token, principal: principal.clone(), quotas };
                 call.set_body(codec::encode(&caller).into());
             }
             ExchangeRevocations::METHOD | TellHosts::METHOD => return Err(only_for_nodes()),

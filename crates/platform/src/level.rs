@@ -1,0 +1,48 @@
+//! What a process knows of its cluster's [`Level`].
+//!
+//! It starts at the oldest that the build can run at, whose formats every node can read, and it only rises. A node hears of a
+//! rise from the registry, from any frame that another node sends it, and from any entry of a log in the newer format.
+//! So it knows before it meets anything that only the newer formats can hold.
+
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+
+use anabranch_model::{Build, Error, Level, Result};
+
+pub struct ClusterLevel {
+    pub build: Build,
+    level: AtomicU8,
+}
+
+impl ClusterLevel {
+    pub(crate) fn new(build: Build) -> Self {
+        Self { build, level: build.oldest_level.0.into() }
+    }
+
+    pub fn get(&self) -> Level {
+        Level(self.level.load(SeqCst))
+    }
+
+    /// Whether this build's own formats and features are in use.
+    pub fn is_finalised(&self) -> bool {
+        self.get() == self.build.level
+    }
+
+    /// Whoever judges a request calls this, if the last release could not store or send what it asks for.
+    pub fn require_finalised(&self, feature: &str) -> Result<()> {
+        self.is_finalised().then_some(()).ok_or_else(|| not_finalised(feature))
+    }
+
+    /// `level` must have come from the cluster's own registry, nodes or logs.
+    pub fn raise(&self, level: Level) {
+        let level = level.min(self.build.level);
+        if level > self.get() && level.0 > self.level.fetch_max(level.0, SeqCst) {
+            tracing::info!(release = %self.build.release, "the cluster uses this release's formats");
+        }
+    }
+}
+
+pub fn not_finalised(feature: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!(
+        "{feature} is new in this release; upgrade every node, and run `anabranch upgrade --finalise`"
+    ))
+}

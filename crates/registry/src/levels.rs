@@ -1,0 +1,176 @@
+//! Raises the cluster's level, and only when no node is left that cannot run at the new one.
+//!
+//! A node that starts registers its build, and *then* reads the cluster's record. Whoever finalises an upgrade marks that
+//! record, *then* lists the builds, and then raises the level unless the record has changed. So one of the two sees the
+//! other's write. An old node that sees the mark takes it off, and so never waits for a command that has crashed.
+
+use std::sync::Arc;
+
+use anabranch_model::formats::STORED;
+use anabranch_model::{Build, Error, Level, NodeName, Result};
+use anabranch_wire::calls::releases::{NodeBuild, ServerRole};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OnceCell, mpsc};
+
+use crate::records::{Cluster, ControllerRecord, HostRecord, LogServerRecord};
+use crate::registry::{decode_all, is_record};
+use crate::upgrade::require_runnable;
+use crate::watched::keep_following;
+use crate::{Record, Registry, Update, Versioned};
+
+/// Written by a node each time that it starts, before anything else.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BuildRecord {
+    node: NodeBuild,
+    /// An operator has said that the node is gone for good.
+    is_forgotten: bool,
+}
+
+impl Record for BuildRecord {
+    const FOLDER: &str = "builds/";
+    type Key = str;
+}
+
+fn key(node: &NodeBuild) -> String {
+    format!("{}/{}", node.role as u8, node.name)
+}
+
+pub(crate) struct OwnBuild {
+    node: NodeBuild,
+    registered: OnceCell<()>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finalised {
+    Now,
+    Already,
+}
+
+impl Registry {
+    /// For a node, which registers its build when it finds its cluster. It must also [follow](Self::follow_level) the level.
+    #[must_use]
+    pub fn for_node(mut self, role: ServerRole, name: &NodeName) -> Self {
+        let node = NodeBuild { role, name: name.clone(), build: self.env.level().build };
+        self.own_build = Some(Arc::new(OwnBuild { node, registered: OnceCell::new() }));
+        self
+    }
+
+    /// A build that cannot run in the cluster is refused before it has written anything.
+    pub(crate) async fn adopt_level(&self, cluster: &Cluster) -> Result<()> {
+        self.accept(cluster)?;
+        let Some(own) = &self.own_build else { return Ok(()) };
+        own.registered.get_or_try_init(|| self.register_build(&own.node)).await.copied()
+    }
+
+    fn accept(&self, cluster: &Cluster) -> Result<()> {
+        require_runnable(cluster, self.env.level().build).map(|()| self.env.level().raise(cluster.level))
+    }
+
+    async fn register_build(&self, node: &NodeBuild) -> Result<()> {
+        self.put(key(node).as_str(), &BuildRecord { node: node.clone(), is_forgotten: false }).await?;
+        loop {
+            let Versioned { value: cluster, revision } = self.cluster_record().await?;
+            self.accept(&cluster)?;
+            if cluster.raising_to <= Some(node.build.level) {
+                return Ok(());
+            }
+            self.swap(Cluster::KEY, Some(revision), &Cluster { raising_to: None, ..cluster }).await?;
+        }
+    }
+
+    async fn cluster_record(&self) -> Result<Versioned<Cluster>> {
+        self.get_patiently::<Cluster>(Cluster::KEY).await?.ok_or_else(no_cluster)
+    }
+
+    /// Keeps this process's level up to date. It returns if the cluster has gone on without it, and the node must then stop.
+    pub async fn follow_level(&self) -> Error {
+        self.env.spawn(self.clone().until_left_behind()).await
+    }
+
+    async fn until_left_behind(self) -> Error {
+        let (refusals, mut refusal) = mpsc::channel(1);
+        let apply = |Update { listing, .. }| {
+            let records = decode_all::<Cluster>(listing).map(|it| it.entries);
+            let accepted = records.and_then(|all| all.iter().try_for_each(|(_, it)| self.accept(&it.value)));
+            std::future::ready(accepted.inspect_err(|error| _ = refusals.try_send(error.clone())))
+        };
+        tokio::select! {
+            biased;
+            Some(error) = refusal.recv() => error,
+            never = keep_following(&self.env, &*self.backend, Cluster::FOLDER, apply, || ()) => match never {},
+        }
+    }
+
+    /// The cluster's level, and the build that each node last started with, whether or not it is running.
+    pub async fn builds(&self) -> Result<(Level, Vec<NodeBuild>)> {
+        let level = self.get::<Cluster>(Cluster::KEY).await?.ok_or_else(no_cluster)?.value.level;
+        let mut records = self.list::<BuildRecord>().await?.entries;
+        for (role, folder) in [
+            (ServerRole::Controller, ControllerRecord::FOLDER),
+            (ServerRole::Host, HostRecord::FOLDER),
+            (ServerRole::LogServer, LogServerRecord::FOLDER),
+        ] {
+            for (path, removal) in
+                self.backend.list(folder).await?.entries.iter().filter(|(_, it)| !is_record(it))
+            {
+                records.retain(|(_, Versioned { value: BuildRecord { node, .. }, revision })| {
+                    (node.role, node.name.as_str()) != (role, &path[folder.len()..])
+                        || *revision > removal.revision
+                });
+            }
+        }
+        let records = records.into_iter().map(|(_, it)| it.value);
+        Ok((level, records.filter(|it| !it.is_forgotten).map(|it| it.node).collect()))
+    }
+
+    /// These nodes no longer hold up an upgrade, unless they start again before it is finalised.
+    pub async fn forget_builds(&self, nodes: impl IntoIterator<Item = NodeBuild>) -> Result<()> {
+        for node in nodes {
+            self.put(key(&node).as_str(), &BuildRecord { node, is_forgotten: true }).await?;
+        }
+        Ok(())
+    }
+
+    /// Raises the cluster to this build's level, for good. It is safe to repeat after a crash.
+    pub async fn finalise(&self) -> Result<Finalised> {
+        let (build, mut outcome) = (self.env.level().build, Finalised::Already);
+        loop {
+            let Versioned { value: cluster, revision } = self.cluster_record().await?;
+            self.accept(&cluster)?;
+            if cluster.level == build.level {
+                return Ok(outcome);
+            }
+            require_upgraded(&self.builds().await?.1, build)?;
+            let next = if cluster.raising_to == Some(build.level) {
+                outcome = Finalised::Now;
+                Cluster {
+                    level: build.level,
+                    raising_to: None,
+                    versions: STORED.map(|it| it.version),
+                    ..cluster
+                }
+            } else {
+                Cluster { raising_to: Some(build.level), ..cluster }
+            };
+            self.swap(Cluster::KEY, Some(revision), &next).await?;
+        }
+    }
+}
+
+fn no_cluster() -> Error {
+    Error::Invalid("the registry holds no cluster; check --registry".into())
+}
+
+fn require_upgraded(nodes: &[NodeBuild], to: Build) -> Result<()> {
+    let behind = nodes.iter().filter(|node| node.build.level < to.level);
+    let behind = Vec::from_iter(behind.map(|it| format!("{} {} ({})", it.role, it.name, it.build.release)));
+    if behind.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "the upgrade has not been finalised, since these nodes have not been started with release {}: {}. Upgrade or \
+         remove them, or name those that are gone for good with --forget",
+        to.release,
+        behind.join(", ")
+    )))
+}
