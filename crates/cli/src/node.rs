@@ -14,7 +14,7 @@ use clap::Args;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::nap;
+use crate::{nap, restart};
 
 #[derive(Args)]
 pub struct NodeArgs {
@@ -120,9 +120,14 @@ impl NodeArgs {
     }
 
     pub async fn listen(&self, env: &Env) -> Result<Box<dyn Listener>> {
-        let listener =
-            env.listen(&self.listen).await.with_context(|| format!("cannot listen on {}", self.listen))?;
+        let listener = bind(env, "listen", &self.listen)
+            .await
+            .with_context(|| format!("cannot listen on {}", self.listen))?;
         self.require_safe(&listener.address())?;
+        if let Some(certs) = &self.certs {
+            // The registry and the file store advertise nothing, and so may listen at a name that they lack.
+            certs.keep_renewed(self.advertised(&*listener).ok().map(|address| address.host().into()))?;
+        }
         Ok(listener)
     }
 
@@ -130,7 +135,7 @@ impl NodeArgs {
     pub async fn serve_http(&self, env: &Env, registry: Option<&Registry>, routes: Router) -> Result<()> {
         let Some(address) = &self.http else { return Ok(()) };
         let listener =
-            env.listen(address).await.with_context(|| format!("cannot serve HTTP on {address}"))?;
+            bind(env, "http", address).await.with_context(|| format!("cannot serve HTTP on {address}"))?;
         self.require_safe(&listener.address())?;
         let guard = self.certs().map(|certs| Guard::new(env, certs, registry));
         let routes = match guard {
@@ -193,6 +198,12 @@ async fn until_stopped<T>(threads: NonZeroUsize, work: impl AsyncFnOnce(Env) -> 
     }
 }
 
+async fn bind(env: &Env, flag: &str, wanted: &Address) -> std::io::Result<Box<dyn Listener>> {
+    let listener = env.listen(restart::former_address(flag).as_ref().unwrap_or(wanted)).await?;
+    restart::keep_address(flag, &listener.address());
+    Ok(listener)
+}
+
 fn raise_descriptor_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
@@ -201,8 +212,10 @@ fn raise_descriptor_limit() {
 
 /// Tells whoever started the node that it is serving, and where. It is the only line on stdout.
 pub fn announce(address: &Address) {
-    // No one need be reading.
-    writeln!(std::io::stdout(), "listening on {address}").ok();
+    if !restart::has_happened() {
+        // No one need be reading.
+        writeln!(std::io::stdout(), "listening on {address}").ok();
+    }
 }
 
 #[derive(Args)]
@@ -215,5 +228,14 @@ pub struct RegistryArgs {
 impl RegistryArgs {
     pub fn connect(&self, env: &Env) -> Registry {
         self.registry.connect(env)
+    }
+}
+
+/// Runs a node until it ends, or until an upgrade that it had no part in has been finalised.
+pub async fn while_current<T>(registry: &Registry, node: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        ended = node => ended,
+        error = registry.follow_level() => Err(error.into()),
     }
 }

@@ -133,6 +133,8 @@ impl Stream {
 
     /// A position before every event whose own time is `time` or later. Times need not be in order, so earlier events may
     /// follow it too. It is no cut, and may lie inside a transaction. Like a read, it waits for hosts that are away.
+    ///
+    /// It fails with [`Error::Truncated`] if compaction has removed a tombstone of that time or later.
     pub async fn position_at(&self, time: Timestamp) -> Result<Position> {
         crate::reader::time::position_at(self, time).await
     }
@@ -214,7 +216,7 @@ impl Stream {
     }
 
     /// Has the store keep only each key's latest event, and remove the keys that have a [tombstone](crate::Event::tombstone).
-    /// Events without a key all have the empty one. `None` stops that. It is refused for a stream with retention.
+    /// Events without a key are all kept. `None` stops that. It is refused for a stream with retention.
     pub async fn set_compaction(&self, compaction: Option<Compaction>) -> Result<()> {
         self.hosts().change(|request_id| SetCompaction { request_id, stream: self.id(), compaction }).await
     }
@@ -228,13 +230,23 @@ impl Stream {
 
     /// A key's latest event, unless it has none or that is a tombstone. It is no older than any that had been acknowledged.
     pub async fn latest(&self, key: impl AsRef<[u8]>) -> Result<Option<StoredEvent>> {
-        let (key, until) = (Some(key.as_ref().to_vec()), Some(self.tail().await?));
+        self.latest_as(key.as_ref(), None, |event| event).await
+    }
+
+    /// With an allowance, `keep` must copy what it needs, since an event holds the room that the next delivery waits for.
+    pub(crate) async fn latest_as<T>(
+        &self,
+        key: &[u8],
+        allowance: Option<Arc<dyn Allowance>>,
+        keep: impl Fn(StoredEvent) -> T,
+    ) -> Result<Option<T>> {
+        let (key, until) = (Some(key.to_vec()), Some(self.tail().await?));
         let options = ReadOptions { key, until, until_or_later: true, ..ReadOptions::default() };
-        let (mut reader, mut latest) = (self.reader(options).await?, None);
+        let (mut reader, mut latest) = (Reader::open(self, options, allowance).await?, None);
         while let Some(mut batch) = reader.next_batch().await? {
-            latest = batch.pop();
+            latest = batch.pop().filter(|event| !event.is_tombstone()).map(&keep);
         }
-        Ok(latest.filter(|event| !event.is_tombstone()))
+        Ok(latest)
     }
 
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.

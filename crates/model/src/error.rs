@@ -47,7 +47,10 @@ pub enum Error {
     Damaged(String),
     #[error("{what} of {bytes} bytes is over the limit of {limit_bytes}")]
     TooLarge { what: String, bytes: u64, limit_bytes: u64 },
-    #[error("{what} has version {found}, but this build supports version {supported}; run matching releases")]
+    #[error(
+        "{what} has version {found}, but this build supports version {supported}; run matching releases: {}",
+        version_advice(*.found > *.supported)
+    )]
     WrongVersion { what: String, found: u32, supported: u32 },
     #[error("{what} belongs to cluster {found}, not to cluster {expected}; check its path or address")]
     WrongCluster { what: String, found: ClusterId, expected: ClusterId },
@@ -115,6 +118,9 @@ pub enum Error {
     /// Its routes are probably old too, since news of moves does not reach it.
     #[error("this host cannot reach most of the others; try another")]
     CutOff,
+    /// Why a node has ended, which can go on only under a new boot. No call is answered with it.
+    #[error("this node must restart, since {0}")]
+    MustRestart(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -149,6 +155,13 @@ pub enum AbortReason {
     ForeignState,
 }
 
+fn version_advice(is_too_old: bool) -> &'static str {
+    match is_too_old {
+        true => "this program is too old, so upgrade it",
+        false => "this program is too new, so use an older one, or upgrade the rest one release at a time",
+    }
+}
+
 impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
@@ -170,6 +183,7 @@ impl Error {
             | Self::Damaged(_)
             | Self::Unreadable(_)
             | Self::InUse(_)
+            | Self::MustRestart(_)
             | Self::EventsLost { .. }
             | Self::TooLarge { .. }
             | Self::WrongVersion { .. }

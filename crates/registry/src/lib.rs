@@ -10,8 +10,10 @@ mod etcd;
 #[cfg(test)]
 mod fingerprint;
 pub mod first_start;
+mod fork_guard;
 mod health;
 mod incarnations;
+mod levels;
 mod location;
 mod marks;
 mod migration;
@@ -28,6 +30,8 @@ pub use anabranch_wire::calls::registry::{
 };
 pub use backend::{Backend, MAX_VALUE_BYTES, Session, Update};
 pub use boots::KnownBoots;
+pub use fork_guard::{ForkGuard, IfStale, MarkRequirement};
+pub use levels::Finalised;
 pub use location::Location;
 pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;

@@ -5,8 +5,7 @@ use std::fmt::Display;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use anabranch_model::formats::REGISTRY;
-use anabranch_model::{NodeName, Result, codec};
+use anabranch_model::{NodeName, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::health::PROBE_PADDING;
 use anabranch_wire::rpc::OwnRegistration;
@@ -14,8 +13,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::fork_guard::Gate;
 use crate::health::HealthChecks;
 use crate::incarnations::KnownIncarnations;
+use crate::levels::OwnBuild;
 use crate::records::{Drainable, WriteProbe};
 use crate::tokens::Following;
 use crate::watched::Watches;
@@ -34,6 +35,8 @@ pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct Registry {
     pub(crate) env: Env,
     pub(crate) backend: Arc<dyn Backend>,
+    /// The same as `backend`.
+    pub(crate) gate: Arc<Gate>,
     pub(crate) watches: Arc<Watches>,
     pub(crate) incarnations: Arc<KnownIncarnations>,
     pub(crate) health_checks: Arc<HealthChecks>,
@@ -41,19 +44,24 @@ pub struct Registry {
     pub(crate) tokens: Arc<Mutex<Weak<Following>>>,
     /// The first boot that this process has registered.
     pub(crate) own: OwnRegistration,
+    /// `None` unless the process is a node.
+    pub(crate) own_build: Option<Arc<OwnBuild>>,
     has_unanswered_write: Arc<AtomicBool>,
 }
 
 impl Registry {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
+        let gate = Arc::new(Gate::new(env, backend));
         Self {
             env: env.clone(),
-            backend,
+            backend: gate.clone(),
+            gate,
             watches: Arc::default(),
             incarnations: Arc::default(),
             health_checks: Arc::default(),
             tokens: Arc::default(),
             own: Arc::default(),
+            own_build: None,
             has_unanswered_write: Arc::default(),
         }
     }
@@ -131,7 +139,7 @@ impl Registry {
         expected: Option<Revision>,
         value: &R,
     ) -> Result<Swap<Bytes>> {
-        let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(REGISTRY.version, value)));
+        let (path, bytes) = (path::<R>(key), Bytes::from(migration::encode(self.env.level(), value)?));
         let write = || {
             self.has_unanswered_write.store(true, Relaxed);
             self.backend.swap(&path, expected, Some(bytes.clone()))
@@ -203,7 +211,10 @@ impl Registry {
         self.backend.watch(&path::<R>(key), revision).await
     }
 
-    async fn persevere<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+    pub(crate) async fn persevere<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
         let mut backoff = Backoff::default();
         let mut warned = false;
         loop {
@@ -220,7 +231,7 @@ impl Registry {
     }
 }
 
-fn is_record(stored: &Versioned<Bytes>) -> bool {
+pub(crate) fn is_record(stored: &Versioned<Bytes>) -> bool {
     stored.value != TOMBSTONE
 }
 

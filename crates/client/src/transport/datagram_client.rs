@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::{Context, Waker};
 use std::time::Instant;
 
-use anabranch_model::{Address, ContainerId};
+use anabranch_model::{Address, ContainerId, Level};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env, Task};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
+use anabranch_wire::protocol::Protocol;
 use futures::StreamExt;
 use futures::future::{lazy, poll_fn};
 use parking_lot::Mutex;
@@ -63,6 +65,8 @@ struct Waiter {
 pub struct DatagramClient {
     env: Env,
     pub encryption: Encryption,
+    /// Of the protocol.
+    version: AtomicU8,
     awaited: Awaited,
     endpoints: Mutex<FxHashMap<Address, SocketAddr>>,
     /// Opened for the first datagram, with the task that empties it.
@@ -104,7 +108,12 @@ impl Expected {
 impl DatagramClient {
     pub fn new(env: &Env) -> Self {
         let (awaited, endpoints, udp) = Default::default();
-        Self { env: env.clone(), encryption: Encryption::new(env), awaited, endpoints, udp }
+        let version = Protocol::of_this_build().version.into();
+        Self { env: env.clone(), encryption: Encryption::new(env), version, awaited, endpoints, udp }
+    }
+
+    pub fn set_level(&self, level: Level) {
+        self.version.store(Protocol::of_this_build().version_at(level), Relaxed);
     }
 
     /// `None` for a write if too many are unanswered.
@@ -126,6 +135,7 @@ impl DatagramClient {
     pub fn send_with_callback(&self, bytes: &[u8], send_at: Instant, callback: Callback) -> Option<()> {
         let (host, buffer) = (&callback.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
         let to = *self.endpoints.lock().get(host)?;
+        let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
         let packet = self.encryption.encrypt(host, bytes, buffer)?;
         let open = self.udp.lock();
         let ((udp, _), mut waiters) = (open.as_ref()?, self.awaited.lock());
@@ -170,6 +180,7 @@ impl DatagramClient {
 
     fn send_to(&self, env: &Env, bytes: &[u8], host: &Address, to: SocketAddr) -> Option<()> {
         let buffer = &mut [0; MAX_DATAGRAM_BYTES];
+        let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
         self.open(env, to)?.send(to, self.encryption.encrypt(host, bytes, buffer)?);
         Some(())
     }
