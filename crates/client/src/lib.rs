@@ -32,6 +32,7 @@ mod doubt;
 mod groups;
 mod nodes;
 mod position;
+mod prefetch;
 mod reader;
 mod settings;
 mod state;

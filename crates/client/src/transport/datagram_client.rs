@@ -20,6 +20,7 @@ use super::callbacks::{Callback, Callbacks};
 use super::encryption::Encryption;
 use super::enquiry::Silences;
 use super::send_grid::HeldPackets;
+use crate::prefetch::prefetch;
 use crate::tuning::MAX_UNANSWERED_DATAGRAMS;
 
 type Awaited = Arc<Mutex<Waiters>>;
@@ -129,6 +130,12 @@ impl DatagramClient {
             datagram,
             awaited: self.awaited.clone(),
         })
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.awaited);
+        self.encryption.prefetch();
+        self.udp.lock().iter().for_each(|(udp, _)| prefetch(udp));
     }
 
     /// Sends a write whose answer needs no future. With `None` nothing was sent, and the callback is never made.
@@ -301,6 +308,8 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
         {
             waiters.silences.on_heard(&datagram.host);
             drop(waiters);
+            prefetch(&handler);
+            prefetch(handler.hosts());
             let written = handler.hosts().accept(&datagram.host, container, answer, false, sent);
             return handler.on_answer(datagram.id, written);
         }
@@ -328,6 +337,8 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
         arrival
     };
     while poll_fn(&mut arrival).await.is_some() {
+        prefetch(awaited);
+        encryption.prefetch();
         // Anyone can send to this port, and must not be able to keep the application's thread here.
         while udp.take_batch(&mut take) {
             tokio::task::yield_now().await;

@@ -65,6 +65,10 @@ impl Hosts {
         })
     }
 
+    pub fn prefetch_socket(&self) {
+        self.post.prefetch();
+    }
+
     /// Encodes appends in `datagram`, if they may go as one. Also gives the usual wait, and one that is late.
     fn prepare_write(
         self: &Arc<Self>,

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Hosts;
+use crate::prefetch::prefetch;
 use crate::tuning::{TICKET_RENEWED_BETWEEN, TICKET_USED_FOR};
 
 /// `None` without security.
@@ -52,6 +53,10 @@ impl Encryption {
                 token: None,
             }))
         }))
+    }
+
+    pub fn prefetch(&self) {
+        self.0.iter().for_each(prefetch);
     }
 
     /// Whether a datagram of this length still fits in a packet once it is encrypted.

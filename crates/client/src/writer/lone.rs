@@ -31,6 +31,10 @@ pub struct BurstDetector {
 }
 
 impl BurstDetector {
+    pub fn was_alone(&self) -> bool {
+        self.last_alone.is_some()
+    }
+
     /// Gives the time if so.
     pub fn expects_lone_write(&self, now: impl FnOnce() -> Instant) -> Option<Instant> {
         let last = self.last_alone?;

@@ -22,7 +22,8 @@ use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
-use crate::transport::Sent;
+use crate::prefetch::prefetch;
+use crate::transport::{Hosts, Sent};
 use lane::Pending;
 use lone::{BurstDetector, LoneWrite};
 pub use named::{NamedWriter, WriteCounts};
@@ -58,6 +59,9 @@ impl Buffer {
 #[derive(Clone)]
 pub(crate) struct Outlet {
     append_sender: Arc<AppendSender<Writers>>,
+    /// The sender has these two as well, but each step of that way is a cache miss.
+    map_cache: Arc<SegmentMapCache>,
+    hosts: Arc<Hosts>,
     buffer: Buffer,
 }
 
@@ -74,7 +78,12 @@ impl Outlet {
     ) -> Self {
         let opening = named.is_some().then(|| OpeningId(map_cache.hosts.env.random()));
         let writers = Writers::new(layout, opening, map_cache.hosts.clock(), map_cache.hosts.settings.linger);
-        Self { append_sender: AppendSender::new(map_cache, named, writers), buffer: buffer.clone() }
+        Self {
+            append_sender: AppendSender::new(map_cache, named, writers),
+            map_cache: map_cache.clone(),
+            hosts: map_cache.hosts.clone(),
+            buffer: buffer.clone(),
+        }
     }
 }
 
@@ -110,6 +119,9 @@ impl Writer {
     /// Accepts an event, timed now. This waits only for room in the client's buffer, and is safe to cancel. The
     /// [`Ack`] tells when the event is saved, and may be dropped in favour of a later [`Writer::flush`].
     pub async fn write(&mut self, key: impl AsRef<[u8]>, payload: impl AsRef<[u8]>) -> Result<Ack> {
+        if self.bursts.was_alone() {
+            self.prefetch();
+        }
         self.write_event(self.encode(key.as_ref(), payload.as_ref())?).await
     }
 
@@ -138,13 +150,18 @@ impl Writer {
         Ok(())
     }
 
+    fn prefetch(&self) {
+        let Outlet { append_sender, map_cache, hosts, buffer } = &self.outlet;
+        prefetch(hosts);
+        prefetch(append_sender);
+        prefetch(map_cache);
+        prefetch(&buffer.room);
+        prefetch(&self.failure);
+        hosts.prefetch_socket();
+    }
+
     fn encode(&self, key: &[u8], payload: &[u8]) -> Result<Event> {
-        Event::encode(
-            &mut BytesMut::new(),
-            key,
-            payload,
-            self.outlet.append_sender.map_cache.hosts.env.wall_clock(),
-        )
+        Event::encode(&mut BytesMut::new(), key, payload, self.outlet.hosts.env.wall_clock())
     }
 
     async fn accept(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
@@ -172,12 +189,13 @@ impl Writer {
 
     /// Gives the event back unless it has been sent as a [lone] write.
     fn write_alone(&mut self, sequence: Sequence, event: Event) -> Result<Ack, Event> {
-        let Outlet { append_sender, buffer } = &self.outlet;
-        let SegmentMapCache { hosts, is_writable, .. } = &*append_sender.map_cache;
+        let Outlet { append_sender, map_cache, hosts, buffer } = &self.outlet;
         let now = self.bursts.expects_lone_write(|| hosts.env.now());
         let may_suit =
             matches!(self.id, WriterId::Anonymous(_)) && event.encoded().len() < MAX_DATAGRAM_BYTES;
-        let Some(now) = now.filter(|_| may_suit && is_writable.load(Relaxed)) else { return Err(event) };
+        let Some(now) = now.filter(|_| may_suit && map_cache.is_writable.load(Relaxed)) else {
+            return Err(event);
+        };
         let Ok(room) = buffer.room.clone().try_acquire_many_owned(buffer.bytes_for(&event)) else {
             return Err(event);
         };
