@@ -72,17 +72,19 @@ pub const GRAVE_FACTOR: u32 = 24;
 /// This much is grave in any cluster.
 pub const GRAVE_DELAY: Duration = Duration::from_millis(250);
 
-/// A host lags when its delay is over this many times the median, plus a margin for the noise of a quick network.
-/// Among 80 virtual machines, that picked out the three to five that had lost the most CPU.
-pub const STRAGGLER_FACTOR: u32 = 2;
-pub const STRAGGLER_MARGIN: Duration = Duration::from_millis(2);
+/// A host lags when its delay is over this many times the median, once both have had a margin added for the noise of a
+/// quick network. Among 80 virtual machines, that picked out the ten whose acknowledgements were most often late.
+pub const STRAGGLER_FACTOR: f64 = 1.4;
+pub const STRAGGLER_MARGIN: Duration = Duration::from_millis(4);
+/// A host that is this slow would still lag with half its load.
+pub const GRAVE_STRAGGLER_FACTOR: f64 = 2.0;
 /// Each sample is a mean over this long, which holds about 40 probes from each observer.
 pub const STRAGGLER_SPAN: Duration = Duration::from_secs(2);
 /// It must lag in this many more samples than not, which a choke of a few seconds does not cause.
 pub const STRAGGLER_SAMPLES: u32 = 10;
 /// Machines are starved for minutes at a time, and each return costs a scale of every stream.
 pub const STRAGGLER_SPARED_FOR: Duration = Duration::from_secs(300);
-/// One host in this many may be spared, so the others get under a tenth more.
+/// The load of one host in this many may be spared, so the others get under a tenth more.
 pub const HOSTS_PER_STRAGGLER: usize = 12;
 
 // Changelogs.

@@ -236,8 +236,8 @@ pub const LISTING_SHARE: u32 = 50;
 pub const OBJECTS_LISTED_FREELY: usize = 100;
 /// A host looks for another container's objects once their owner has not vouched for them for this long, and this often.
 pub const STAND_IN_INTERVAL: Duration = Duration::from_secs(5);
-/// It lists the objects of so many containers at a time.
-pub const CONTAINERS_CHECKED_AT_ONCE: usize = 4;
+/// It lists the objects of so many containers at a time. A restarted host then gets through 80 before its own come back.
+pub const CONTAINERS_CHECKED_AT_ONCE: usize = 8;
 /// A manifest has a range of objects for each stream, of about ten bytes. This many fit any registry's records.
 pub const MOST_MANIFEST_RANGES: usize = 10_000;
 /// The objects that are put meanwhile share the next write of the manifest.

@@ -3,7 +3,7 @@
 //! A container that is away from its preferred host gets no new segments, because it doubles some other host's load.
 //! Segments move at three times only: into a container that is new or was passed over, out of one that is retired, and
 //! off a host that stays hot. A container whose home is a machine that is reserved for a controller counts as retired,
-//! and so does one whose home stays slower than the others.
+//! and so does one whose home stays far slower than the others.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ use anabranch_model::{ContainerId, StreamId};
 use anabranch_wire::calls::health::{Component, Verdict};
 
 use super::Leader;
-use crate::policy::{Containers, HotHosts, Sampled, Stragglers};
+use crate::policy::{Containers, HotHosts, Relief, Sampled, Stragglers};
 use crate::state::{PlacementChange, Record, Site};
 
 #[derive(Default)]
@@ -21,6 +21,7 @@ pub struct Balancing {
     evened: (Containers, BTreeSet<StreamId>),
     hot_hosts: HotHosts,
     stragglers: Stragglers,
+    has_new_relief: bool,
 }
 
 impl Leader {
@@ -33,14 +34,19 @@ impl Leader {
         let with_controllers = self.hosts.controllers.machines().unwrap_or_default();
         let reserved = reserved(in_use.iter().filter_map(home), &with_controllers);
         in_use.retain(|it| home(it).is_none_or(|machine| !reserved.contains(machine)));
-        let keeps_up =
-            |it: &ContainerId| !self.balancing.stragglers.contains(&placement.seats[it].preferred_host);
+        let keeps_up = |it: &ContainerId| {
+            self.balancing.stragglers.relief(&placement.seats[it].preferred_host) != Some(Relief::All)
+        };
         if in_use.iter().any(keeps_up) {
             in_use.retain(keeps_up);
         }
         let targets = Vec::from_iter(in_use.iter().copied().filter(|&it| placement.is_at_preferred_host(it)));
-        let lacking = targets.iter().copied().filter(|it| !placement.spread_over.contains(it)).collect();
-        Containers { in_use, targets, lacking }
+        let lacking = self.unrelieved(&targets).filter(|it| !placement.spread_over.contains(it)).collect();
+        Containers { in_use, targets, lacking, has_new_relief: self.balancing.has_new_relief }
+    }
+
+    fn unrelieved(&self, containers: &[ContainerId]) -> impl Iterator<Item = ContainerId> {
+        containers.iter().copied().filter(|it| !self.hosts.spread.relieved.contains_key(it))
     }
 
     pub(super) fn containers_for_new_segments(&self) -> Vec<ContainerId> {
@@ -60,9 +66,15 @@ impl Leader {
                 delays.insert(host, *delay);
             }
         }
-        for host in self.balancing.stragglers.step(&delays, self.now) {
-            tracing::warn!(%host, delay = ?delays[&host], "a host stays slower than the others, and sheds its segments");
+        for (host, share) in self.balancing.stragglers.step(&delays, self.now) {
+            tracing::warn!(%host, delay = ?delays[&host], ?share, "a host stays slower than the others, and sheds its segments");
             self.context.env.count("straggler_found");
+            (self.balancing.has_new_relief, self.balancing.evened) = (true, Default::default());
+        }
+        let (stragglers, spread) = (&self.balancing.stragglers, &mut self.hosts.spread);
+        for (&container, seat) in &self.journal.state().placement.seats {
+            spread.slowness.insert(container, stragglers.slowness(&seat.preferred_host));
+            spread.relieved.extend(stragglers.relief(&seat.preferred_host).map(|it| (container, it)));
         }
     }
 
@@ -77,9 +89,10 @@ impl Leader {
         {
             return;
         }
-        // A container that is retired must be given its part again if it comes back into use.
+        // A container that is retired or relieved must be given its part again when that ends.
+        let in_full_use = BTreeSet::from_iter(self.unrelieved(&containers.in_use));
         let (kept, retired): (Vec<_>, Vec<_>) =
-            state.placement.spread_over.iter().partition(|it| containers.in_use.contains(it));
+            state.placement.spread_over.iter().partition(|it| in_full_use.contains(it));
         if !retired.is_empty() {
             self.propose(Record::Placement(PlacementChange::SpreadOver(kept)));
         }
@@ -102,9 +115,10 @@ impl Leader {
             }
         }
         if self.state().streams.iter().all(|stream| self.balancing.evened.1.contains(&stream.id())) {
-            self.balancing.evened = Default::default();
+            (self.balancing.has_new_relief, self.balancing.evened) = Default::default();
             if !containers.lacking.is_empty() {
-                self.propose(Record::Placement(PlacementChange::SpreadOver(containers.targets)));
+                let spread_over = self.unrelieved(&containers.targets).collect();
+                self.propose(Record::Placement(PlacementChange::SpreadOver(spread_over)));
             }
         }
     }

@@ -68,6 +68,12 @@ pub(super) fn is_late(delay: Duration, usual: Duration) -> bool {
     delay > TOLERATED_DELAY + USUAL_FACTOR * usual
 }
 
+/// The lower one, or zero.
+fn median(mut spans: Vec<Duration>) -> Duration {
+    spans.sort_unstable();
+    spans.get(spans.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
 impl Health {
     pub fn new(settings: &Settings) -> Self {
         let (observers, usual_delays, overload, has_suspicion, probed_faster) = Default::default();
@@ -165,33 +171,34 @@ impl Health {
     /// Whichever node was last unlucky then stands out, and to move its load would only leave the others shorter.
     pub fn shortage_grace(&self) -> Duration {
         let hosts = self.observers.iter().filter(|(node, _)| matches!(node, Component::Host(_)));
-        let mut lateness = Vec::from_iter(
+        let lateness = Vec::from_iter(
             hosts.map(|(_, it)| it.shortage.front().copied().max(it.onset).map_or(Duration::ZERO, |it| it.0)),
         );
-        lateness.sort_unstable();
-        let median = lateness.get(lateness.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE).max(self.overload.grace)
+        (median(lateness) * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE).max(self.overload.grace)
     }
 
-    /// Each host's recent mean delay, as most of its observers find it. No verdict or overload excuses that.
+    /// What each host has lately added to a write: its answer to a probe, and its own append to its log, as most of those
+    /// links find them. No verdict or overload excuses that. A host that appends nothing is taken to do so as most do.
     pub fn host_delays(&self, now: Instant) -> BTreeMap<&NodeName, Duration> {
-        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        let (mut probes, mut appends) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (observer, Observer { links, .. }) in &self.observers {
             for Link { report: LinkReport { subject, .. }, delays, .. } in links {
                 let recent = || delays.iter().filter(|it| now < it.0 + STRAGGLER_SPAN).map(|it| it.1);
-                if let Component::Host(host) = subject
-                    && let Some(mean) = recent().sum::<Duration>().checked_div(recent().count() as u32)
-                {
-                    let distance = self.zones.excused_delay(observer, subject);
-                    by_host.entry(host).or_default().push(mean.saturating_sub(distance));
-                }
+                let Some(mean) = recent().sum::<Duration>().checked_div(recent().count() as u32) else {
+                    continue;
+                };
+                let means = match (observer, subject) {
+                    (_, Component::Host(host)) => probes.entry(host),
+                    (Component::Host(host), Component::LogServer(_)) => appends.entry(host),
+                    _ => continue,
+                };
+                means.or_default().push(mean.saturating_sub(self.zones.excused_delay(observer, subject)));
             }
         }
-        let median = |(host, mut means): (_, Vec<_>)| {
-            means.sort_unstable();
-            (host, means[(means.len() - 1) / 2])
-        };
-        by_host.into_iter().map(median).collect()
+        let appends = BTreeMap::from_iter(appends.into_iter().map(|(host, means)| (host, median(means))));
+        let usual = median(appends.values().copied().collect());
+        let sum = |(host, means)| (host, median(means) + appends.get(host).copied().unwrap_or(usual));
+        probes.into_iter().map(sum).collect()
     }
 
     /// The lower quartile, since in a cluster of three most links have the sick node at one end.

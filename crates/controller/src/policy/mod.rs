@@ -35,6 +35,6 @@ pub use overload::Pressures;
 pub use pace::Pace;
 pub use quarantine::Quarantine;
 pub use segment_placer::{Containers, SegmentPlacer};
-pub use stragglers::Stragglers;
+pub use stragglers::{Relief, Stragglers};
 pub use timers::Timers;
 pub use zones::Zones;

@@ -1,13 +1,13 @@
 //! Chooses containers for segments.
 //!
 //! First, each stream is spread evenly, because streams peak at different times. Ties go to the least loaded
-//! container. Neighbouring ranges stay together, so that whoever reads a range of keys talks to few hosts.
+//! container, where a slow host's load counts for more. Neighbouring ranges stay together, so that whoever reads a range of keys talks to few hosts.
 
 use std::collections::BTreeMap;
 
 use anabranch_model::{ContainerId, Error, KeyRange, Result, Segment};
 
-use super::Meter;
+use super::{Meter, Relief};
 use crate::state::{Site, Stream, Streams};
 
 /// An idle segment counts as this much load, so that new streams are spread before they have any.
@@ -16,6 +16,10 @@ const IDLE_BYTES_PER_S: f64 = 100e3;
 #[derive(Default)]
 pub struct SegmentPlacer {
     loads: BTreeMap<ContainerId, f64>,
+    /// See [`super::Stragglers::slowness`].
+    pub slowness: BTreeMap<ContainerId, f64>,
+    /// The containers whose homes are stragglers.
+    pub relieved: BTreeMap<ContainerId, Relief>,
 }
 
 /// Each list is in order, and is part of the one before it.
@@ -27,6 +31,8 @@ pub struct Containers {
     pub targets: Vec<ContainerId>,
     /// Those that are new, or were passed over while they were away.
     pub lacking: Vec<ContainerId>,
+    /// Some straggler has yet to lose its segments.
+    pub has_new_relief: bool,
 }
 
 impl Containers {
@@ -45,6 +51,11 @@ impl SegmentPlacer {
             spread.add(segment.container, weight(segment, meter));
         }
         spread
+    }
+
+    /// How many segments each of a container's counts as, when a stream is spread.
+    fn multiple(&self, container: ContainerId) -> usize {
+        1 + usize::from(self.relieved.contains_key(&container))
     }
 
     pub fn load(&self, container: ContainerId) -> f64 {
@@ -78,11 +89,13 @@ impl SegmentPlacer {
 
     /// Whether [`SegmentPlacer::even_out`] may have something to do.
     pub fn is_uneven(&self, containers: &Containers) -> bool {
-        !containers.lacking.is_empty() || self.loads.keys().any(|&it| containers.is_retired(it))
+        containers.has_new_relief
+            || !containers.lacking.is_empty()
+            || self.loads.keys().any(|&it| containers.is_retired(it))
     }
 
-    /// The successors, in key order, that would empty retired containers and give those that lack it their part of a
-    /// stream. Nothing moves among the others, which may be uneven because one was hot.
+    /// The successors, in key order, that would empty retired containers, halve relieved ones, and give those that lack it
+    /// their part of a stream. Nothing moves among the others, which may be uneven because one was hot.
     pub fn even_out(&mut self, stream: &Stream, containers: &Containers, meter: &Meter) -> Vec<Site> {
         let mut counts = count(stream.latest.segments.iter(), &containers.targets);
         let away =
@@ -91,12 +104,19 @@ impl SegmentPlacer {
         let mut moved = Vec::new();
         for segment in &stream.latest.segments {
             let (from, weight) = (segment.container, weight(segment, meter));
-            let among = if containers.is_retired(from) { &containers.targets } else { &containers.lacking };
+            let is_relieved = self.relieved.contains_key(&from);
+            let among = if containers.is_retired(from) || is_relieved {
+                &containers.targets
+            } else {
+                &containers.lacking
+            };
             let Some(to) = self.emptiest(&counts, among) else { continue };
             let mean = (stream.latest.segments.len() - staying) / counts.len();
             let worthwhile = counts.get(&from).map_or(containers.is_retired(from), |&held| {
                 let lightens = self.load(from) - self.load(to) >= 2.0 * weight;
-                held > mean && (held >= counts[&to] + 2 || (held > counts[&to] && lightens))
+                let (before, after) = (held * self.multiple(from), (counts[&to] + 1) * self.multiple(to));
+                let has_too_many = if is_relieved { held > mean.div_ceil(2).max(1) } else { held > mean };
+                has_too_many && (before > after || (before == after && lightens))
             });
             if worthwhile {
                 counts.entry(from).and_modify(|held| *held -= 1);
@@ -112,8 +132,12 @@ impl SegmentPlacer {
     }
 
     fn emptiest(&self, counts: &Counts, among: &[ContainerId]) -> Option<ContainerId> {
-        let by_load = |a, b| self.load(a).total_cmp(&self.load(b));
-        among.iter().copied().min_by(|a, b| counts[a].cmp(&counts[b]).then_with(|| by_load(*a, *b)))
+        let cost = |it| self.load(it) * self.slowness.get(&it).copied().unwrap_or(1.0);
+        let fullness = |it| (counts[&it] + 1) * self.multiple(it);
+        among
+            .iter()
+            .copied()
+            .min_by(|&a, &b| fullness(a).cmp(&fullness(b)).then_with(|| cost(a).total_cmp(&cost(b))))
     }
 
     fn add(&mut self, container: ContainerId, load: f64) {

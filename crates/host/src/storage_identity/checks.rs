@@ -10,21 +10,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Instant;
 
 use anabranch_ledger::LogClient;
-use anabranch_model::{ContainerId, Error, OwnerEpoch, Result};
+use anabranch_model::{ContainerId, Error, NodeName, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::{ObjectManifest, StorageVerdict};
 use anabranch_registry::{Registry, Swap, Versioned};
 use anabranch_wire::calls::orders::Assign;
+use futures::future::select;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{SetOnce, watch};
 
 use super::badge::Badged;
 use crate::container::{Finding, Occasion, OutsideCheck};
 use crate::tuning::{
-    CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, POLL_INTERVAL, STAND_IN_INTERVAL, SWAP_GRACE,
+    CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL, STAND_IN_INTERVAL,
+    SWAP_GRACE,
 };
 
 pub(crate) struct StorageChecks {
@@ -34,6 +37,8 @@ pub(crate) struct StorageChecks {
     pub swaps: watch::Receiver<u64>,
     /// This host has taken a container over.
     has_owner: SetOnce<()>,
+    /// The leader has left this host without a container, so the cluster has been running without it.
+    is_spare: SetOnce<()>,
 }
 
 #[derive(Default)]
@@ -97,10 +102,14 @@ impl StorageChecks {
             view: watch::Sender::default(),
             swaps: storage.swaps(),
             has_owner: SetOnce::new(),
+            is_spare: SetOnce::new(),
         }
     }
 
-    pub fn note_owners(&self, assign: &Assign) {
+    pub fn note_owners(&self, assign: &Assign, own: &NodeName) {
+        if assign.hosts.iter().any(|it| it.host == *own && it.containers.is_empty()) {
+            self.is_spare.set(()).ok();
+        }
         let owners = assign.hosts.iter().flat_map(|host| host.containers.iter().copied());
         self.view.send_modify(|view| view.owners = owners.collect());
     }
@@ -176,13 +185,14 @@ impl StorageChecks {
     /// The verdicts that a host finds as it starts may be about other storage. Their owners may have stopped with it, and
     /// the controller learns that only as each comes back. So new owners here wait until it has looked for itself, or each
     /// of those verdicts has been outdated. Hosts that start together therefore do not all list every container.
+    /// One that joins a running cluster looks at once, so that a busy container's puts need not wait when that comes back.
     async fn check_at_start(&self, env: &Env, check: &OutsideCheck<'_>) -> Infallible {
         let mut changes = self.view.subscribe();
         let read = changes.wait_for(|view| view.verdicts.is_some());
         let at_start = read.await.expect("this has the sender").verdicts.clone().unwrap_or_default();
         let find_whole = async {
             if !at_start.is_empty() {
-                self.has_owner.wait().await;
+                select(pin!(self.has_owner.wait()), pin!(self.is_spare.wait())).await;
             }
             let still_counts = |id: &ContainerId| {
                 let view = self.view.borrow();
@@ -197,7 +207,7 @@ impl StorageChecks {
                 backoff.wait(env).await;
             }
         };
-        env.timeout(crate::tuning::LONGEST_WAIT_FOR_CHECK, find_whole).await;
+        env.timeout(LONGEST_WAIT_FOR_CHECK, find_whole).await;
         self.view.send_modify(|view| view.is_start_checked = true);
         std::future::pending().await
     }

@@ -415,11 +415,15 @@ impl ContainerPlacer {
     }
 
     /// Tells the hosts that could least bear twice the traffic: those that are slow, and the one beside this controller.
-    fn strained(&self) -> impl Fn(&Contact) -> bool {
+    /// A host with little load would not get twice the traffic, and the times of its few answers say little.
+    fn strained(&self, mean_load: u64) -> impl Fn(&Contact, u64) -> bool {
         let mut times = Vec::from_iter(self.contacts.values().filter_map(|contact| contact.answer_time));
         times.sort_unstable();
         let limit = times.get(times.len() / 4).map(|time| time.mul_f64(SLOW_FACTOR));
-        move |contact| contact.answer_time > limit || contact.record.machine == self.own_machine
+        move |contact, load| {
+            (2 * load >= mean_load && contact.answer_time > limit)
+                || contact.record.machine == self.own_machine
+        }
     }
 
     /// The other hosts that are in touch with this controller and with the registry, in the order of their names.
@@ -484,7 +488,9 @@ impl ContainerPlacer {
             || self.has_long_lacked_registry(&seat.host, now)
             || self.is_sick_without_storage(&seat.host, placement))
             && self.have_many_missed(container, others().filter(|host| !has_failed(placement, host)));
-        let is_strained = self.strained();
+        let is_strained = self.strained(loads.values().map(|it| it.1).sum::<u64>() / loads.len() as u64);
+        let relieved = spread.relieved.keys().filter_map(|it| placement.seats.get(it));
+        let stragglers = BTreeSet::from_iter(relieved.map(|it| &it.preferred_host));
         let rank = |host: &&NodeName| {
             let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
@@ -501,7 +507,7 @@ impl ContainerPlacer {
                     **host != seat.preferred_host,
                 ),
                 (guests, self.is_overloaded(host)),
-                is_strained(&self.contacts[*host]),
+                is_strained(&self.contacts[*host], load) || stragglers.contains(*host),
                 load,
             )
         };

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use anabranch_model::{ContainerId, KeyRange};
 
-use crate::policy::{Containers, Meter, SegmentPlacer};
+use crate::policy::{Containers, Meter, Relief, SegmentPlacer};
 use crate::state::Site;
 use crate::state::tests::Story;
 
@@ -13,7 +13,7 @@ fn containers(count: u32) -> Vec<ContainerId> {
 /// Of which the first two have their part already.
 fn in_use(count: u32) -> Containers {
     let lacking = (2..count).map(ContainerId).collect();
-    Containers { in_use: containers(count), targets: containers(count), lacking }
+    Containers { in_use: containers(count), targets: containers(count), lacking, has_new_relief: false }
 }
 
 fn homes(sites: &[Site]) -> Vec<u32> {
@@ -63,4 +63,19 @@ fn joining_host_takes_streams_of_one_segment_too() {
     let mut spread = SegmentPlacer::measure(&story.state.streams, &meter);
     let containers = Containers { lacking: vec![ContainerId(1)], ..in_use(2) };
     assert_eq!(ids.map(|id| spread.even_out(story.stream(id), &containers, &meter).len()), [1, 1, 0, 0]);
+}
+
+#[test]
+fn relieved_container_keeps_half_a_share_and_the_quickest_get_the_odd_segments() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 12);
+    let meter = Meter::new(&story.state.streams);
+    let mut spread = SegmentPlacer::measure(&story.state.streams, &meter);
+    spread.relieved.insert(ContainerId(0), Relief::Half);
+    assert_eq!(homes(&spread.even_out(story.stream(stream), &in_use(2), &meter)), [1, 1]);
+
+    let mut spread = SegmentPlacer::default();
+    spread.relieved.insert(ContainerId(0), Relief::Half);
+    spread.slowness.extend([(ContainerId(0), 3.0), (ContainerId(1), 1.2)]);
+    assert_eq!(place(&mut spread, 9, 3), [0, 0, 1, 1, 1, 2, 2, 2, 2]);
 }
