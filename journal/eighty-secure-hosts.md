@@ -123,3 +123,10 @@ What to try next:
 2. Stop four containers leaving slow hosts and returning 20 s later. Each move has 3,000 workers connect again. Twice an idle reserved machine was not the successor, so another host's load doubled.
 3. Shed segments from hosts whose delay the excuse for CPU work hides.
 4. On slow storage, each host took 405 detours and 140 pulls a second, and the stages fell to 40% of their rate. That run was stopped before the storage recovered.
+
+## What the counters of the last runs showed on a second reading
+
+- **A container that came home to a restarted host put nothing for five seconds.** The host first listed every container's objects at all 80 file stores, and began that only once it had a container. Meanwhile every worker detoured, and the host pulled 700 to 900 pieces a second on top of its load. It was late for 16 s, and its merges lagged by 10 s. That, and not shedding, is the likely cause of the longer end-to-end time.
+- **A host's own appends predict its late acknowledgements better than probes do.** Of the 13 hosts with the most, 9 took over 8.5 ms to append, where 5.4 was usual. Only one was over the threshold for probes. Seven had four segments of the terminals' stream, where most hosts have three.
+
+The next questions: with an early check and [graded relief](slow-hosts.md#stragglers), how many late acknowledgements do the hosts still cause? And do the others come when several of a machine's workers flush at once?
