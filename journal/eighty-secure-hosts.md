@@ -130,3 +130,15 @@ What to try next:
 - **A host's own appends predict its late acknowledgements better than probes do.** Of the 13 hosts with the most, 9 took over 8.5 ms to append, where 5.4 was usual. Only one was over the threshold for probes. Seven had four segments of the terminals' stream, where most hosts have three.
 
 The next questions: with an early check and [graded relief](slow-hosts.md#stragglers), how many late acknowledgements do the hosts still cause? And do the others come when several of a machine's workers flush at once?
+
+| from 82 to 102 s of the evening, on other machines | acknowledgements over 50 ms |
+| --- | --- |
+| the best client machine, which shows what the hosts cause | 0.18%, where it had been 0.9 to 1.3 |
+| the median one | 0.64% |
+| the six worst | 10 to 55% |
+| all | 3.1% |
+| all, in a run whose workers spread each flush over 2.4 s | 4.2% |
+
+The container that came home gave 0.1% for 14 s, where it had given 0.7, and 0.03% of the events took over 32 s from end to end.
+Acknowledgements are four times as often late while several workers flush, so spreading the flushes looked promising. It gained nothing, and was not kept: the worst machines are full on average, and not only in bursts.
+On one of them the terminals took 0.31 of a core, the workers 0.17 and the tunnel 0.86.
