@@ -58,6 +58,10 @@ The threshold came from replaying two runs' bare round trips, with a host counte
 So most of that tail is spread over all machines, and no placement removes it.
 In another run a host was found slow at low load, looked well while idle, and got its container back at the peak. So a verdict of slowness counts as lagging too.
 
+That threshold missed most of the hosts whose acknowledgements were late, since a write crosses a slow machine four times and a probe twice. A host's own appends now count too.
+A keener threshold finds about ten hosts, and emptying ten would give the others a seventh more. So a mild straggler loses only half of its segments, and the odd segments of each stream go to the quickest hosts.
+Together with one other fix, that cut the late acknowledgements which hosts cause [from 1% to 0.2%](eighty-secure-hosts.md). The two runs had different machines.
+
 Giving the controllers' machines half a share of segments was built in e0e94392 and removed in bdcfe12c, unmeasured, since reserved machines take none.
 
 ## Idle cost
@@ -71,7 +75,6 @@ Most of the wake-ups that are left find no socket ready, so they are timers. Eac
 - A cluster of under twelve hosts has no remedy for a busy host that is less than 24 times as slow as usual.
 - A new leader forgets the stragglers, and gives them segments until it has found them again.
 - A host that is over two thirds busy on its CPU has its delay excused, so it is neither announced as late nor found to lag.
-- On 80 machines, a host that had lost 0.7 of a core was never shed, and a container that went home to a restarted host at the peak gave 0.5% of all acknowledgements over 50 ms. Neither is traced. The delay with no excuse for work may be the better measure of a straggler.
 - A worker's polls each take their own packets at the leader: 900 a second for 3,000 workers.
 - Every host keeps a connection to every other, and every assignment lists all hosts. A host that skips an assignment announces new routes even if none has changed.
 - `make bench-overload` has not been run with these changes.

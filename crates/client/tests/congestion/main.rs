@@ -9,6 +9,7 @@ mod cluster;
 mod events;
 
 mod chokes;
+mod homecoming;
 mod idle;
 mod outages;
 mod slow_owner;

@@ -46,6 +46,7 @@ type Listed = Vec<(Lsn, ObjectId)>;
 
 impl OutsideCheck<'_> {
     pub async fn look_for_objects(&self, id: ContainerId, occasion: Occasion) -> Result<Finding> {
+        self.env.count("objects_checked_from_outside");
         // The log is found first. Whatever has been truncated by then is in the manifest.
         let tail = self.find_tail(id, occasion).await;
         let manifest = self.manifest(id).await?;
