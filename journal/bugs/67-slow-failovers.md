@@ -34,6 +34,8 @@ Most of the stalls were one timeout that began only when another had ended.
 | A container failed over to a host that was known to have lost log servers | Hosts that have lost the fewest are tried first |
 | Only hosts with a verdict reached a container's log, and they were tried after 5 s | They are tried as soon as the others have failed, if the owner cannot take the log over |
 | An owner without a quorum was given 5 s to roll, though too few other servers answered it | It says so, and is not waited for |
+| A leader whose hosts all lacked long-term storage kept leading, though a standby reached a host that had it | If some host is down, such a leader says that it lacks an owner, and the rule for that replaces it |
+| That standby lacked a quorum of the leader's ledger | It asks the leader to avoid those servers, as it can ask it to vacate hosts |
 
 ## What is left
 
@@ -42,9 +44,6 @@ In the test of random links, 13 of 40 fresh seeds missed a limit before these fi
 - At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. Heartbeats in every term would prevent that, and have not been tried.
   Later changes drew other links at that seed, so a test makes such a split by hand. It stalled for 8 s at each of three seeds. In the one that was traced, the last move came 4 s after the split.
   So most of the stall comes after the duel. Probably the clients keep the routes of the side that lost, whose hosts hear of no later ones. That was not confirmed.
-- The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches. This has a test.
-- The same happens though a standby reaches those servers and a host with storage, unless it reaches more hosts than the leader does. Hosts that are gone count against the standby. A leader cannot tell that storage answers a host which it does not hear, and standbys do not ask.
-  [Fresh seeds](../fresh-seeds.md) of lasting faults among racks met this 7 times in 4,200. No fix was tried. It has a test: `a_leader_whose_hosts_lack_storage_gives_way_to_a_standby_that_reaches_as_many_and_a_better_one`, in `control`.
 - If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
 - A leader that lacks both the registry and an owner for some container tells standbys only the first, so it is replaced some seconds later. This is from reading.
 
@@ -61,7 +60,7 @@ With half of all links broken, 20 of 400 runs were still stalled after 120 s. Ea
 
 In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
-Expected to fail: `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers` and `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common`.
+Expected to fail: `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common`.
 
 These were written with the fixes:
 

@@ -58,6 +58,14 @@ impl LogClient {
         Reach::new(enough.is_ok() && !self.cannot_write(), answers.iter().map(Result::is_ok))
     }
 
+    /// The members of the open ledger that fail to answer. None is named without the registry.
+    pub async fn members_out_of_reach(&self, log: LogId) -> Vec<NodeName> {
+        let record = self.registry.get::<LogRecord>(&log).await.ok().flatten();
+        let Some(open) = record.as_ref().and_then(|it| it.value.ledgers.last()) else { return Vec::new() };
+        let answers = join_all(open.servers().map(|server| ask(self, log, open, server))).await;
+        open.servers().zip(answers).filter(|(_, answer)| answer.is_err()).map(|it| it.0.clone()).collect()
+    }
+
     /// What has been within reach throughout a second or more.
     pub async fn steady_reach(&self, log: LogId) -> Reach {
         let mut steady = Reach::ALL;

@@ -2,15 +2,16 @@
 //!
 //! A new leader declares down every host that it cannot reach, and their containers stall until another host is found that
 //! reaches their logs. The old leader can instead move them first, to successors that have replayed those logs.
+//! It can also roll its own log to servers that the new leader reaches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use anabranch_model::NodeName;
+use anabranch_model::{LogId, NodeName};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::health::Probe;
+use anabranch_wire::calls::health::{Component, Probe};
 use anabranch_wire::calls::standby::Vacate;
 use anabranch_wire::rpc::Peer;
 use futures::StreamExt;
@@ -27,21 +28,22 @@ pub struct Handover(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// When each host was last named.
-    asked: BTreeMap<NodeName, Instant>,
+    /// When each node was last named.
+    asked: BTreeMap<Component, Instant>,
     in_use: BTreeSet<NodeName>,
 }
 
 impl Handover {
-    pub fn ask(&self, Vacate { hosts }: Vacate, now: Instant) -> bool {
+    pub fn ask(&self, Vacate { hosts, log_servers }: Vacate, now: Instant) -> bool {
         let mut state = self.state();
         let is_done = hosts.iter().all(|host| !state.in_use.contains(host));
-        state.asked.extend(hosts.into_iter().filter(|_| !is_done).map(|host| (host, now)));
+        state.asked.extend(hosts.into_iter().filter(|_| !is_done).map(|host| (Component::Host(host), now)));
+        state.asked.extend(log_servers.into_iter().map(|server| (Component::LogServer(server), now)));
         is_done
     }
 
-    /// Records the hosts that are worth waiting for, and gives those that standbys have named lately.
-    pub fn update(&self, in_use: BTreeSet<NodeName>, is_recent: impl Fn(Instant) -> bool) -> Vec<NodeName> {
+    /// Records the hosts that are worth waiting for, and gives the nodes that standbys have named lately.
+    pub fn update(&self, in_use: BTreeSet<NodeName>, is_recent: impl Fn(Instant) -> bool) -> Vec<Component> {
         let mut state = self.state();
         state.in_use = in_use;
         state.asked.retain(|_, at| is_recent(*at));
@@ -65,11 +67,18 @@ pub async fn prepare(context: &ControllerContext, leader: &Peer) {
         loop {
             let unheard = join_all(records.iter().cloned().map(if_unheard)).await;
             let hosts = Vec::from_iter(unheard.into_iter().flatten());
-            if hosts.is_empty() || leader.call(&Vacate { hosts }).await != Ok(false) {
+            if hosts.is_empty() || leader.call(&Vacate { hosts, log_servers: Vec::new() }).await != Ok(false)
+            {
                 return;
             }
             env.sleep(settings.tick).await;
         }
     };
     env.timeout(settings.settle_time * LONGEST_WAIT, vacate).await;
+}
+
+/// Asks the `leader` to move its log off the servers that this controller cannot reach.
+pub async fn ask_for_roll(context: &ControllerContext, leader: &Peer) {
+    let log_servers = context.logs.members_out_of_reach(LogId::Controller).await;
+    _ = leader.call(&Vacate { hosts: Vec::new(), log_servers }).await;
 }

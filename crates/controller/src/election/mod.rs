@@ -474,6 +474,11 @@ impl Candidate {
             if context.logs.reaches(LogId::Controller).await {
                 return verdict;
             }
+            // For a leader that can serve, it is not worth moving every log off some servers.
+            let lacks_an_owner = *standing.borrow() == LeaderStatus::WithoutOwner;
+            if lacks_an_owner && reaches_log_servers(&context).await {
+                handover::ask_for_roll(&context, &context.peers.node(&owner.node, &owner.address)).await;
+            }
         };
         tokio::select! {
             biased;

@@ -18,7 +18,7 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 
 use super::backlog::SURVEY_BYTES;
 use super::storage_check::check_storage;
-use super::zone_status::zone_statuses;
+use super::zone_status::{ready_standbys, zone_statuses};
 use super::{ControllerContext, Leader};
 use crate::policy::Observation;
 
@@ -91,7 +91,9 @@ impl Leader {
             )
             .await;
             let (log_servers, mut hosts, logs) = listings?;
-            let mut log_servers: Vec<_> = log_servers.collect().await;
+            // A frozen zone keeps both waiting.
+            let (mut log_servers, ready): (Vec<_>, _) =
+                join(log_servers.collect(), ready_standbys(&context)).await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
             problems.extend(registry.problems());
             hosts.iter_mut().for_each(|it| it.verdict = sick.get(&Component::Host(it.name.clone())).copied());
@@ -99,7 +101,7 @@ impl Leader {
                 .iter_mut()
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
-                zones: zone_statuses(&context, &hosts, &log_servers, &logs).await,
+                zones: zone_statuses(&context, &hosts, &log_servers, &logs, &ready).await,
                 logs: logs.into_iter().map(describe_log).collect(),
                 problems,
                 commits: context.env.metrics().latencies(Timing::Commit),

@@ -52,7 +52,6 @@ impl Leader {
         let owners = placement.seats.values().map(|seat| &seat.host);
         let in_use = owners.filter(|host| hosts.placer.is_in_touch(host) && !hosts.lacks_an_owner);
         let to_vacate = handover.update(in_use.cloned().collect(), |at| now < at + 2 * settings.rpc_timeout);
-        let to_vacate = Vec::from_iter(to_vacate.into_iter().map(Component::Host));
 
         let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
         let impartial = (!placement.sick.is_empty()).then(|| evidence.without_sick_observers());
@@ -98,6 +97,7 @@ impl Leader {
         hosts.placer.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
         hosts.placer.without_storage =
             accused.iter().copied().filter(|it| evidence.waits_for_storage(it)).cloned().collect();
+        hosts.placer.do_all_lack_storage = evidence.have_all_long_lacked_storage();
         hosts.placer.lost_log_servers =
             accused.iter().map(|&it| (it.clone(), evidence.lost_log_servers(it))).collect();
         hosts.placer.shortage_grace = hosts.health.shortage_grace();

@@ -4,21 +4,29 @@
 //! is down already does not count, and nor does one that names no zone, since it may be in any.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anabranch_model::{Address, LogId, Zone};
 use anabranch_registry::records::{ControllerRecord, LogRecord};
 use anabranch_wire::calls::control::{HostStatus, LogServerStatus, ZoneStatus};
-use futures::future::{join, join_all};
+use futures::future::join_all;
 
 use super::ControllerContext;
+
+/// The standbys that could take over. They are asked only in a cluster that has zones.
+pub async fn ready_standbys(context: &ControllerContext) -> BTreeSet<Arc<Address>> {
+    let has_zones = context.registry.follow::<ControllerRecord>().view().values().any(|it| it.zone.is_some());
+    if has_zones { context.standbys.ready(&context.peers).await } else { BTreeSet::new() }
+}
 
 pub async fn zone_statuses(
     context: &ControllerContext,
     hosts: &[HostStatus],
     log_servers: &[LogServerStatus],
     logs: &[(LogId, LogRecord)],
+    ready: &BTreeSet<Arc<Address>>,
 ) -> Vec<ZoneStatus> {
-    let ControllerContext { name, registry, standbys, peers, .. } = context;
+    let ControllerContext { name, registry, .. } = context;
     let controllers = Vec::from_iter(registry.follow::<ControllerRecord>().view().values().cloned());
     let nodes = (hosts.iter().map(|it| (&it.address, &it.zone)))
         .chain(log_servers.iter().map(|it| (&it.address, &it.zone)))
@@ -31,8 +39,8 @@ pub async fn zone_statuses(
 
     let up = log_servers.iter().filter(|it| it.room.is_some()).map(|it| it.name.clone()).collect();
     let needs =
-        join_all(logs.iter().map(|(log, record)| context.logs.zones_needed_by(*log, record, &zones, &up)));
-    let (needs, ready) = join(needs, standbys.ready(peers)).await;
+        join_all(logs.iter().map(|(log, record)| context.logs.zones_needed_by(*log, record, &zones, &up)))
+            .await;
     let (members, faults) = (registry.addresses(), registry.health().members);
     let working = members.iter().filter(|member| faults.iter().all(|(faulty, _)| faulty != *member));
     let working = Vec::from_iter(working.map(|member| zone_at(member, &nodes)));

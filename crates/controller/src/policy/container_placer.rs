@@ -38,6 +38,8 @@ pub struct ContainerPlacer {
     pub overloaded: BTreeSet<Component>,
     /// The nodes that look well, though their verdicts still stand.
     pub recovered: BTreeSet<Component>,
+    /// No host has had an answer from long-term storage for long.
+    pub do_all_lack_storage: bool,
     /// The hosts that may soon be found cut off from long-term storage. A new owner needs that to serve readers.
     pub without_storage: BTreeSet<Component>,
     /// How many log servers each host is known not to reach. Those with the fewest are given containers first.
@@ -130,6 +132,7 @@ impl ContainerPlacer {
             doubted,
             overloaded: BTreeSet::new(),
             recovered: BTreeSet::new(),
+            do_all_lack_storage: false,
             without_storage: BTreeSet::new(),
             lost_log_servers: BTreeMap::new(),
             shortage_grace: Duration::ZERO,

@@ -280,6 +280,11 @@ impl<'a> Evidence<'a> {
         self.outbound.get(node).into_iter().flatten().filter(is_lost).count()
     }
 
+    pub fn have_all_long_lacked_storage(&self) -> bool {
+        let has_long_waited = |edge: &Edge<'_>| edge.link.report.unanswered_age >= Some(STORAGE_TIMEOUT);
+        self.inbound.get(&Component::Storage).is_some_and(|edges| edges.iter().all(has_long_waited))
+    }
+
     fn has_long_lacked_storage(&self, node: &Component) -> bool {
         most(&self.outbound(node, LinkKind::Storage), 1, |edge| {
             let age = edge.link.report.unanswered_age.filter(|age| *age >= LONG_STORAGE_TIMEOUT);

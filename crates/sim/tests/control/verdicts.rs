@@ -152,7 +152,6 @@ fn old_events_can_be_read_though_the_only_host_with_long_term_storage_has_a_verd
 
 /// The leader reaches two hosts, which lack long-term storage. The standbys reach two as well, one of which has it.
 #[test]
-#[should_panic(expected = "with the fault")] // Known bug 67
 fn a_leader_whose_hosts_lack_storage_gives_way_to_a_standby_that_reaches_as_many_and_a_better_one() {
     without_and_with_the_fault(2, async |world, has_fault| {
         let rig = start(world, sized(3, 3)).await;

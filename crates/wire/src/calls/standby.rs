@@ -32,6 +32,8 @@ pub struct CanTakeOver;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vacate {
     pub hosts: Vec<NodeName>,
+    /// It lacks these too, and so could not take the leader's log over. Logs avoid them meanwhile.
+    pub log_servers: Vec<NodeName>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

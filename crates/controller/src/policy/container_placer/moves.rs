@@ -256,7 +256,11 @@ impl ContainerPlacer {
     }
 
     /// Whether some container needs another host, and its log has been missed by as many as are tried at once.
+    /// Every container does if no host in touch has long-term storage, and one that is out of touch may.
     pub fn lacks_an_owner(&self, placement: &Placement, now: Instant) -> bool {
+        if self.do_all_lack_storage && self.contacts.keys().any(|host| placement.is_down(host)) {
+            return true;
+        }
         placement.seats.iter().any(|(&container, seat)| {
             let is_abandoned = !placement.hosts.contains_key(&seat.host) && self.is_overdue(container, now);
             let is_needed = is_abandoned

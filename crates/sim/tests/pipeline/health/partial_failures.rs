@@ -268,7 +268,6 @@ fn load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common() {
 
 /// The leader could roll its log to servers that a standby reaches, and let that lead.
 #[test]
-#[should_panic(expected = "every container is on a host without storage")] // Known bug 67
 fn a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers() {
     at_seeds(1, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
