@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -11,6 +11,10 @@ build-kafka:
 	rm -rf target/kafka
 	mvn -B -q -f crates/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"
 	cargo build --release --locked --features anabranch-bench/kafka
+
+# What users install, in target/dist: an archive of the programs, and a Python wheel.
+dist: build
+	scripts/dist
 
 # The fraud pipeline in examples/, through a scale-up, a crash and a scale-down, to its audit.
 demo: build
@@ -25,6 +29,7 @@ check: lint
 # Everything is built first, since a build would replace programs that other tests are running.
 # With enough cores, the simulated tests run beside those of real processes, at the lowest priority.
 test: tools lint lint-python
+	scripts/licences >/dev/null
 	cargo build --workspace --locked --bins --tests --examples
 	cargo test --workspace --locked --doc
 	$(MAKE) --keep-going --output-sync --jobs=$$(($$(nproc) < 16 ? 1 : 2)) test-simulated test-real
