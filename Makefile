@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -60,6 +60,7 @@ lint-python:
 audit: build tools
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT); storms=$$?; \
+		target/release/anabranch-audit lost-site --runs 3 || storms=1; \
 		target/release/anabranch-audit scenarios --python $(VENV)/python --clusters 3 $(SCENARIOS) && exit $$storms
 
 # Many more simulated clusters and real faults than `make test` runs. SIM_THREADS limits the simulator's cores.
@@ -72,8 +73,10 @@ soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- redelivery $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- stateful $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- copies $(FROM_SEED) --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- restore $(FROM_SEED) --seeds $(SEEDS)
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60
+	target/release/anabranch-audit lost-site $(FROM_SEED) --runs 50
 
 # Plants protocol bugs one at a time, and requires that each is caught. MUTANTS may name some, or give flags such as
 # `--changed main` or `--shard 0 --shards 4`.
@@ -82,7 +85,7 @@ mutants:
 
 # Records the formats that have changed in formats/unreleased, and checks that the last release's data can still be read.
 # CRATES may name only those whose types have changed.
-CRATES = controller fingerprint host ledger log-server registry wire
+CRATES = backup controller fingerprint host ledger log-server registry wire
 formats:
 	REFRESH_FORMATS=1 cargo test $(CRATES:%=-p anabranch-%) --lib --no-fail-fast --quiet formats_
 
@@ -149,6 +152,12 @@ bench-s3: build
 	@scripts/require minio
 	scripts/bench-s3 $(BENCH)
 
+# A standby 100 ms from its target. It fails over 5 s of lag at p99, 15% of the pipeline's score, or 30 s to promote 1 GB or 20.
+# It takes six minutes, and 50 GB under TMPDIR. BENCH may give flags.
+bench-standby: build
+	@scripts/require etcd
+	scripts/bench-standby $(BENCH)
+
 # What a host's failure costs. PARTS may name some of: stalls history writers starved. It takes 25 GB under TMPDIR.
 bench-takeover:
 	cargo bench --locked -p anabranch-cli --bench takeover -- $(PARTS)
@@ -160,7 +169,7 @@ tools:
 	@scripts/require minio || echo "The audit will leave out the real S3 server."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
-FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls objects registry-calls values
+FUZZ = backups batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls objects registry-calls values
 FUZZ_SECONDS = 300
 HOST = $(shell rustc --print host-tuple)
 COVERAGE = level=4 inline-8bit-counters pc-table trace-compares

@@ -5,3 +5,5 @@
   targets: ["store-1:7481", "store-2:7481", "store-3:7481"]
 - labels: { role: log-server }
   targets: ["store-1:7482", "store-2:7482", "store-3:7482"]
+# - labels: { role: standby }
+#   targets: ["store-1:7483"]

@@ -27,6 +27,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 ## Streams and transactions
 
 - [keyed-state](keyed-state.md): state in stages, with what it costs beside Kafka Streams, and dead letters, sinks and rejoining.
+- [backups](backups.md): why a backup is a client, how it finds named writers' numbers at a cut, and what it costs.
 - [compaction](compaction.md): how compacted streams were built, how a time is found, and what made HTTP pages and `async for` slow.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.

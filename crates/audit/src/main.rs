@@ -10,6 +10,7 @@ mod chore;
 mod cluster;
 mod event;
 mod load;
+mod lost_site;
 mod record;
 mod rights;
 mod run;
@@ -35,6 +36,8 @@ enum Command {
     Run(run::Run),
     /// Runs scripted faults that chance would not combine, each on a cluster of its own, and judges each record
     Scenarios(scenario::Scenarios),
+    /// Destroys a cluster and its storage in a storm, restores its standby's backup, replays the outboxes, and checks each balance
+    LostSite(lost_site::LostSite),
     /// Loads a cluster that someone else runs and breaks. Then it waits for progress, and reads everything back
     Load {
         #[command(flatten)]
@@ -57,6 +60,7 @@ fn main() -> Result<ExitCode> {
     let passed = match Command::parse() {
         Command::Run(run) => run.passes()?,
         Command::Scenarios(scenarios) => scenarios.passes()?,
+        Command::LostSite(runs) => runs.passes()?,
         Command::Load { access, record, seconds } => load(access, &record, Duration::from_secs(seconds))?,
         Command::Check { record, access } => check(access, &record)?,
     };

@@ -272,6 +272,8 @@ pub enum Rule {
     StoredSize,
     /// O14 and E10.
     Signals,
+    /// A restore and a replay of the outboxes give every deposit once.
+    Restores,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -133,6 +133,16 @@ impl Storm<'_> {
     }
 
     fn run_round(&mut self, round: &[Fault]) -> Result<()> {
+        self.run_round_for(round, Duration::MAX)?;
+        // Another fault may have kept a healing from reaching the store.
+        wait_for("long-term storage to take its settings", || {
+            self.cluster.watch(self.load.recorder())?;
+            Ok(self.cluster.set_storage(&[]).ok())
+        })
+    }
+
+    /// Whatever is not healed within `limit` stays as it is.
+    pub fn run_round_for(&mut self, round: &[Fault], limit: Duration) -> Result<()> {
         let ends = round
             .iter()
             .enumerate()
@@ -141,9 +151,12 @@ impl Storm<'_> {
         steps.sort();
         let start = Instant::now();
         for (at, heals, id) in steps {
-            while let Some(left) = at.checked_sub(start.elapsed()) {
+            while let Some(left) = at.min(limit).checked_sub(start.elapsed()) {
                 self.watch()?;
                 self.stutter_for(left.min(WATCH_EVERY))?;
+            }
+            if at > limit {
+                break;
             }
             let Fault { kind, harm, lasts, .. } = &round[id];
             if heals {
@@ -153,11 +166,7 @@ impl Storm<'_> {
                 self.inflict(id, harm)?;
             }
         }
-        // Another fault may have kept a healing from reaching the store.
-        wait_for("long-term storage to take its settings", || {
-            self.cluster.watch(self.load.recorder())?;
-            Ok(self.cluster.set_storage(&[]).ok())
-        })
+        Ok(())
     }
 
     /// It only waits if no node stutters.

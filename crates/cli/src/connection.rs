@@ -53,22 +53,33 @@ impl ClientArgs {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let outcome = runtime.block_on(async {
             let env = Env::real();
-            let credentials = self.credentials()?;
-            self.require_a_host(&env.with_tls(credentials.clone())).await?;
-            let deadline = Some(self.wait.unwrap_or(DEFAULT_WAIT));
-            let settings = Settings {
-                credentials,
-                call_deadline: deadline,
-                write_deadline: deadline,
-                ..Settings::default()
-            };
-            let client =
-                Client::connect_with(&env, &self.connect, settings).await.map_err(explain_silence)?;
+            let client = self.connect(&env).await?;
             command(&env, client, Output { json: self.json }).await
         });
         // A thread may be waiting for input that never comes.
         runtime.shutdown_background();
         outcome
+    }
+
+    pub async fn connect(&self, env: &Env) -> Result<Client> {
+        let credentials = self.credentials()?;
+        self.require_a_host(&env.with_tls(credentials.clone())).await?;
+        let deadline = Some(self.patience());
+        let settings = Settings {
+            credentials,
+            call_deadline: deadline,
+            write_deadline: deadline,
+            ..Settings::default()
+        };
+        Ok(Client::connect_with(env, &self.connect, settings).await.map_err(explain_silence)?)
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.wait.unwrap_or(DEFAULT_WAIT)
+    }
+
+    pub fn node_certs(&self) -> Result<Option<NodeCerts>> {
+        Ok(self.certs.as_deref().map(NodeCerts::load).transpose()?)
     }
 
     /// For a command that goes to the registry itself, and so takes a node's certificates in a secure cluster.
@@ -82,7 +93,7 @@ impl ClientArgs {
         explain: impl FnOnce() -> Option<String>,
         command: impl AsyncFnOnce(&Env, Output) -> Result<()>,
     ) -> Result<()> {
-        let certs = self.certs.as_deref().map(NodeCerts::load).transpose()?;
+        let certs = self.node_certs()?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             let env = Env::real().with_tls(certs);
             let outcome = env

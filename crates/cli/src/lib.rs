@@ -14,6 +14,7 @@ mod logs;
 mod nap;
 pub mod node;
 pub mod output;
+mod progress;
 pub mod restart;
 pub mod settings;
 pub mod units;

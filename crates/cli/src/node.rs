@@ -204,7 +204,7 @@ async fn bind(env: &Env, flag: &str, wanted: &Address) -> std::io::Result<Box<dy
     Ok(listener)
 }
 
-fn raise_descriptor_limit() {
+pub(crate) fn raise_descriptor_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }

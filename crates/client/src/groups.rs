@@ -87,7 +87,7 @@ impl Client {
                 ResetTo::Time(time) => source.position_at(*time).await?,
                 ResetTo::Cut(cut) => Token(cut.clone()).position_in(source.id(), source.name())?,
             };
-            position::require_usable(&position, source)?;
+            position::require_usable(&position, source).await?;
             positions.push(position);
         }
         Ok(positions)

@@ -25,6 +25,7 @@
 //! A request that is kept waiting for over five seconds is reported, with the cause, as a warning through `tracing`.
 
 mod append;
+mod backup;
 mod client;
 mod clients;
 mod compactor;

@@ -1,6 +1,7 @@
 //! Cutting positions up by key, and putting them together.
 
 use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
+use anabranch_wire::calls::control::{Ancestor, GetAncestors};
 
 use crate::transport::Hosts;
 use crate::{GroupDescription, Stream};
@@ -17,11 +18,43 @@ pub fn name_cluster_in_group(group: &mut GroupDescription, hosts: &Hosts) {
 }
 
 /// Checks a position that came from outside.
-pub fn require_usable(position: &Position, stream: &Stream) -> Result<()> {
-    if let Some(cluster) = position.cluster {
+pub async fn require_usable(position: &Position, stream: &Stream) -> Result<()> {
+    let is_foreign = position.cluster.is_some_and(|it| it != stream.hosts().cluster());
+    let ancestors = if is_foreign { ancestors_of(stream).await? } else { Vec::new() };
+    require_usable_given(&ancestors, position, stream)
+}
+
+/// The clusters from whose backups the stream has come.
+pub async fn ancestors_of(stream: &Stream) -> Result<Vec<Ancestor>> {
+    stream.hosts().query(&GetAncestors { stream: stream.id() }).await
+}
+
+pub fn require_usable_given(ancestors: &[Ancestor], position: &Position, stream: &Stream) -> Result<()> {
+    let ancestor = ancestors.iter().find(|it| Some(it.cluster) == position.cluster);
+    if let Some(cluster) = position.cluster.filter(|_| ancestor.is_none()) {
         stream.hosts().require_cluster("that cut or position", cluster)?;
     }
-    require_valid(position, stream.id())
+    require_valid(position, stream.id())?;
+    match ancestor.filter(|it| !position.places.iter().all(|place| it.shares(place))) {
+        Some(Ancestor { cluster, .. }) => Err(Error::Invalid(format!(
+            "that cut or position is of cluster {cluster}, and lies beyond the backup from which this cluster was \
+             restored; undo what was done with the lost events, and go on from the cut that `anabranch restore` printed"
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl Stream {
+    /// Fails if a saved position is of another stream or cluster, or lies beyond the backup that this one came from.
+    pub async fn require_position(&self, position: &Position) -> Result<()> {
+        require_usable(position, self).await
+    }
+
+    /// Where the backup ended from which the stream was last restored, if it ever was.
+    pub async fn restored_at(&self) -> Result<Option<Position>> {
+        let (cluster, stream) = (Some(self.hosts().cluster()), self.id());
+        Ok(ancestors_of(self).await?.pop().map(|it| Position { cluster, stream, places: it.cut }))
+    }
 }
 
 pub fn require_valid(position: &Position, stream: StreamId) -> Result<()> {

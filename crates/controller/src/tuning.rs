@@ -122,3 +122,12 @@ pub const SHORT_CALLS_PER_CALL: u32 = 2;
 
 /// How many of a segment's past lengths are kept, to tell a group's lag in seconds. They take 1 KiB.
 pub const LAG_SAMPLES: usize = 64;
+
+// Backups.
+
+/// A catalog goes in one reply, beside its cut.
+pub const MAX_CATALOG_BYTES: usize = 24 << 20;
+/// Each backup's cut that waits keeps its catalog in memory. Beyond so many, the oldest caller is dropped.
+pub const MOST_BACKUP_CUTS: usize = 4;
+/// For hosts that were waiting for a restored cluster, and have yet to register. They need one round trip to the registry.
+pub const RESTORE_HOSTS_AWAITED_FOR: Duration = Duration::from_secs(2);

@@ -4,6 +4,7 @@
 //! bytes or cannot go on afterwards. `make test` gives each target seeded random inputs, and `make fuzz` lets coverage
 //! choose them. Random bytes would stop at the first checksum, so most targets start from something valid and bend it.
 
+mod backups;
 mod caller;
 mod clients;
 mod datagrams;
@@ -23,6 +24,7 @@ pub use dice::Dice;
 pub type Target = fn(Dice);
 
 pub const TARGETS: &[(&str, Target)] = &[
+    ("backups", backups::files),
     ("batches", journal::batches),
     ("client-calls", clients::calls),
     ("datagrams", datagrams::datagrams),

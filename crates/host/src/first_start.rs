@@ -1,10 +1,12 @@
 //! What a host does while its registry holds no cluster: it looks at long-term storage for `anabranch init`, and changes
 //! nothing there.
 
-use anabranch_model::{ClusterId, NodeName, Result};
-use anabranch_registry::Registry;
-use anabranch_registry::first_start::{AWAITING_INIT, HostAnswer};
+use anabranch_model::{ClusterId, LogId, NodeName, Result};
+use anabranch_registry::first_start::{AWAITING_INIT, HostAnswer, RollCall};
+use anabranch_registry::{Registry, Restoration};
 use anabranch_storage::LongTerm;
+
+use crate::backup::cluster_folder;
 
 /// Each cluster's folder in long-term storage has this, and then its id.
 pub(crate) const CLUSTER_FOLDER_PREFIX: &str = "cluster-";
@@ -18,7 +20,16 @@ pub(crate) async fn await_cluster(
         return Ok(cluster);
     }
     registry.report_no_cluster(AWAITING_INIT.into());
-    registry.answer_roll_calls(name, || look_for_clusters(storage)).await
+    registry.answer_roll_calls(name, |call| answer(storage, call)).await
+}
+
+async fn answer(storage: &dyn LongTerm, RollCall { cluster, seeds, .. }: RollCall) -> HostAnswer {
+    let Some(nonce) = seeds else { return look_for_clusters(storage).await };
+    let seed = cluster_folder(cluster) + &Restoration::seed_name(LogId::Controller, nonce);
+    storage
+        .require(&seed)
+        .await
+        .map_or_else(|it| HostAnswer::CannotList(it.to_string()), |()| HostAnswer::HasSeeds)
 }
 
 async fn look_for_clusters(storage: &dyn LongTerm) -> HostAnswer {

@@ -4,6 +4,7 @@
 //! containers are here. `container/` runs one on its log, its cache and long-term storage, and `state/` is what that
 //! log describes, without I/O. Those last two know nothing of the first three.
 
+pub mod backup;
 mod beat;
 mod container;
 mod continuity;

@@ -171,7 +171,8 @@ async fn serve(
 }
 
 fn rpc_server(host: &Arc<Host>, cluster: ClusterId) -> Server {
-    let [for_events, for_orders, for_control, for_health] = std::array::from_fn(|_| host.clone());
+    let [for_events, for_orders, for_control, for_health, for_backups] =
+        std::array::from_fn(|_| host.clone());
     let server = Server::new(&host.env, Some(cluster))
         .with_boot(host.boot)
         .with_membership(host.logs.membership())
@@ -181,6 +182,7 @@ fn rpc_server(host: &Arc<Host>, cluster: ClusterId) -> Server {
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve(move |call| for_health.take_health_call(call))
+        .serve(move |call| crate::backup::take_call(&for_backups, call))
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
             host.probes.gauge.count_request();

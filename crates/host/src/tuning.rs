@@ -342,3 +342,21 @@ pub const SWEEP_PAUSE_PER_RUN: Duration = Duration::from_micros(10);
 
 /// A host that is down must not hold up `anabranch status` for long. Its clients are then left out.
 pub const CLIENTS_COUNTED_WITHIN: Duration = Duration::from_secs(1);
+// Backups.
+
+/// A reply to a backup ends at this size. It is read in steps, so it holds up no other reader.
+pub const BACKUP_REPLY_BYTES: u64 = 2 << 20;
+/// A backup writes each segment's unpaged index every time, so its pages are smaller than a container's.
+pub const BACKUP_PAGE_EXTENTS: usize = 16;
+/// For the same reason it divides a segment into only about so many stretches, each with its latest time and oldest object.
+pub const BACKUP_STRETCHES: u64 = 32;
+/// So much of a segment's end shows whether it is still the same. That usually has some event's checksum and time.
+pub const BACKUP_TAIL_BYTES: usize = 4096;
+/// So many backups can follow a container at once.
+pub const MOST_FEEDS: usize = 4;
+/// An event of a feed takes about 100 bytes. This is 15 s of a busy container's appends.
+pub const FEED_BACKLOG_EVENTS: usize = 250_000;
+/// A reply is copied under the container's lock.
+pub const FEED_REPLY_BYTES: usize = 256 << 10;
+/// A backup that comes back later than this begins a new feed.
+pub const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);

@@ -139,6 +139,10 @@ impl LogClient {
         &self.node.address
     }
 
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
     /// Goes in the record of each log that this process claims.
     pub fn boot(&self) -> BootId {
         self.boot

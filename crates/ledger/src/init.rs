@@ -58,6 +58,17 @@ impl Init {
 
     /// It takes as long as it must. `waiting` is told what for.
     pub async fn run(&self, env: &Env, registry: &Registry, waiting: impl Fn(String)) -> Result<Initialised> {
+        self.run_with_seeds(env, registry, None, waiting).await
+    }
+
+    /// A restore gives the nonce of its `seeds`. No cluster is then created until a host has found them.
+    pub async fn run_with_seeds(
+        &self,
+        env: &Env,
+        registry: &Registry,
+        seeds: Option<u64>,
+        waiting: impl Fn(String),
+    ) -> Result<Initialised> {
         for round in 0.. {
             // Listed first, so that these cannot be the logs of a cluster that someone else is creating.
             let logs = registry.list_patiently::<LogRecord>().await;
@@ -70,12 +81,14 @@ impl Init {
                     "use an empty registry",
                 ));
             }
-            let attendance = self.call_roll(env, registry, RollCall { cluster: self.id, round }).await?;
+            let attendance =
+                self.call_roll(env, registry, RollCall { cluster: self.id, round, seeds }).await?;
             let (members, needed) = (self.first_members(&attendance.servers), quorum(self.copies));
             if members.len() < needed {
                 waiting(format!("log servers on {needed} machines; {} have answered", members.len()));
             } else if let Some(doubt) = attendance.storage_doubt {
-                waiting(format!("a host to list long-term storage; {doubt}"));
+                let task = seeds.map_or("list", |_| "find the backup in its");
+                waiting(format!("a host to {task} long-term storage; {doubt}"));
             } else {
                 return self.create(registry, attendance.servers, members).await;
             }
@@ -136,8 +149,11 @@ impl Init {
                 None => {}
             }
         }
-        let storage_doubt =
-            if self.shares_storage { None } else { self.find_storage_doubt(registry).await? };
+        let storage_doubt = if self.shares_storage && call.seeds.is_none() {
+            None
+        } else {
+            self.find_storage_doubt(registry).await?
+        };
         Ok(Attendance { has_every_server: servers.len() == expected, servers, storage_doubt })
     }
 
@@ -148,7 +164,7 @@ impl Init {
         let mut doubt = Some("none has answered".to_owned());
         for (host, answer) in answers {
             match answer {
-                HostAnswer::Unused => doubt = None,
+                HostAnswer::Unused | HostAnswer::HasSeeds => doubt = None,
                 HostAnswer::CannotList(reason) => doubt = doubt.and(Some(format!("{host} cannot: {reason}"))),
                 HostAnswer::HoldsCluster(folder) => {
                     let evidence = format!("the long-term storage of host {host} holds {folder}");

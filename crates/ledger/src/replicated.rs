@@ -150,6 +150,20 @@ impl<M: StateMachine> Replicated<M> {
         })
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshots.has_any()
+    }
+
+    /// Makes `state` the first snapshot of a log that has no records, and waits until that is durable.
+    pub async fn begin_with(&mut self, state: M) -> Result<(), Stopped> {
+        assert!(!self.has_snapshot(), "a replay heeds only the first snapshot");
+        self.state = state;
+        self.snapshot(SpaceClass::Control);
+        let (end, mut progress) = (self.log.next(), self.log.watch());
+        let settled = progress.wait_for(|it| it.acknowledged >= end || it.stopped.is_some()).await;
+        settled.expect("the log has the sender").stopped.clone().map_or(Ok(()), Err)
+    }
+
     /// About what the next snapshot will take. Servers keep room for that, so it had better be too much than too little.
     pub fn state_bytes(&self) -> u64 {
         self.snapshots.last_bytes + self.snapshots.record_bytes.max(self.growth_bytes())

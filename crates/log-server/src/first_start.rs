@@ -33,7 +33,7 @@ pub async fn await_cluster_or_roll_call(
     }));
     waiting();
     if let Some(own) = own {
-        return registry.answer_roll_calls(name, || ready(LogServerAnswer::BelongsTo(own))).await.map(Some);
+        return registry.answer_roll_calls(name, |_| ready(LogServerAnswer::BelongsTo(own))).await.map(Some);
     }
     registry.await_cluster_or_roll_call().await
 }
@@ -46,7 +46,7 @@ pub async fn enrol(
     journal: &mut Journal,
 ) -> Result<ClusterId> {
     let cluster =
-        registry.answer_roll_calls(&server.name, || ready(LogServerAnswer::Unused(server.clone()))).await?;
+        registry.answer_roll_calls(&server.name, |_| ready(LogServerAnswer::Unused(server.clone()))).await?;
     journal.manifest.assign_to(cluster)?;
     manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;
     Ok(cluster)

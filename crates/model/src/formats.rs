@@ -23,6 +23,8 @@ pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
 pub const REGISTRY: Format = Format::new("registry", "the registry's records", 7);
 pub const REGISTRY_FILE: Format = Format::new("registry-file", "the embedded registry's file", 1);
 pub const CUT: Format = Format::new("cut", "a cut or a position", 2);
+/// The names of a backup's files, its index and its attachments.
+pub const BACKUP: Format = Format::new("backup", "a backup", 1);
 
 /// What a cluster keeps beside its registry, which notes these versions when it is first used. So a node of another
 /// build stops before it has taken over a log, or changed anything else.

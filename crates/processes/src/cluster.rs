@@ -38,6 +38,8 @@ pub struct Plan {
     pub flags: Flags,
     /// As in [`Launcher`].
     pub port_as_group: bool,
+    /// Leaves the nodes waiting for a cluster, as a restore needs them.
+    pub skips_init: bool,
 }
 
 impl Plan {
@@ -56,6 +58,7 @@ impl Plan {
             http: None,
             flags: Flags::new(),
             port_as_group: false,
+            skips_init: false,
         }
     }
 
@@ -99,7 +102,7 @@ impl Plan {
         for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {
             match wave[0].0 {
                 Role::LogServer => prepare(&launcher, certs.as_deref())?,
-                Role::Controller => launcher.init(&init_flags)?,
+                Role::Controller if !self.skips_init => launcher.init(&init_flags)?,
                 _ => {}
             }
             let started = wave.iter().map(|(role, index, address)| {

@@ -67,19 +67,32 @@ pub struct Launcher {
 impl Launcher {
     /// Runs `anabranch init`, with those of the controllers' flags that it has too. It changes nothing if there is a cluster.
     pub fn init(&self, flags: &[&str]) -> Result<()> {
-        let is_shared =
-            |flag: &&String| ["--certs=", "--config=", "--copies="].iter().any(|it| flag.starts_with(it));
-        let mut command = Command::new(&self.binary);
-        command.args(["init", "--registry", &self.registry]).args(flags);
-        let output = command
-            .args(self.flags.get(&Role::Controller).into_iter().flatten().filter(is_shared))
-            .output()?;
+        let output = self.founding_command("init").args(flags).output()?;
         ensure!(
             output.status.success(),
             "`anabranch init` failed: {}",
             String::from_utf8_lossy(&output.stderr).trim()
         );
         Ok(())
+    }
+
+    /// `anabranch restore`, for nodes that are waiting for a cluster. If the backups are their long-term storage, it is a promotion.
+    pub fn restore_command(&self, backups: &str) -> Command {
+        let mut command = self.founding_command("restore");
+        match backups == self.long_term {
+            true => command.args([backups, "--in-place"]),
+            false => command.args([backups, "--long-term", &self.long_term]),
+        };
+        command
+    }
+
+    fn founding_command(&self, name: &str) -> Command {
+        let is_shared =
+            |flag: &&String| ["--certs=", "--config=", "--copies="].iter().any(|it| flag.starts_with(it));
+        let mut command = Command::new(&self.binary);
+        command.args([name, "--registry", &self.registry]);
+        command.args(self.flags.get(&Role::Controller).into_iter().flatten().filter(is_shared));
+        command
     }
 
     /// Returns at once. Follow it with [`Node::wait_until_serving`].

@@ -40,6 +40,8 @@ fn formats_have_not_changed_without_their_versions() {
     add::<crate::fork_guard::SessionNonce>(&mut records);
     add::<crate::levels::BuildRecord>(&mut records);
     add::<RollCall>(&mut records);
+    add::<crate::Restoration>(&mut records);
+    add::<crate::RestoreNonce>(&mut records);
     add::<Waiting<LogServerAnswer>>(&mut records);
     add::<Waiting<HostAnswer>>(&mut records);
     add::<crate::quotas::QuotaRecord>(&mut records);

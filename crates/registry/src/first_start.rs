@@ -21,6 +21,8 @@ pub struct RollCall {
     /// The id that the cluster will have.
     pub cluster: ClusterId,
     pub round: u64,
+    /// For a restore, the nonce of its seeds, which hosts then look for.
+    pub seeds: Option<u64>,
 }
 
 impl RollCall {
@@ -56,6 +58,7 @@ pub enum HostAnswer {
     /// With that cluster's folder.
     HoldsCluster(String),
     CannotList(String),
+    HasSeeds,
 }
 
 impl Record for Waiting<HostAnswer> {
@@ -144,7 +147,7 @@ impl Registry {
     pub async fn answer_roll_calls<Answer, F>(
         &self,
         name: &NodeName,
-        answer: impl Fn() -> F,
+        answer: impl Fn(RollCall) -> F,
     ) -> Result<ClusterId>
     where
         F: Future<Output = Answer>,
@@ -154,7 +157,7 @@ impl Registry {
             let (mut calls, mut last) = (self.follow_one::<RollCall>(RollCall::KEY), None);
             loop {
                 let call = *last.insert(next_roll_call(&mut calls, last).await);
-                if let Err(error) = self.put(name, &Waiting(Some((call, answer().await)))).await {
+                if let Err(error) = self.put(name, &Waiting(Some((call, answer(call).await)))).await {
                     return error;
                 }
             }

@@ -24,5 +24,11 @@ pub use flaky_registry::RegistryTraffic;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 
-pub const SCENARIOS: &[Scenario] =
-    &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::REDELIVERY, pipeline::COPIES, pipeline::STATEFUL];
+pub const SCENARIOS: &[Scenario] = &[
+    ledger::SCENARIO,
+    pipeline::SCENARIO,
+    pipeline::REDELIVERY,
+    pipeline::COPIES,
+    pipeline::STATEFUL,
+    pipeline::RESTORE,
+];

@@ -40,6 +40,11 @@ fn an_original_loses_nothing_to_a_copy_that_is_made_at_any_moment_and_shares_its
 }
 
 #[test]
+fn every_balance_is_right_once_a_lost_site_is_restored_and_the_outboxes_are_replayed() {
+    assert!(simulate("restore", 100, None).contains("100 seeds passed"));
+}
+
+#[test]
 fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
     for scenario in SCENARIOS {
         let [first, again, other] = [1, 1, 2].map(|seed| scenario.run_seed(seed).unwrap());

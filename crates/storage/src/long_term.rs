@@ -16,6 +16,8 @@ use crate::VolumeId;
 const MAX_NAME_BYTES: usize = 200;
 /// As many as a container may put at once, so that deleting keeps up with it.
 const DELETIONS_AT_ONCE: usize = 32;
+/// Most objects take one read of this size, and a file store can send it in one reply.
+const WHOLE_PART_BYTES: u64 = 16 << 20;
 
 /// Objects' names, each with its size in bytes.
 pub type Listing = BTreeMap<String, u64>;
@@ -108,6 +110,19 @@ pub trait LongTerm: Send + Sync + 'static {
     /// The place that a node at `address` reaches without the network, if there are several and exactly one is such.
     async fn local_place(&self, _env: &Env, _address: &Address) -> Option<u16> {
         None
+    }
+}
+
+/// Reads an object of any size.
+pub async fn get_whole(storage: &dyn LongTerm, name: &str) -> Result<Bytes> {
+    let mut parts = Vec::new();
+    loop {
+        let start = parts.len() as u64 * WHOLE_PART_BYTES;
+        match storage.get(name, start..start + WHOLE_PART_BYTES).await? {
+            part if part.len() as u64 == WHOLE_PART_BYTES => parts.push(part),
+            only if parts.is_empty() => return Ok(only),
+            last => return Ok([parts, vec![last]].concat().concat().into()),
+        }
     }
 }
 

@@ -39,6 +39,10 @@ pub struct Run {
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
 
+    /// Where to write the hosts' addresses once they run, for a program that works beside the load
+    #[arg(long, value_name = "FILE")]
+    hosts_file: Option<PathBuf>,
+
     /// Secures the cluster: TLS on every connection, and a token that each call is checked against
     #[arg(long)]
     tls: bool,
@@ -93,6 +97,9 @@ impl Run {
         let folder = self.site.folder()?;
         let site = Site::whole(workload, &folder, self.site.registry, self.tls)?;
         let (entrance, variables) = admit_load(&site)?;
+        if let Some(file) = &self.hosts_file {
+            std::fs::write(file, servers::list(&entrance.hosts))?;
+        }
 
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         let address: Address = listener.local_addr()?.to_string().parse()?;

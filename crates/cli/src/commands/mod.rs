@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod backup;
 mod certs;
 mod client;
 mod controller;
@@ -14,6 +15,7 @@ mod position;
 mod read;
 mod registry;
 mod releases;
+mod restore;
 mod salvage;
 mod status;
 mod stream;
@@ -54,6 +56,10 @@ pub enum Command {
     Status(ClientArgs),
     /// Drains and removes hosts and log servers, and waits until the cluster is whole
     Node(node::Settings),
+    /// Saves a running cluster as of one cut, once or as a standby, and lists, verifies and prunes backups
+    Backup(backup::Settings),
+    /// Creates a cluster from a backup, in place of `anabranch init`
+    Restore(restore::Settings),
     /// Finalises a rolling upgrade, or hands a stopped cluster from release 0.1.0 to this one
     Upgrade(upgrade::Settings),
     /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
@@ -78,7 +84,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        if self.is_node() {
+        if self.is_node() || matches!(self, Self::Backup(_) | Self::Restore(_)) {
             // Events and keys lie unencrypted in a node's files. This covers those that libraries and child processes make too.
             umask(Mode::RWXG | Mode::RWXO);
         }
@@ -94,6 +100,8 @@ impl Command {
             Self::Group(settings) => group::run(&settings),
             Self::Status(client) => status::run(&client),
             Self::Node(settings) => node::run(&settings),
+            Self::Backup(settings) => backup::run(&settings),
+            Self::Restore(settings) => restore::run(&settings),
             Self::Upgrade(settings) => upgrade::run(&settings),
             Self::Salvage(settings) => salvage::run(&settings),
             Self::Token(settings) => token::run(&settings),

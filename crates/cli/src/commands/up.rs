@@ -52,6 +52,10 @@ pub struct Settings {
     #[arg(long, conflicts_with = "secure")]
     insecure: bool,
 
+    /// Begin with a copy of the newest backup at this location, in a data folder that is new
+    #[arg(long, value_name = "LOCATION")]
+    from_backup: Option<String>,
+
     #[arg(from_global)]
     config: Option<PathBuf>,
 
@@ -67,6 +71,12 @@ pub fn run(settings: &Settings) -> Result<()> {
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
     let mut cluster = settings.plan()?.start_with(super::upgrade::upgrade_if_released)?;
+    if let Some(backups) = &settings.from_backup {
+        ensure!(
+            cluster.launcher.restore_command(backups).status()?.success(),
+            "the backup has not been restored"
+        );
+    }
 
     let (hosts, certs) = (cluster.addresses(Role::Host), cluster.certs.clone());
     let registry = cluster.launcher.registry.clone();
@@ -124,6 +134,7 @@ impl Settings {
         flags.extend(self.insecure.then(|| "--insecure".into()));
         Ok(Plan {
             secure: self.secure,
+            skips_init: self.from_backup.is_some(),
             hosts: self.hosts.get(),
             first_hosts: first_hosts.collect::<Result<_>>()?,
             http: Some(http.map(|(role, address)| Ok((role, address.parse()?))).collect::<Result<_>>()?),

@@ -2,6 +2,7 @@
 
 use anabranch_client::{Client, Stream};
 use anabranch_model::*;
+use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess, GetControllerSeed};
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetRoutes,
@@ -92,7 +93,8 @@ impl Scene {
 
     /// In an order in which each can be carried out.
     pub fn cases(&self) -> Vec<Case> {
-        [self.events(), self.transactions(), self.groups(), self.cluster(), self.streams()].concat()
+        [self.events(), self.transactions(), self.groups(), self.cluster(), self.backups(), self.streams()]
+            .concat()
     }
 
     pub fn write(&self, source: Source) -> Request {
@@ -342,6 +344,19 @@ impl Scene {
             (Request::of(TellHosts::default()), &[]),
             (Request::of(Identify::Segment(self.segment.id)), &[]),
             (Request::of(GetOwner { txn: self.txn }), &[]),
+        ]
+    }
+
+    fn backups(&self) -> Vec<Case> {
+        let (Segment { id: segment, container, .. }, range) = (self.segment, Offset(0)..Offset(0));
+        vec![
+            (Request::of(TakeBackupCut), &[Root]),
+            (Request::of(HoldForBackup), &[Root]),
+            (Request::of(CopyEvents { no_relay: false, container, segment, range, follows: None }), &[Root]),
+            (Request::of(FollowWriters { no_relay: false, container, follower: 1, from: None }), &[Root]),
+            (Request::of(GetAccess { known: None }), &[Root]),
+            (Request::of(GetControllerSeed), &[]),
+            (Request::of(GetAncestors { stream: self.stream.id() }), USERS),
         ]
     }
 

@@ -9,7 +9,7 @@ use anabranch_platform::Env;
 use anabranch_processes::Role;
 use anabranch_tls::{Authority, CA_FILE, NodeCerts};
 use anabranch_wire::calls::{
-    control, events, file_store, health, log_server, orders, registry, releases, standby, tokens,
+    backup, control, events, file_store, health, log_server, orders, registry, releases, standby, tokens,
 };
 use anabranch_wire::rpc::{Method, Service};
 use anyhow::Result;
@@ -20,11 +20,12 @@ use crate::rig::Rig;
 
 type Calls = &'static [(Method, &'static str)];
 
-const FOR_CLIENTS: [Calls; 4] = [
+const FOR_CLIENTS: [Calls; 5] = [
     events::EventsCall::CALLS,
     control::ControlCall::CALLS,
     tokens::TokensCall::CALLS,
     releases::ReleasesCall::CALLS,
+    backup::BackupCall::CALLS,
 ];
 const FOR_NODES: [Calls; 6] = [
     registry::RegistryCall::CALLS,

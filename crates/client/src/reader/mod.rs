@@ -188,7 +188,7 @@ impl Reader {
             Start::At(position) => position.clone(),
         };
         for given in options.until.iter().chain([&position]) {
-            position::require_usable(given, stream)?;
+            position::require_usable(given, stream).await?;
             given.require_covers(options.key_range())?;
         }
         let mut reader = Self::within(stream, position, options, None, allowance);

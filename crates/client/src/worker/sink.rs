@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, GroupName, KeyRange, Position, Result, Token};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Advance, Begin, ListGroups, Membership};
+use anabranch_wire::calls::control::{Advance, Ancestor, Begin, ListGroups, Membership};
 use futures::FutureExt;
 
 use super::member::{Member, share_now};
@@ -50,6 +50,7 @@ pub struct SinkBatch {
 /// One worker of a sink. Whatever fails, each event is applied in exactly one transaction that the database commits.
 pub struct Sink {
     source: Stream,
+    ancestors: Vec<Ancestor>,
     member: Member,
     version: Option<u64>,
     keys: Vec<KeyRange>,
@@ -74,6 +75,7 @@ impl Sink {
                 "a sink has 1 to {MAX_SINK_SLOTS} slots, and batches of at least one event"
             )));
         }
+        let ancestors = position::ancestors_of(source).await?;
         let (member, _) = Member::join(&[source], group.clone(), name, start, member_timeout).await?;
         // The tail is elsewhere for each worker, and the first may die before it has stored any row.
         let described = source
@@ -90,6 +92,7 @@ impl Sink {
         let reading = ReadOptions { from: Start::At(nowhere.clone()), ..ReadOptions::default() };
         Ok(Self {
             source: source.clone(),
+            ancestors,
             member,
             version: None,
             keys: Vec::new(),
@@ -183,14 +186,15 @@ impl Sink {
             return self.start.narrow(keys);
         }
         let position = text.parse::<Token>()?.position_in(self.source.id(), self.source.name())?;
-        position::require_usable(&position, &self.source)?;
+        position::require_usable_given(&self.ancestors, &position, &self.source)?;
         if position::keys(&position) != [keys] {
             return Err(Error::Invalid(format!(
                 "that is not the position of slot {number} of {}; give the rows in order, and keep the number of slots",
                 self.slots.len()
             )));
         }
-        Ok(position)
+        // After a restore, only some rows name the new cluster.
+        Ok(Position { cluster: None, ..position })
     }
 
     /// Keys can be released at any moment, since the next holder starts from the database.

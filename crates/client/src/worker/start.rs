@@ -32,7 +32,7 @@ impl GroupStart {
                 )
             }
             Start::At(position) => {
-                position::require_usable(&position, source)?;
+                position::require_usable(&position, source).await?;
                 (GroupOrigin::At(Checksum::of(&codec::encode(&position.places))), Some(position))
             }
         };

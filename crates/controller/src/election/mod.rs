@@ -345,7 +345,8 @@ impl Candidate {
             )
             .await?;
             *has_led = true;
-            Replicated::<State>::recover(log, &waiting).await
+            let mut replicated = Replicated::<State>::recover(log, &waiting).await?;
+            crate::seed::plant_if_restored(&self.context, &mut replicated).await.map(|()| replicated)
         };
         let replicated = tokio::select! {
             biased;

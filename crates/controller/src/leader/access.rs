@@ -125,6 +125,8 @@ impl Rules<'_> {
             C::DescribeStream(call) => principal.require_sight(&call.request.name),
             C::GetMap(call) => self.sight(call.request.stream),
             C::GetSegments(call) => self.sight(call.request.stream),
+            C::GetAncestors(call) => self.sight(call.request.stream),
+            C::TakeBackupCut(_) | C::HoldForBackup(_) => principal.require_cluster_admin(),
             C::SetCompaction(call) => self.stream(Right::Admin, call.request.stream),
             C::GetBase(call) => self.stream(Right::Read, call.request.stream),
             C::GetHead(call) => self.stream(Right::Read, call.request.stream),

@@ -7,6 +7,7 @@
 mod access;
 mod autoscaling;
 mod backlog;
+mod backups;
 mod balancing;
 mod clients;
 mod commits;
@@ -155,6 +156,7 @@ struct Leader {
     hosts: hosts::Hosts,
     order_senders: order_dispatcher::OrderDispatcher,
     waits: streams::Waits,
+    backups: backups::Backups,
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
@@ -241,6 +243,7 @@ impl Leader {
             hosts: hosts::Hosts::new(context, state, &events),
             order_senders: order_dispatcher::OrderDispatcher::new(context, id, state, &events),
             waits: streams::Waits::default(),
+            backups: backups::Backups::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
@@ -319,6 +322,7 @@ impl Leader {
         self.backlog.drop_woken();
         self.freeing.clear();
         self.waits.drop_callers();
+        self.backups.drop_callers();
         self.commits.drop_callers();
         self.attendance.drop_callers();
     }
@@ -417,6 +421,9 @@ impl Leader {
             ControlCall::Scale(call) => self.scale(call),
             ControlCall::GetHead(call) => self.get_head(call),
             ControlCall::TakeCut(call) => self.take_cut(call),
+            ControlCall::TakeBackupCut(call) => backups::take_cut(self, call),
+            ControlCall::HoldForBackup(call) => self.backups.hold(call, self.now),
+            ControlCall::GetAncestors(call) => backups::get_ancestors(self, call),
             ControlCall::GetSegments(call) => self.get_segments(call),
             ControlCall::GetSuccessors(call) => self.get_successors(call),
             ControlCall::SetCompaction(call) => self.set_compaction(call),
@@ -493,7 +500,10 @@ impl Leader {
         while let Some((change, is_certain)) = self.changes.pop_front() {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
-                Change::Cut(id, cut) => self.answer_cut(id, cut),
+                Change::Cut(id, cut) => {
+                    self.backups.on_cut(id, &cut);
+                    self.answer_cut(id, cut);
+                }
                 Change::Complete(txn) => self.decide(txn),
                 Change::Outcome(txn) => self.announce_outcome(txn, is_certain),
                 Change::Merged(delay) => self.context.env.metrics().time(Timing::Merge, delay),

@@ -128,6 +128,9 @@ impl Leader {
             self.context.env.count("compaction_pass_given_up");
             self.propose(record);
         }
+        if self.backups.is_holding(self.now) {
+            return;
+        }
         let (pace, limits) = (self.context.settings.compaction, self.bounds().limits);
         for id in self.streams_where(|stream| stream.compacted.setting.is_some()) {
             let state = self.state();
@@ -153,6 +156,9 @@ impl Leader {
     }
 
     pub(super) fn retain(&mut self, id: StreamId) {
+        if self.backups.is_holding(self.now) {
+            return self.context.env.count("retention_held_for_backup");
+        }
         let (state, rpc_timeout) = (self.state(), self.context.settings.retention_patience);
         if let Some(record) =
             state.streams.get(id).ok().and_then(|it| state.admit_retain(it, self.uptime, rpc_timeout))

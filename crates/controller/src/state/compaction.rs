@@ -81,6 +81,11 @@ impl Compacted {
         self.setting.is_some() || self.hidden_streams().next().is_some()
     }
 
+    /// Gives up the pass that is under way, if any.
+    pub(super) fn take_unfinished_base(&mut self) -> Option<StreamId> {
+        self.pass.take().map(|pass| pass.new_base)
+    }
+
     pub fn has_base(&self) -> bool {
         self.base.is_some()
     }

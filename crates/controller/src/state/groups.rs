@@ -523,6 +523,16 @@ impl State {
         }
     }
 
+    /// A restored cluster has neither the members' transactions nor any account.
+    pub(super) fn empty_groups_after_restore(&mut self) {
+        for name in Vec::from_iter(self.groups.groups.keys().cloned()) {
+            let group = self.groups.group_mut(&name);
+            group.members.clear();
+            group.bill = Bill::new(group.bill.owner.clone());
+            self.remove_members(&name, AbortReason::MemberReplaced);
+        }
+    }
+
     fn remove_members(&mut self, name: &GroupName, reason: AbortReason) {
         let members = self.groups.group_mut(name).members.iter();
         for member in members.map(|(member, it)| it.membership(name, member)).collect::<Vec<_>>() {

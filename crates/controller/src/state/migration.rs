@@ -28,6 +28,7 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Stream", "base_of")
         .added("Streams", "deleting_bases")
         .added("Placement", "begun")
+        .added("State", "ancestry")
         .added("Transaction", "is_chained")
         .added("Merging", "is_chained")
         .added("Batch", "blocks")

@@ -6,6 +6,7 @@
 mod accounts;
 mod advances;
 mod begun;
+pub mod catalog;
 mod changelogs;
 mod clock;
 mod commit;
@@ -173,6 +174,7 @@ pub struct State {
     pub groups: groups::Groups,
     pub requests: requests::Requests,
     pub accounts: accounts::Accounts,
+    pub ancestry: catalog::Ancestry,
     /// Made by the latest record.
     #[serde(skip)]
     pub changes: Vec<Change>,

@@ -3,6 +3,8 @@
 //! A container has a home, which it leaves only while that host is drained, sick or down. Every move raises
 //! its epoch, so a wrong guess about who is dead costs a takeover and nothing more.
 
+mod restored;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -200,6 +200,21 @@ impl Streams {
         stream.sealed_bytes + growing_bytes
     }
 
+    pub(super) fn ids_with_bases(&self) -> Vec<StreamId> {
+        self.streams.keys().copied().collect()
+    }
+
+    /// No container of a restored cluster has a stream that was being deleted.
+    pub(super) fn begin_after_restore(&mut self) {
+        (self.deleting, self.deleting_bases) = Default::default();
+        self.last_stream.0 += anabranch_model::ID_GAP_AFTER_RESTORE;
+        self.last_segment.0 += anabranch_model::ID_GAP_AFTER_RESTORE;
+    }
+
+    pub(super) fn last_stream(&self) -> StreamId {
+        self.last_stream
+    }
+
     pub fn last_segment(&self) -> SegmentId {
         self.last_segment
     }

@@ -75,6 +75,15 @@ impl Transaction {
 }
 
 impl Transactions {
+    /// For a restored cluster, in which all up to these count as forgotten.
+    pub(super) fn after(last: TxnId, last_commit: CommitNumber) -> Self {
+        Self { last, last_commit, ..Self::default() }
+    }
+
+    pub(super) fn last_ids(&self) -> (TxnId, CommitNumber) {
+        (self.last, self.last_commit)
+    }
+
     /// The transaction if it is undecided. Otherwise, why it is too late to change it.
     pub fn get(&self, txn: TxnId) -> Result<&Transaction> {
         self.open

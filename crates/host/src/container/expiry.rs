@@ -19,6 +19,7 @@ pub(super) async fn expire_marks(container: Arc<Container>) {
         env.sleep(settings.log.upkeep_interval.max(settings.marks_for / SCANS_PER_LIFETIME)).await;
         let Ok(mut core) = container.serving() else { continue };
         let (now, cutoff) = (env.now(), env.wall_clock() - settings.marks_for);
+        core.state().feeds().end_idle(now);
         for expiry in core.state().marks().anonymous.expiries(cutoff) {
             env.count("marks_expired");
             core.propose(Record::Expire(expiry), SpaceClass::Control);

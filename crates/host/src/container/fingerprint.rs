@@ -9,7 +9,11 @@ use crate::state::{Maker, MakerNumber, NumberPage, ObjectNumber, Page, Record, S
 #[test]
 fn formats_have_not_changed_without_their_versions() {
     let (mut log, mut objects) = (Layout::default(), Layout::default());
-    log.shape::<Record>().shape::<State>().event().sample(codec::encode(&WriterName::of("name")));
+    log.shape::<Record>()
+        .shape::<State>()
+        .shape::<crate::backup::StreamCopy>()
+        .event()
+        .sample(codec::encode(&WriterName::of("name")));
 
     let (number, maker) = (ObjectNumber(3), Maker { number: MakerNumber(4), nonce: Some(8), place: Some(9) });
     let name = ObjectName { container: ContainerId(1), stream: StreamId(2), number, maker };

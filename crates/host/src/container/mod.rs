@@ -4,6 +4,7 @@
 //! back until the log has caught up.
 
 mod append;
+pub(crate) mod backup;
 mod bulk_scheduler;
 mod core;
 mod expiry;

@@ -21,6 +21,7 @@ use super::lost_leader::LastLeader;
 use super::successor::{Readiness, Successor};
 use super::takeover_buffer::TakeoverBuffer;
 use crate::container::Container;
+use crate::container::backup::seed;
 use crate::server::Host;
 use crate::tuning::{BLOCKED_TAKEOVER_AWAITED_FOR, TIMER_GRAIN};
 
@@ -233,7 +234,11 @@ impl Host {
             };
             let log = Log::take_over(&self.logs, LogId::Container(id), epoch, if_missing, &waiting).await?;
             let fenced_in = self.env.now() - began;
-            Ok((Replicated::recover_from(preload, log, &waiting).await?, fenced_in))
+            let mut machine = Replicated::recover_from(preload, log, &waiting).await?;
+            if if_missing == IfMissing::Create {
+                seed::plant_if_restored(&self.context, (self.logs.cluster(), id), &mut machine).await?;
+            }
+            Ok((machine, fenced_in))
         };
         let watchdog = self.env.spawn(self.clone().check_reach(id, epoch));
         let taken = take_over.await;

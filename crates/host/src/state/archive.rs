@@ -81,7 +81,7 @@ pub(crate) fn locate_in(archive: &[Archived], range: &Range<Offset>, found: &mut
 }
 
 /// What to page out next: each run of enough neighbours of one level, or all of an archive that is `complete`.
-pub(super) fn due_for_paging(
+pub(crate) fn due_for_paging(
     archive: &[Archived],
     page_extents: usize,
     complete: bool,
@@ -90,8 +90,21 @@ pub(super) fn due_for_paging(
     archive.chunk_by(move |a, b| complete || a.level() == b.level()).filter(move |items| items.len() >= least)
 }
 
+/// What stands for `items`, once they have been encoded at this place in an object.
+pub(crate) fn page_of(items: &[Archived], object: ObjectNumber, place: Range<u32>) -> Archived {
+    let page = PageRef {
+        object,
+        at: place.start,
+        bytes: place.end - place.start,
+        level: items.iter().map(Archived::level).fold(0, u8::max) + 1,
+        oldest: items.iter().map(Archived::oldest_object).fold(object, ObjectNumber::min),
+    };
+    let start = items[0].start;
+    Archived { start, bytes: items[items.len() - 1].end() - start, holder: Holder::Page(page) }
+}
+
 /// Puts `page` in the place of what it covers, unless all of that has been truncated.
-pub(super) fn replace_with(archive: &mut Vec<Archived>, page: Archived) {
+pub(crate) fn replace_with(archive: &mut Vec<Archived>, page: Archived) {
     let covered = archive.partition_point(|item| item.start < page.start)
         ..archive.partition_point(|item| item.start < page.end());
     if !covered.is_empty() {

@@ -98,6 +98,14 @@ struct LoggedMaker {
 }
 
 impl Makers {
+    /// For a restored container: those of a backup, with their nonces. Any other run of that backup counts as forgotten.
+    pub fn inherited(makers: impl Iterator<Item = (MakerNumber, u64)>) -> Self {
+        let logged = |nonce| LoggedMaker { nonce, place: None, leader: OwnerEpoch(0), end: Some(Lsn(0)) };
+        let logged = BTreeMap::from_iter(makers.map(|(number, nonce)| (number, logged(nonce))));
+        let remembered_from = MakerNumber(logged.last_key_value().map_or(0, |(last, _)| last.0 + 1));
+        Self { first: logged.keys().next().copied(), logged, remembered_from, ..Self::default() }
+    }
+
     /// The present one, with the leader's epoch under which it was logged.
     pub fn latest(&self) -> Option<(MakerNumber, OwnerEpoch)> {
         self.logged.last_key_value().map(|(&number, it)| (number, it.leader))

@@ -4,6 +4,7 @@
 
 mod append;
 mod archive;
+mod feeds;
 mod forgotten;
 mod holdings;
 mod log_pages;
@@ -13,6 +14,7 @@ mod merges;
 mod migration;
 mod number_pages;
 mod orders;
+mod restore;
 mod run;
 mod segment;
 mod shelf;
@@ -41,14 +43,17 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::unchecked;
 pub(crate) use self::append::{AppendDecision, CheckedEvents};
-pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
+pub(crate) use self::archive::{
+    Archived, Holder, Page, PageRef, SMALLEST_PAGE, due_for_paging, locate_in, page_of, replace_with,
+};
 pub(crate) use self::holdings::{Holdings, Limits};
 pub(crate) use self::makers::{Acceptance, Maker, MakerNumber, Makers, NewMaker, Provenance, Series};
 use self::marks::Marks;
+pub use self::marks::SavedWriter;
 pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};
 use self::merges::{Pull, Step};
-use self::number_pages::is_hidden;
-pub(crate) use self::number_pages::visible_stream;
+pub(crate) use self::number_pages::is_hidden;
+pub use self::number_pages::visible_stream;
 pub(crate) use self::run::{DataLocation, Located, ObjectNumber};
 use self::run::{RunId, Runs};
 pub(crate) use self::segment::SegmentState;
@@ -89,6 +94,8 @@ pub(crate) struct State {
     /// Orders' results, until the controller has logged them.
     lengths: VecDeque<(OrderNumber, SegmentId, Offset)>,
     makers: Makers,
+    #[serde(skip)]
+    feeds: feeds::Feeds,
 }
 
 /// A shadow's id, in an order that keeps those of each segment together.
@@ -209,6 +216,7 @@ impl StateMachine for State {
             Record::CompactMarks { before } => self.marks.compact(before),
             Record::ChangeWriter { client, stream, name, change } => {
                 self.marks.named.change(client, (stream, name), change);
+                self.feeds.record(|| self.marks.named.describe_change(client, (stream, name), change));
                 self.truncate_number_pages(stream);
             }
             Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),

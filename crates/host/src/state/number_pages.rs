@@ -22,11 +22,11 @@ pub(super) fn hidden_stream(stream: StreamId) -> StreamId {
 }
 
 /// The one that a hidden stream belongs to. Any other is itself.
-pub(crate) fn visible_stream(stream: StreamId) -> StreamId {
+pub fn visible_stream(stream: StreamId) -> StreamId {
     StreamId(stream.0 & !HIDDEN)
 }
 
-pub(super) fn is_hidden(segment: SegmentId) -> bool {
+pub(crate) fn is_hidden(segment: SegmentId) -> bool {
     segment.0 & HIDDEN != 0
 }
 

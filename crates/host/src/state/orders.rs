@@ -64,6 +64,7 @@ impl State {
             Order::GiveUp(pieces) => self.give_up(&pieces),
             Order::FreeClient(client) => {
                 self.marks.drop_client(client);
+                self.feeds.end_all();
                 self.truncate_all_number_pages();
             }
         }

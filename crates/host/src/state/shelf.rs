@@ -40,6 +40,11 @@ impl Logged {
 }
 
 impl TieringQueue {
+    /// For a restored stream. `makers` have each one's first object.
+    pub fn with_objects(makers: Vec<(ObjectNumber, MakerNumber)>, next_object: ObjectNumber) -> Self {
+        Self { next_object, makers, ..Self::default() }
+    }
+
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog_bytes
     }

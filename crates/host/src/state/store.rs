@@ -86,6 +86,7 @@ impl State {
         }
         segment.times.add(latest, segment.kept());
         self.marks.update(segment.stream, id, segment.range, mark);
+        self.feeds.record(|| mark.describe(segment.stream, id, segment.length));
     }
 
     pub(super) fn store_in_run(&mut self, run: RunId, data: Data, body: BodyPlace, latest: Timestamp) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anabranch_model::{Lsn, Offset, SegmentId, StreamId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::archive::{Archived, Holder, PageRef, SMALLEST_PAGE, due_for_paging, replace_with};
+use super::archive::{Archived, SMALLEST_PAGE, due_for_paging, page_of, replace_with};
 use super::run::{Located, RunId, locate_logged};
 use super::{MakerNumber, ObjectNumber, State};
 
@@ -113,18 +113,10 @@ impl State {
     fn plan_pages(&self, plan: &mut Plan, object: ObjectNumber, page_extents: usize) {
         let stream = plan.record.stream;
         for (id, items) in self.due_for_paging(stream, page_extents) {
-            let (first, last, before) = (items[0], items[items.len() - 1], plan.pages.len());
+            let start = (plan.event_bytes + plan.pages.len() as u64) as u32;
             codec::encode_into(items, &mut plan.pages);
-            let page = PageRef {
-                object,
-                at: (plan.event_bytes + before as u64) as u32,
-                bytes: (plan.pages.len() - before) as u32,
-                level: items.iter().map(Archived::level).fold(0, u8::max) + 1,
-                oldest: items.iter().map(Archived::oldest_object).fold(object, ObjectNumber::min),
-            };
-            let archived =
-                Archived { start: first.start, bytes: last.end() - first.start, holder: Holder::Page(page) };
-            plan.record.pages.push((id, archived));
+            let end = (plan.event_bytes + plan.pages.len() as u64) as u32;
+            plan.record.pages.push((id, page_of(items, object, start..end)));
         }
     }
 

@@ -67,6 +67,14 @@ impl TimeIndex {
         None
     }
 
+    /// No event in `range` has a later time.
+    pub fn latest_in(&self, range: Range<u64>) -> Timestamp {
+        let place = |offset| self.closed.partition_point(|(end, _)| *end < offset);
+        let (first, last) = (place(range.start + 1), place(range.end));
+        let last_time = self.closed.get(last).map_or(self.latest, |(_, latest)| *latest);
+        self.closed[first..last].iter().map(|(_, latest)| *latest).fold(last_time, Ord::max)
+    }
+
     /// Joins neighbours that are small enough together, which leaves at most twice this many stretches.
     fn coarsen(&mut self, kept: Range<u64>, stretches: u64) {
         let (mut start, most_bytes) = (kept.start, stretch_bytes(&kept, stretches));

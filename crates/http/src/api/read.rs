@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Start, parse_time};
-use anabranch_model::{Error, KeyShare, Position, Resource, Result, Right, Token};
+use anabranch_model::{Error, KeyShare, Resource, Result, Right, Token};
 use anabranch_platform::Env;
 use axum::body::Body;
 use axum::extract::State;
@@ -108,18 +108,18 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
     target.admitted.take(Resource::HttpReaders, 1)?;
     let (stream, last_cut) = target.open_to_read().await?;
     // A position of another version or cluster is the request's fault, and not the server's.
-    let position = |token: Token| match token.position_in(stream.id(), stream.name())? {
-        Position { cluster: Some(found), .. } if found != target.caller.client.cluster() => {
-            let (what, expected) = ("that cut or position".into(), target.caller.client.cluster());
-            Err(invalid(Error::WrongCluster { what, found, expected }))
+    let position = async |token: Token| {
+        let position = token.position_in(stream.id(), stream.name())?;
+        match stream.require_position(&position).await {
+            Err(error @ Error::WrongCluster { .. }) => Err(invalid(error)),
+            checked => checked.map(|()| position),
         }
-        position => Ok(position),
     };
     let from = match options.from.as_deref() {
         None | Some("head") => Start::Head,
         Some("tail") => Start::Tail,
         Some(text) => match (joined(text), parse_time(text, gateway.env.wall_clock())) {
-            (Ok(token), _) => Start::At(position(token)?),
+            (Ok(token), _) => Start::At(position(token).await?),
             (_, Ok(time)) => Start::Time(time),
             (Err(error), _) => {
                 return Err(invalid(format!(
@@ -129,7 +129,10 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
             }
         },
     };
-    let until = options.until.map(|text| position(joined(&text).map_err(invalid)?)).transpose()?;
+    let until = match options.until {
+        Some(text) => Some(position(joined(&text).map_err(invalid)?).await?),
+        None => None,
+    };
     let key = either("key", options.key, options.key_base64)?;
     if key.is_some() && options.share.is_some() {
         return Err(invalid("give either `key` or `share`").into());

@@ -3,6 +3,7 @@
 //! A node follows them in memory, so clients can connect while the registry is away. A token that it does not know
 //! makes it ask for that one record, so a new token works everywhere at once. Revocations also spread by [`gossip`].
 
+mod export;
 mod gossip;
 
 use std::collections::BTreeMap;

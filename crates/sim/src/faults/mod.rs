@@ -18,6 +18,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use self::loss::Losses;
+pub(crate) use self::passing::put_right;
 use crate::{Chance, Cluster, Process};
 
 const LONGEST_AIM: Duration = Duration::from_millis(500);

@@ -50,9 +50,14 @@ impl Deployment {
 
     /// Adds the other roles to a cluster, which may still be waiting for [`Cluster::init`].
     pub fn on(cluster: Arc<Cluster>, tuning: Tuning) -> Arc<Self> {
+        Self::on_storage(MemoryBackend::default(), cluster, tuning)
+    }
+
+    /// The same, with long-term storage that may hold something already.
+    pub fn on_storage(backend: MemoryBackend, cluster: Arc<Cluster>, tuning: Tuning) -> Arc<Self> {
         tracing::info!(?tuning);
         let world = cluster.world.clone();
-        let (backend, storage_conditions) = (MemoryBackend::default(), Arc::default());
+        let storage_conditions = Arc::default();
         let add = |number| add_file_store(&cluster, number, &backend, &storage_conditions);
         let file_stores: Vec<_> = (0..tuning.file_stores).map(add).collect();
         let deployment = Arc::new(Self {
@@ -89,6 +94,10 @@ impl Deployment {
 
     pub fn host_addresses(&self) -> Vec<Address> {
         self.hosts().iter().map(|host| address_of(&host.node)).collect()
+    }
+
+    pub fn file_stores(&self) -> Vec<Address> {
+        self.file_stores.clone()
     }
 
     pub fn controller_addresses(&self) -> Vec<Address> {

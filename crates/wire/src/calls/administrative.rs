@@ -31,6 +31,8 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         control::ChangeNode,
         control::FreeClient,
         control::RotateKey,
+        control::TakeBackupCut,
+        control::HoldForBackup,
         tokens::CreateToken,
         tokens::ListTokens,
         tokens::RevokeToken,

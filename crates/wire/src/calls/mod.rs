@@ -12,8 +12,10 @@
 //! | 8 | [`tokens`] | hosts, for administrators |
 //! | 9 | [`health`] | hosts and controllers, for each other |
 //! | 12 | [`releases`] | hosts, for operators |
+//! | 20 | [`backup`] | hosts, for backups |
 
 pub(crate) mod administrative;
+pub mod backup;
 pub mod control;
 pub mod events;
 pub mod file_store;
@@ -39,4 +41,5 @@ pub fn visit_all(visitor: &mut impl CallVisitor) {
     standby::StandbyCall::visit_calls(visitor);
     tokens::TokensCall::visit_calls(visitor);
     releases::ReleasesCall::visit_calls(visitor);
+    backup::BackupCall::visit_calls(visitor);
 }

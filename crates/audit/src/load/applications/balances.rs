@@ -12,7 +12,7 @@ use super::open;
 use crate::load::actor::{Actor, Life, Temper};
 use crate::record::{Fact, Rule};
 
-const ACCOUNTS: u32 = 200;
+pub const ACCOUNTS: u32 = 200;
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn name(life: &Life, stream: &str) -> String {
@@ -20,7 +20,7 @@ fn name(life: &Life, stream: &str) -> String {
 }
 
 /// Bytes that are no number give one that no balance reaches.
-fn number(bytes: &[u8]) -> u64 {
+pub fn number(bytes: &[u8]) -> u64 {
     bytes.try_into().map_or(u64::MAX / 2, u64::from_le_bytes)
 }
 

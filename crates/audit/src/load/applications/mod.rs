@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use anabranch_client::{Error, ErrorKind, Position, ReadOptions, Result, Start, Stream, StreamSettings};
 
-pub use self::balances::{Accountant, Bookkeeper};
+pub use self::balances::{ACCOUNTS, Accountant, Bookkeeper, number};
 pub use self::jobs::{Job, Language};
 pub use self::names::Namesakes;
 pub use self::numbers::Renumberer;

@@ -15,6 +15,7 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
+use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
@@ -245,6 +246,9 @@ impl Gate for Access {
                 let quotas = self.quotas.table().of(caller.client);
                 let caller = OnBehalfOf { token, principal: principal.clone(), quotas };
                 call.set_body(codec::encode(&caller).into());
+            }
+            CopyEvents::METHOD | FollowWriters::METHOD | GetAccess::METHOD => {
+                principal.require_cluster_admin()?
             }
             ExchangeRevocations::METHOD | TellHosts::METHOD => return Err(only_for_nodes()),
             method if method.service == TokensCall::NUMBER => principal.require_cluster_admin()?,

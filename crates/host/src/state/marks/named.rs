@@ -7,6 +7,8 @@
 //! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers, or
 //! among its old ones.
 
+mod saved;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{
@@ -18,6 +20,7 @@ use anabranch_wire::input_digest::RecordedInputs;
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub use self::saved::SavedWriter;
 use super::by_stream::ByStream;
 use super::counters::Counters;
 use super::old_numbers::{NumberPage, NumberSearch, OldNumbers, SortedPages};

@@ -4,6 +4,7 @@
 //! request alone cannot make that harmless, it carries a [`RequestId`]. Beginning or joining a transaction cannot
 //! afford the round trip for one, and carries an [`Attempt`] instead.
 
+mod backups;
 mod clients;
 mod compaction;
 mod groups;
@@ -20,6 +21,7 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use backups::*;
 pub use clients::*;
 pub use compaction::*;
 pub use groups::*;
@@ -79,6 +81,10 @@ crate::service! {
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,
+
+        90: TakeBackupCut -> BackupCut,
+        91: HoldForBackup -> (),
+        92: GetAncestors -> Vec<Ancestor>,
 
         100: SetCompaction -> (),
         101: GetBase -> Option<Base>,

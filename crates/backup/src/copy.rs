@@ -1,0 +1,171 @@
+//! Copies segments from their containers into the target's objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_client::Client;
+use anabranch_host::backup::{Copied, NewObject, StreamCopy, Uploader, Wanted, visible_stream};
+use anabranch_model::{ContainerId, Error, Offset, Result, SegmentId, StreamId};
+use anabranch_platform::Task;
+use anabranch_wire::calls::backup::CopyEvents;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::index::Copies;
+use crate::progress::Progress;
+use crate::target::Target;
+use crate::tuning::{CONCURRENT_SEGMENTS, CONCURRENT_STREAMS, OBJECT_BYTES, UPLOAD_MEBIBYTES};
+
+type Key = (ContainerId, StreamId);
+pub type AllWanted = BTreeMap<Key, BTreeMap<SegmentId, Wanted>>;
+
+pub struct Copier {
+    pub client: Client,
+    pub target: Target,
+    pub uploader: Uploader,
+    pub progress: Progress,
+    folder: String,
+    readers: Semaphore,
+    uploads: Arc<Semaphore>,
+    /// The segments whose present owners have shown that they go on from what the backup has.
+    confirmed: Mutex<BTreeSet<(ContainerId, SegmentId)>>,
+}
+
+/// What is left to copy of a segment.
+struct Rest {
+    segment: SegmentId,
+    from: Offset,
+    until: Offset,
+}
+
+fn rests(copy: &StreamCopy, wanted: &BTreeMap<SegmentId, Wanted>) -> Vec<Rest> {
+    let rest = |(&segment, wanted): (&SegmentId, &Wanted)| {
+        Some(Rest { segment, from: copy.copied(segment)?.0.end, until: wanted.range.end })
+    };
+    wanted.iter().filter_map(rest).filter(|it| it.from < it.until).collect()
+}
+
+pub fn missing_bytes(copies: &Copies, wanted: &AllWanted) -> u64 {
+    wanted.iter().flat_map(|(key, wanted)| rests(&copies[key], wanted)).map(|it| it.until - it.from).sum()
+}
+
+impl Copier {
+    pub fn new(
+        client: Client,
+        target: Target,
+        uploader: Uploader,
+        folder: String,
+        progress: Progress,
+    ) -> Arc<Self> {
+        let (readers, uploads) =
+            (Semaphore::new(CONCURRENT_STREAMS), Semaphore::new(UPLOAD_MEBIBYTES).into());
+        Arc::new(Self {
+            client,
+            target,
+            uploader,
+            progress,
+            folder,
+            readers,
+            uploads,
+            confirmed: Mutex::default(),
+        })
+    }
+
+    /// A container with a new owner may have started from old disks, so its segments are compared again.
+    pub fn doubt(&self, containers: &BTreeSet<ContainerId>, wanted: &AllWanted) {
+        let segments = BTreeSet::from_iter(wanted.values().flat_map(BTreeMap::keys));
+        self.confirmed
+            .lock()
+            .retain(|(container, segment)| !containers.contains(container) && segments.contains(segment));
+    }
+
+    /// Begins no read after `deadline`. `copies` then has only what has been stored.
+    ///
+    /// The inner error is a failed read. The outer one is a failed write, after which the run must not go on: it would
+    /// use the same names for other bytes.
+    pub async fn copy(
+        self: &Arc<Self>,
+        copies: &mut Copies,
+        wanted: &AllWanted,
+        deadline: Instant,
+    ) -> Result<Result<()>> {
+        let mut tasks = Vec::new();
+        // Hidden streams come first, since nothing can hold them still.
+        let mut in_turn = Vec::from_iter(wanted);
+        in_turn.sort_by_key(|((_, stream), _)| (*stream == visible_stream(*stream), *stream));
+        for (&key, wanted) in in_turn {
+            let rests = rests(&copies[&key], wanted);
+            if !rests.is_empty() {
+                let work = self.clone().copy_stream(key, copies[&key].clone(), rests, deadline);
+                tasks.push((key, self.target.env.spawn(work)));
+            }
+        }
+        let mut all_read = Ok(());
+        for (key, task) in tasks {
+            let (copy, read) = task.await?;
+            copies.insert(key, copy);
+            all_read = all_read.and(read);
+        }
+        Ok(all_read)
+    }
+
+    async fn copy_stream(
+        self: Arc<Self>,
+        key: Key,
+        mut copy: StreamCopy,
+        mut rests: Vec<Rest>,
+        deadline: Instant,
+    ) -> Result<(StreamCopy, Result<()>)> {
+        let turn = self.readers.acquire().await.expect("it is never closed");
+        let (mut parts, mut uploads, mut all_read) = (Vec::new(), Vec::new(), Ok(()));
+        let mut goes_on = self.target.env.now() < deadline;
+        while goes_on {
+            let reads = rests.iter_mut().take(CONCURRENT_SEGMENTS).map(|rest| self.read(key.0, &copy, rest));
+            for read in join_all(Vec::from_iter(reads)).await {
+                all_read = all_read.and(read.map(|part| parts.push(part)));
+            }
+            rests.retain(|it| it.from < it.until);
+            goes_on = all_read.is_ok() && !rests.is_empty() && self.target.env.now() < deadline;
+            let bytes: usize = parts.iter().map(|it| it.bytes.len()).sum();
+            if bytes >= if goes_on { OBJECT_BYTES } else { 1 } {
+                let object = copy.add_object(key, self.uploader, std::mem::take(&mut parts));
+                uploads.push(self.upload(object, bytes).await);
+            }
+        }
+        drop(turn);
+        try_join_all(uploads).await?;
+        Ok((copy, all_read))
+    }
+
+    async fn read(&self, container: ContainerId, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
+        let &mut Rest { segment, from, until } = rest;
+        let is_confirmed = self.confirmed.lock().contains(&(container, segment));
+        let follows =
+            copy.copied(segment).filter(|(kept, _)| kept.end == from && !is_confirmed).and_then(|it| it.1);
+        let request = |no_relay| CopyEvents { no_relay, container, segment, range: from..until, follows };
+        let (events, bytes) = self.client.query_owner(container, request).await?;
+
+        let mut stretches = events.stretches.iter();
+        let end = stretches.try_fold(from, |end, it| (it.offset == end).then(|| end + u64::from(it.bytes)));
+        let end = end.filter(|&end| from < end && end <= until && end - from == bytes.len() as u64);
+        rest.from = end
+            .ok_or_else(|| Error::Malformed("a host has sent other bytes than a backup asked for".into()))?;
+        self.confirmed.lock().insert((container, segment));
+        Ok(Copied { segment, events, bytes })
+    }
+
+    /// Waits for room, so a slow target slows only the backup's reads.
+    async fn upload(self: &Arc<Self>, object: NewObject, event_bytes: usize) -> Task<Result<()>> {
+        let mebibytes = event_bytes.div_ceil(1 << 20).min(UPLOAD_MEBIBYTES) as u32;
+        let room = self.uploads.clone().acquire_many_owned(mebibytes).await.expect("it is never closed");
+        let (this, name) = (self.clone(), format!("{}{}", self.folder, object.name));
+        self.target.env.spawn(async move {
+            this.target.put_blocks(&name, &object.blocks, &object.checksums).await?;
+            this.progress.advance(event_bytes);
+            drop(room);
+            Ok(())
+        })
+    }
+}

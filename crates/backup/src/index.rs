@@ -1,0 +1,200 @@
+//! A backup's *index*. It names all that the backup needs, and no other index, so any backup can be deleted by itself.
+
+use std::collections::BTreeMap;
+
+use anabranch_controller::Catalog;
+use anabranch_host::backup::{BackupObject, StreamCopy, cluster_folder};
+use anabranch_model::formats::{BACKUP, CONTAINER_LOG, Format, OBJECTS};
+use anabranch_model::{ClusterId, ContainerId, Cut, Error, Result, StreamId, codec};
+use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
+use anabranch_wire::calls::control::BackupCut;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::contents::{Attachment, Contents, IndexName};
+use crate::target::Target;
+use crate::tuning::CONCURRENT_FILES;
+
+/// Every index and attachment begins with their versions. A catalog and each token have their own.
+const FORMATS: [Format; 3] = [BACKUP, CONTAINER_LOG, OBJECTS];
+
+pub type Copies = BTreeMap<(ContainerId, StreamId), StreamCopy>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Index {
+    pub source: ClusterId,
+    /// The id that a promotion gives its cluster. The objects lie in that cluster's folder from the start.
+    pub heir: ClusterId,
+    pub copies: Copies,
+    /// `None` if the index only saves progress.
+    pub at_cut: Option<AtCut>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AtCut {
+    pub cut: BackupCut,
+    pub writers: BTreeMap<ContainerId, SavedFeed>,
+    /// `None` if the cluster is not secure.
+    pub access: Option<Attachment>,
+    /// The run's later attachments are for later backups.
+    pub next_attachment: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedFeed {
+    pub attachments: Vec<Attachment>,
+    pub newest: Vec<WriterEvent>,
+}
+
+/// An index that has been read.
+#[derive(Clone, Debug)]
+pub struct Backup {
+    pub name: IndexName,
+    pub(crate) index: Index,
+}
+
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub source: ClusterId,
+    /// Of every stream, with the changelogs of groups that have state.
+    pub cut: Cut,
+    pub groups: usize,
+    pub event_bytes: u64,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    codec::encode(&(FORMATS.map(|it| it.version), value))
+}
+
+fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
+    FORMATS.into_iter().try_for_each(|format| format.require(codec::decode_next::<u8>(&mut bytes)?))?;
+    codec::decode(bytes)
+}
+
+impl Backup {
+    pub fn decode(name: IndexName, bytes: &[u8]) -> Result<Self> {
+        Ok(Self { name, index: decode(bytes)? })
+    }
+
+    /// `None` if it is half-written, or has just been deleted.
+    pub async fn read(target: &Target, name: IndexName) -> Result<Option<Self>> {
+        match target.read_file(&name.to_string()).await {
+            Err(Error::NotFound(_)) => Ok(None),
+            bytes => Self::decode(name, &bytes?).map(Some),
+        }
+    }
+
+    /// The backup with that number, or else the newest. It never takes an older one in place of one that is damaged.
+    pub async fn find(target: &Target, contents: &Contents, number: Option<u64>) -> Result<Self> {
+        let mut listed = contents.clone();
+        'listings: loop {
+            for name in listed.backups().rev() {
+                if number.is_some_and(|it| it != name.number) {
+                    continue;
+                }
+                if let Some(backup) = Self::read(target, name).await? {
+                    return Ok(backup);
+                }
+                // A standby deletes an index only once there are newer ones.
+                let now = target.contents().await?;
+                if !now.indexes.contains(&name) {
+                    listed = now;
+                    continue 'listings;
+                }
+            }
+            return Err(Error::Invalid(match (number, listed.runs.is_empty()) {
+                (_, true) => "this location holds no backups; check its path".into(),
+                (None, false) => {
+                    "no backup here is complete; run `anabranch backup` again to finish one".into()
+                }
+                (Some(number), false) => {
+                    format!("there is no complete backup {number} here; see `anabranch backup list`")
+                }
+            }));
+        }
+    }
+
+    pub fn summary(&self) -> Result<Summary> {
+        let (Index { source, copies, .. }, saved) = (&self.index, &self.at_cut()?.cut);
+        let mut cut = saved.cut.clone();
+        cut.positions.iter_mut().for_each(|it| it.cluster = Some(*source));
+        let event_bytes = copies.values().map(StreamCopy::event_bytes).fold(0, u64::saturating_add);
+        Ok(Summary { source: *source, cut, groups: Catalog::decode(saved)?.group_count(), event_bytes })
+    }
+
+    /// The id that a promotion would give its cluster.
+    pub fn heir(&self) -> ClusterId {
+        self.index.heir
+    }
+
+    pub(crate) fn at_cut(&self) -> Result<&AtCut> {
+        self.index.at_cut.as_ref().ok_or_else(|| Error::Damaged(format!("{} has no cut", self.name)))
+    }
+
+    pub(crate) fn folder(&self) -> String {
+        cluster_folder(self.index.heir)
+    }
+
+    pub(crate) fn objects(&self) -> Vec<BackupObject> {
+        let mut all = Vec::new();
+        for (&(container, stream), copy) in &self.index.copies {
+            for (uploader, numbers) in copy.objects() {
+                all.extend(numbers.map(|number| BackupObject { container, stream, number, uploader }));
+            }
+        }
+        all
+    }
+
+    pub(crate) fn needs(&self, object: &BackupObject) -> bool {
+        let copy = self.index.copies.get(&(object.container, object.stream));
+        copy.is_some_and(|it| it.uploader_of(object.number) == Some(object.uploader))
+    }
+
+    pub(crate) fn attachments(&self) -> impl Iterator<Item = Attachment> {
+        let of = |it: &AtCut| {
+            Vec::from_iter(it.writers.values().flat_map(|it| it.attachments.clone()).chain(it.access))
+        };
+        self.index.at_cut.iter().flat_map(of)
+    }
+
+    pub(crate) async fn read_access(&self, target: &Target) -> Result<Option<AccessRecords>> {
+        let Some(attachment) = self.at_cut()?.access else { return Ok(None) };
+        read_attachment(target, attachment).await.map(Some)
+    }
+
+    /// In no order.
+    pub(crate) async fn read_writers(&self, target: &Target) -> Result<Vec<(ContainerId, Vec<WriterEvent>)>> {
+        let (mut all, mut reads) = (Vec::new(), Vec::new());
+        for (&container, SavedFeed { attachments, newest }) in &self.at_cut()?.writers {
+            all.push((container, newest.clone()));
+            for &attachment in attachments {
+                reads.push(
+                    async move { Ok::<_, Error>((container, read_attachment(target, attachment).await?)) },
+                );
+            }
+        }
+        all.extend(stream::iter(reads).buffered(CONCURRENT_FILES).try_collect::<Vec<_>>().await?);
+        Ok(all)
+    }
+}
+
+/// Every complete backup, with the oldest first. One whose index is damaged has the error in place of its summary.
+pub async fn list(target: &Target) -> Result<Vec<(IndexName, Result<Summary>)>> {
+    let contents = target.contents().await?;
+    contents.require_unpromoted()?;
+    let describe = async |name| match Backup::read(target, name).await {
+        Err(error) if !error.is_refusal() => Err(error),
+        read => Ok(read.transpose().map(|backup| (name, backup.and_then(|it| it.summary())))),
+    };
+    let all: Vec<_> =
+        stream::iter(contents.backups().map(describe)).buffered(CONCURRENT_FILES).try_collect().await?;
+    Ok(all.into_iter().flatten().collect())
+}
+
+async fn read_attachment<T: DeserializeOwned>(target: &Target, attachment: Attachment) -> Result<T> {
+    match target.read_file(&attachment.to_string()).await {
+        Err(Error::NotFound(_)) => Err(Error::Damaged(format!("{attachment} is missing"))),
+        bytes => decode(&bytes?),
+    }
+}

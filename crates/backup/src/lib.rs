@@ -1,0 +1,29 @@
+//! Saves a running cluster as of one cut, and makes a new cluster from that. journal/backups.md has the design.
+//!
+//! A backup reads the cluster as a privileged client. It writes the events in the format of the cluster's own long-term
+//! objects, and then an *index*, which alone makes them a backup. So one that is interrupted leaves no half backup.
+
+mod contents;
+mod copy;
+#[cfg(test)]
+mod fingerprint;
+mod follow;
+mod index;
+mod progress;
+mod prune;
+mod restore;
+mod run;
+mod target;
+mod tuning;
+mod verify;
+mod writers;
+
+pub use contents::{Contents, IndexName, Kind};
+pub use follow::{Following, follow};
+pub use index::{Backup, Summary, list};
+pub use progress::{Progress, Step};
+pub use prune::{Keep, Pruned, prune};
+pub use restore::{Restore, Restored};
+pub use run::{Run, Saved};
+pub use target::Target;
+pub use verify::verify;

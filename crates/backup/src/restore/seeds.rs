@@ -1,0 +1,56 @@
+//! Builds the *seeds* of a restored cluster: the snapshot with which each of its logs begins.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_controller::{Catalog, ControllerSeed};
+use anabranch_host::backup::{ContainerSeed, SeedContext, visible_stream};
+use anabranch_model::{ContainerId, LogId, Result};
+use anabranch_wire::calls::backup::AccessRecords;
+
+use crate::contents::Contents;
+use crate::index::Backup;
+use crate::target::Target;
+use crate::writers::{Folded, fold};
+
+pub struct Seeds {
+    /// The controller's, and then each container's from the first on.
+    pub logs: Vec<(LogId, Vec<u8>)>,
+    pub access: Option<AccessRecords>,
+}
+
+impl Seeds {
+    /// `contents` says what else may lie in the cluster's folder, which its containers then collect.
+    pub async fn build(target: &Target, contents: &Contents, backup: &Backup) -> Result<Self> {
+        let (news, access) = futures::try_join!(backup.read_writers(target), backup.read_access(target))?;
+        let catalog = Catalog::decode(&backup.at_cut()?.cut)?;
+        let ControllerSeed { encoded, segments, newest_segment } = catalog.restore(backup.index.source);
+
+        let placed =
+            Vec::from_iter(segments.iter().map(|it| (it.segment.container, it.stream, it.segment.id)));
+        let Folded { mut writers, highest_generation } = fold(news, &placed);
+        let homes = BTreeSet::from_iter(placed.iter().map(|&(container, stream, _)| (container, stream)));
+        let mut containers = BTreeMap::<_, ContainerSeed>::new();
+        segments
+            .into_iter()
+            .for_each(|it| containers.entry(it.segment.container).or_default().segments.push(it));
+        for (&(container, stream), copy) in &backup.index.copies {
+            if homes.contains(&(container, visible_stream(stream))) {
+                containers.entry(container).or_default().copies.insert(stream, copy.clone());
+            }
+        }
+
+        let context = SeedContext { uploaders: contents.runs.clone(), newest_segment, highest_generation };
+        let count = containers.keys().last().map_or(0, |it| it.0 + 1).max(contents.containers);
+        let mut logs = vec![(LogId::Controller, encoded)];
+        for id in (0..count).map(ContainerId) {
+            let writers = writers.remove(&id).unwrap_or_default();
+            let seed = ContainerSeed { writers, ..containers.remove(&id).unwrap_or_default() };
+            logs.push((LogId::Container(id), seed.encode(&context)?));
+        }
+        Ok(Self { logs, access })
+    }
+
+    pub fn containers(&self) -> u32 {
+        self.logs.len() as u32 - 1
+    }
+}

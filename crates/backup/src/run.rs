@@ -1,0 +1,344 @@
+//! One *run* of `anabranch backup`, which takes any number of backups, each from where the last one ended.
+//!
+//! A run announces itself in the target before it looks at anything there, and looks again after each index. So of two
+//! runs the earlier stops, and no lock is left for anyone to break. No two runs write the same name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_client::Client;
+use anabranch_controller::Catalog;
+use anabranch_host::backup::{Uploader, Wanted, cluster_folder, visible_stream};
+use anabranch_model::{Checksum, ClusterId, Error, Result, Timestamp};
+use anabranch_platform::{Backoff, Env, Task};
+use anabranch_wire::calls::backup::{Access, GetAccess};
+use anabranch_wire::calls::control::{BackupCut, CatalogSegment, HoldForBackup, TakeBackupCut};
+use futures::future::try_join_all;
+
+use crate::contents::{Attachment, Contents, IndexName, Kind, containers_file, run_file};
+use crate::copy::{AllWanted, Copier, missing_bytes};
+use crate::index::{AtCut, Backup, Index, encode};
+use crate::progress::Progress;
+use crate::target::Target;
+use crate::tuning::{ACCESS_REFRESH, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
+use crate::writers::{Extent, Feeds};
+use crate::{prune, verify};
+
+/// A run's number has so many random bits, so that two that begin together are still in some order.
+const RANDOM_BITS: u32 = 20;
+
+pub struct Run {
+    env: Env,
+    kind: Kind,
+    copier: Arc<Copier>,
+    /// It names only objects that have been stored.
+    index: Index,
+    /// Of the next backup.
+    number: u64,
+    /// Of the last index that only saved progress. No two may have the same name.
+    progress_time: Timestamp,
+    containers: u32,
+    feeds: Feeds,
+    access: Option<SavedAccess>,
+    next_attachment: u64,
+    /// A write to the target has failed.
+    is_broken: bool,
+}
+
+#[derive(Clone, Copy)]
+struct SavedAccess {
+    attachment: Attachment,
+    checksum: Checksum,
+    digest: Checksum,
+    read_at: Instant,
+}
+
+pub struct Saved {
+    pub backup: Backup,
+    pub copied_bytes: u64,
+    /// Indexes that this one makes needless.
+    superseded: Vec<String>,
+}
+
+impl Saved {
+    pub async fn delete_superseded(&self, target: &Target) -> Result<()> {
+        target.delete(&self.superseded).await
+    }
+}
+
+impl Run {
+    pub async fn start(client: &Client, target: &Target, kind: Kind, progress: &Progress) -> Result<Self> {
+        let env = target.env.clone();
+        progress.begin("looking at the earlier backups", 0);
+        // A run at the wrong location must not stop the one that belongs there.
+        let before = target.contents().await?;
+        before.require_unpromoted()?;
+        newest_index(client, target, &before).await?;
+
+        let ordinal = before.runs.last().map_or(0, |it| it.number >> RANDOM_BITS) + 1;
+        let number = ordinal << RANDOM_BITS | env.secret() >> (u64::BITS - RANDOM_BITS);
+        let uploader = Uploader { number, nonce: env.secret() };
+        target.write_file(&run_file(uploader), Vec::new()).await?;
+        let contents = target.contents().await?;
+        require_newest(&contents, uploader)?;
+
+        let base = newest_index(client, target, &contents).await?;
+        let is_first = base.is_none();
+        let index = match base {
+            Some(mut base) => {
+                let missing =
+                    verify::find_missing(target, &base, (kind == Kind::Standby).then_some(LISTING_BUDGET));
+                for object in missing.await?.unwrap_or_default() {
+                    tracing::warn!(%object, "an object of the last backup is missing or cut short, and is copied again");
+                    let copy = base.index.copies.get_mut(&(object.container, object.stream));
+                    copy.expect("it has named the object").trim_to(&BTreeMap::new())?;
+                }
+                Index { at_cut: None, ..base.index }
+            }
+            None => {
+                let heir = ClusterId(env.secret().max(1));
+                Index { source: client.cluster(), heir, copies: BTreeMap::new(), at_cut: None }
+            }
+        };
+        let mut run = Self {
+            copier: Copier::new(
+                client.clone(),
+                target.clone(),
+                uploader,
+                cluster_folder(index.heir),
+                progress.clone(),
+            ),
+            number: contents.backups().map(|it| it.number).max().map_or(1, |it| it.saturating_add(1)),
+            progress_time: Timestamp(0),
+            containers: contents.containers,
+            feeds: Feeds::new(env.secret()),
+            access: None,
+            next_attachment: 0,
+            is_broken: false,
+            env,
+            kind,
+            index,
+        };
+        // Objects in a folder that no index names could never be pruned.
+        if is_first {
+            run.save_progress().await?;
+        }
+        Ok(run)
+    }
+
+    /// Whether a backup may be tried again after this one's error.
+    pub(crate) fn can_go_on(&self) -> bool {
+        !self.is_broken
+    }
+
+    /// If this is dropped before it ends, the run must be dropped too.
+    pub async fn back_up(&mut self) -> Result<Saved> {
+        assert!(self.can_go_on(), "a run ends with its first failed write");
+        let (mut backoff, mut hold, mut copied_bytes) = (Backoff::default(), None, 0);
+        loop {
+            self.copier.progress.begin("taking a cut", 0);
+            let time = self.env.wall_clock();
+            let Some((cut, wanted)) = self.take_cut().await? else {
+                backoff.wait(&self.env).await;
+                continue;
+            };
+            let copied = self.copy(&wanted).await;
+            copied_bytes += self.copier.progress.step().done_bytes;
+            match copied {
+                // What has been copied is kept, so the next cut has less to do.
+                Err(Error::Truncated { .. } | Error::NotFound(_)) if self.can_go_on() => {
+                    self.env.count("backup_overtaken");
+                    self.feeds.begin_again();
+                    if hold.is_none() {
+                        hold = Some(self.hold().await?);
+                    }
+                    backoff.wait(&self.env).await;
+                }
+                copied => {
+                    copied?;
+                    return self.finish(cut, time, copied_bytes).await;
+                }
+            }
+        }
+    }
+
+    async fn take_cut(&mut self) -> Result<Option<(BackupCut, AllWanted)>> {
+        let client = self.copier.client.clone();
+        self.feeds.catch_up(&client).await?;
+        let cut = client.query(&TakeBackupCut).await?;
+        let catalog = Catalog::decode(&cut)?;
+        let segments = catalog.segments();
+
+        // The bases of compaction have no named writers.
+        let streams = BTreeSet::from_iter(cut.cut.positions.iter().map(|it| it.stream));
+        let written = segments.iter().filter(|it| streams.contains(&it.stream));
+        let containers = BTreeSet::from_iter(written.map(|it| it.segment.container));
+        let extent = Extent::of(segments.iter().map(|it| (it.stream, it.segment.id, it.kept.end)));
+        if !self.feeds.advance_to(&client, &containers, &extent).await? {
+            return Ok(None);
+        }
+        // After the cut, so that every client that it knows has its token.
+        self.refresh_access().await?;
+
+        let mut wanted = AllWanted::new();
+        for CatalogSegment { stream, segment, kept, successors, .. } in segments {
+            let of_stream = wanted.entry((segment.container, stream)).or_default();
+            of_stream.insert(segment.id, Wanted { range: kept, is_sealed: successors.is_some() });
+        }
+        for (container, (stream, segment, range)) in self.feeds.pages() {
+            if wanted.contains_key(&(container, visible_stream(*stream))) {
+                let pages = Wanted { range: range.clone(), is_sealed: false };
+                wanted.insert((container, *stream), [(*segment, pages)].into());
+            }
+        }
+        // An empty copy stays for as long as its stream, or the numbers of its objects would begin again.
+        let (living, copies) = (catalog.streams().0, &mut self.index.copies);
+        copies.retain(|(_, stream), _| living.contains(&visible_stream(*stream)));
+        wanted.keys().for_each(|key| _ = copies.entry(*key).or_default());
+        for (key, copy) in copies {
+            copy.trim_to(wanted.get(key).unwrap_or(&BTreeMap::new()))?;
+        }
+        self.copier.doubt(&self.feeds.take_lost(), &wanted);
+        Ok(Some((cut, wanted)))
+    }
+
+    async fn refresh_access(&mut self) -> Result<()> {
+        let (read_at, Copier { client, target, uploader, .. }) = (self.env.now(), &*self.copier);
+        let known = self.access.filter(|it| read_at < it.read_at + ACCESS_REFRESH).map(|it| it.digest);
+        let Access::Records { digest, records } = client.query(&GetAccess { known }).await? else {
+            return Ok(());
+        };
+        let contents = encode(&records);
+        let checksum = Checksum::of(&contents);
+        let attachment = match self.access.filter(|it| (it.checksum, it.digest) == (checksum, digest)) {
+            Some(same) => same.attachment,
+            None => {
+                let attachment = next_attachment(*uploader, &mut self.next_attachment);
+                target.write_file(&attachment.to_string(), contents).await?;
+                attachment
+            }
+        };
+        self.access = Some(SavedAccess { attachment, checksum, digest, read_at });
+        Ok(())
+    }
+
+    async fn copy(&mut self, wanted: &AllWanted) -> Result<()> {
+        let copier = self.copier.clone();
+        copier.progress.begin("copying events", missing_bytes(&self.index.copies, wanted));
+        let containers = wanted.keys().last().map_or(0, |(container, _)| container.0 + 1);
+        if containers > self.containers {
+            copier.target.write_file(&containers_file(containers), Vec::new()).await?;
+            self.containers = containers;
+        }
+        loop {
+            let mut writes = Vec::new();
+            for (name, contents) in
+                self.feeds.spill(|| next_attachment(copier.uploader, &mut self.next_attachment))
+            {
+                let target = &copier.target;
+                writes.push(async move { target.write_file(&name.to_string(), contents).await });
+            }
+            let copy = copier.copy(&mut self.index.copies, wanted, self.env.now() + PROGRESS_SAVED_EVERY);
+            let written = futures::try_join!(copy, try_join_all(writes));
+            self.is_broken = written.is_err();
+            let (all_read, _) = written?;
+            if missing_bytes(&self.index.copies, wanted) == 0 {
+                return Ok(());
+            }
+            self.save_progress().await?;
+            all_read?;
+        }
+    }
+
+    async fn save_progress(&mut self) -> Result<()> {
+        self.progress_time = self.env.wall_clock().max(Timestamp(self.progress_time.0 + 1));
+        let (_, superseded) =
+            self.write_index(Kind::Progress, self.progress_time, encode(&self.index)).await?;
+        self.copier.target.delete(&superseded).await
+    }
+
+    /// Has retention and compaction wait until the task is dropped.
+    async fn hold(&self) -> Result<Task> {
+        let (env, client) = (self.env.clone(), self.copier.client.clone());
+        client.query(&HoldForBackup).await?;
+        Ok(self.env.spawn(async move {
+            loop {
+                env.sleep(HoldForBackup::LEASE / 3).await;
+                client.query(&HoldForBackup).await.ok();
+            }
+        }))
+    }
+
+    async fn finish(&mut self, cut: BackupCut, time: Timestamp, copied_bytes: u64) -> Result<Saved> {
+        let (writers, access) = (self.feeds.saved(), self.access.map(|it| it.attachment));
+        let at_cut = Some(AtCut { cut, writers, access, next_attachment: self.next_attachment });
+        let index = Index { at_cut, ..self.index.clone() };
+        let (name, superseded) = self.write_index(self.kind, time, encode(&index)).await?;
+        self.number += 1;
+        Ok(Saved { backup: Backup { name, index }, copied_bytes, superseded })
+    }
+
+    async fn write_index(
+        &mut self,
+        kind: Kind,
+        time: Timestamp,
+        index: Vec<u8>,
+    ) -> Result<(IndexName, Vec<String>)> {
+        let (target, run) = (&self.copier.target, self.copier.uploader);
+        let name = IndexName { run, number: self.number, kind, time };
+        self.is_broken = true;
+        target.write_file(&name.to_string(), index).await?;
+        let contents = target.contents().await?;
+        if let Err(error) = require_newest(&contents, run) {
+            // Since the later run began, a prune may have taken this one's objects for abandoned.
+            if contents.promoters.is_empty() {
+                target.delete(&[name.to_string()]).await?;
+            }
+            return Err(error);
+        }
+        self.is_broken = false;
+        Ok((name, prune::superseded_by(name, &contents).iter().map(IndexName::to_string).collect()))
+    }
+}
+
+fn next_attachment(run: Uploader, next: &mut u64) -> Attachment {
+    *next += 1;
+    Attachment { run, number: *next - 1 }
+}
+
+fn require_newest(contents: &Contents, run: Uploader) -> Result<()> {
+    contents.require_unpromoted()?;
+    match contents.runs.last() == Some(&run) {
+        true => Ok(()),
+        false => Err(Error::Invalid(
+            "another `anabranch backup` has begun at this location, so this one has stopped; run one at a time there"
+                .into(),
+        )),
+    }
+}
+
+/// Any index will do to go on from, so one that is damaged is passed over.
+async fn newest_index(client: &Client, target: &Target, contents: &Contents) -> Result<Option<Backup>> {
+    let mut damage = None;
+    for &name in contents.indexes.iter().rev() {
+        match Backup::read(target, name).await {
+            Ok(Some(Backup { index: Index { source, .. }, .. })) if source != client.cluster() => {
+                let (what, expected) = ("this location of backups".into(), client.cluster());
+                return Err(Error::WrongCluster { what, found: source, expected });
+            }
+            Ok(None) => {}
+            Err(error @ Error::Damaged(_)) => {
+                tracing::warn!(%error, "going on from an earlier backup");
+                damage = Some(error);
+            }
+            found => return found,
+        }
+    }
+    match damage {
+        Some(Error::Damaged(what)) => Err(Error::Damaged(format!(
+            "{what}, and nothing else shows whose backups are here; delete that file, or choose another location"
+        ))),
+        _ => Ok(None),
+    }
+}

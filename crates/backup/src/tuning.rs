@@ -1,0 +1,48 @@
+//! Sizes and timers, each with its reason.
+
+use std::time::Duration;
+
+/// An object is closed at this size. Larger ones would save few requests, and take more memory.
+pub const OBJECT_BYTES: usize = 8 << 20;
+/// So many streams' copies are read at once, each from one container. Each holds up to twice `OBJECT_BYTES`.
+pub const CONCURRENT_STREAMS: usize = 16;
+/// And so many segments of each.
+pub const CONCURRENT_SEGMENTS: usize = 4;
+/// On their way to the target. That is 2.5 GB/s at 100 ms. A small object counts as a whole mebibyte.
+pub const UPLOAD_MEBIBYTES: usize = 256;
+/// Objects that a restore or a verification reads at once.
+pub const CONCURRENT_OBJECTS: usize = 16;
+/// Indexes and attachments are small, so their time is all round trips.
+pub const CONCURRENT_FILES: usize = 128;
+/// As many as S3 takes in one request.
+pub const DELETIONS_PER_CALL: usize = 1000;
+
+/// A long copy saves its progress so often, which is the most that an interruption costs.
+pub const PROGRESS_SAVED_EVERY: Duration = Duration::from_secs(20);
+/// The longest pause before a call to the target is made again.
+pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// A call to the target that has had no answer for so long is made again, with twice the time. Its connection may be dead.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A standby and a promotion look for missing objects only for so long, since a listing grows with the history.
+pub const LISTING_BUDGET: Duration = Duration::from_secs(5);
+
+/// So much news of a container's named writers stays in the index. More goes into an attachment.
+pub const INLINE_WRITER_BYTES: usize = 16 << 10;
+/// A feed is begun again once its news is so many times the size of its beginning, which keeps a restore short.
+pub const NEWS_PER_IMAGE: usize = 4;
+/// But not for less than this.
+pub const LEAST_NEWS_BYTES: usize = 1 << 20;
+/// Tokens and quotas are read again after this time, even if no host has heard of a change.
+pub const ACCESS_REFRESH: Duration = Duration::from_secs(60);
+
+/// A standby keeps so many of its newest backups, so that one that a restore has just listed can still be read.
+pub const STANDBY_NEWEST: usize = 10;
+/// Of the older ones, it keeps the first of each such span.
+pub const STANDBY_SPACING: Duration = Duration::from_secs(3600);
+/// A standby prunes no more often than this, since that lists every object.
+pub const STANDBY_PRUNE_INTERVAL: Duration = Duration::from_secs(600);
+/// A run that has written no index yet builds on one of so many newest backups: an older run stops at its next index.
+pub const POSSIBLE_BASES: usize = 3;
+
+/// A restore that waits for its cluster looks for more hosts in the registry after so long.
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,0 +1,249 @@
+//! `anabranch backup`.
+
+use std::time::Duration;
+
+use anabranch_backup::{
+    Backup, Following, IndexName, Keep, Kind, Progress, Pruned, Run, Saved, Summary, Target,
+};
+use anabranch_http::{Guard, monitor};
+use anabranch_model::{Address, Error, Token};
+use anabranch_platform::{Backoff, Env};
+use anabranch_storage::Location;
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args, Subcommand};
+use serde_json::{Value, json};
+use tokio::sync::Notify;
+
+use crate::connection::ClientArgs;
+use crate::output::{Output, note, size, time};
+use crate::progress::{run_on_cores, showing};
+use crate::units;
+
+#[derive(Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    after_help = "Each backup copies only what the last one at that location lacks. One that is interrupted goes on when it is \
+                  run again. In a secure cluster it takes the admin right to all streams."
+)]
+pub struct Settings {
+    #[command(subcommand)]
+    task: Option<Task>,
+
+    /// Where this cluster's backups are kept: a folder, or s3://bucket/prefix
+    #[arg(long, value_name = "LOCATION", required = true)]
+    to: Option<Location>,
+
+    /// Be a standby: take backup after backup, until stopped
+    #[arg(long)]
+    follow: bool,
+
+    /// How often a standby begins a backup
+    #[arg(long, value_parser = units::duration, default_value = "1s", value_name = "DURATION")]
+    interval: Duration,
+
+    /// For how long a standby keeps the first backup of each hour
+    #[arg(long, value_parser = units::duration, default_value = "24h", value_name = "DURATION")]
+    keep_for: Duration,
+
+    /// Where a standby serves /metrics, /readyz and /healthz. They name nothing, and need no token
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<Address>,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Subcommand)]
+enum Task {
+    /// Lists the complete backups at a location. It needs no cluster
+    List { location: Location },
+    /// Reads every byte of a backup, and names whatever is missing or damaged. It needs no cluster
+    Verify {
+        location: Location,
+
+        /// Which backup. By default the newest
+        #[arg(long)]
+        number: Option<u64>,
+    },
+    /// Deletes old backups, and all that only they need. The newest always stays
+    #[command(group = ArgGroup::new("rule").required(true).multiple(true))]
+    Prune {
+        location: Location,
+
+        /// Keep so many of the newest
+        #[arg(long, group = "rule", value_name = "COUNT")]
+        keep_last: Option<usize>,
+
+        /// Keep all that are younger than this
+        #[arg(long, group = "rule", value_parser = units::duration, value_name = "DURATION")]
+        keep_for: Option<Duration>,
+    },
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let (output, progress) = (Output { json: settings.client.json }, Progress::default());
+    run_on_cores(async |env| {
+        let open = |location| open_existing(&env, location, &settings.client);
+        match &settings.task {
+            None if settings.follow => settings.follow(&env, output).await,
+            None => showing(&env, &progress, settings.back_up(&env, output, &progress)).await,
+            Some(Task::List { location }) => list(&open(location)?, output).await,
+            Some(Task::Verify { location, number }) => {
+                showing(&env, &progress, verify(&open(location)?, *number, output, &progress)).await
+            }
+            Some(Task::Prune { location, keep_last, keep_for }) => {
+                let (newest, younger_than) = (keep_last.unwrap_or(1), keep_for.unwrap_or_default());
+                let keep = Keep { newest, younger_than, all_single: false };
+                showing(&env, &progress, prune(&open(location)?, keep, output, &progress)).await
+            }
+        }
+    })
+}
+
+/// A file store that is secure takes only a node's certificates.
+pub(super) fn open(
+    env: &Env,
+    location: &Location,
+    client: &ClientArgs,
+    patience: Option<Duration>,
+) -> Result<Target> {
+    let env = env.with_tls(client.node_certs()?);
+    Ok(Target::new(&env, location.connect(&env)?, patience))
+}
+
+pub(super) fn open_existing(env: &Env, location: &Location, client: &ClientArgs) -> Result<Target> {
+    if let Location::Directory(folder) = location {
+        ensure!(folder.is_dir(), "there is no folder {}; check where the backups are", folder.display());
+    }
+    open(env, location, client, Some(client.patience()))
+}
+
+impl Settings {
+    fn target(&self, env: &Env, patience: Option<Duration>) -> Result<Target> {
+        open(env, self.to.as_ref().context("--to is needed")?, &self.client, patience)
+    }
+
+    async fn back_up(&self, env: &Env, output: Output, progress: &Progress) -> Result<()> {
+        let client = self.client.connect(env).await?;
+        let target = self.target(env, Some(self.client.patience()))?;
+        let saved = Run::start(&client, &target, Kind::Single, progress).await?.back_up().await?;
+        if let Err(error) = saved.delete_superseded(&target).await {
+            note(format_args!("some old indexes are left for the next prune: {error}"));
+        }
+        confirm(&saved, output)
+    }
+
+    async fn follow(&self, env: &Env, output: Output) -> Result<()> {
+        self.serve_metrics(env).await?;
+        let (target, progress, first) = (self.target(env, None)?, Progress::default(), Notify::new());
+        let is_first = std::cell::Cell::new(true);
+        let on_saved = |saved: &Saved| {
+            if is_first.take() || output.json {
+                first.notify_one();
+                // No one need be reading.
+                confirm(saved, output).ok();
+            }
+        };
+        let following = Following { interval: self.interval, keep_for: self.keep_for };
+        let follow =
+            anabranch_backup::follow(self.await_cluster(env), &target, following, &progress, on_saved);
+        let show = async {
+            showing(env, &progress, first.notified()).await;
+            Ok(())
+        };
+        match futures::try_join!(follow, show)?.0 {}
+    }
+
+    /// A standby may well start while its cluster is down.
+    async fn await_cluster(&self, env: &Env) -> anabranch_model::Result<anabranch_client::Client> {
+        let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
+        loop {
+            match self.client.connect(env).await.map_err(|it| it.downcast::<Error>()) {
+                Ok(client) => return Ok(client),
+                Err(Ok(error)) if !error.is_refusal() => tracing::warn!(%error, "waiting for the cluster"),
+                Err(error) => return Err(error.unwrap_or_else(|other| Error::Invalid(format!("{other:#}")))),
+            }
+            backoff.wait(env).await;
+        }
+    }
+
+    async fn serve_metrics(&self, env: &Env) -> Result<()> {
+        let Some(address) = &self.metrics else { return Ok(()) };
+        let listener =
+            env.listen(address).await.with_context(|| format!("cannot serve metrics on {address}"))?;
+        let guard = self.client.node_certs()?.map(|certs| Guard::new(env, &certs, None));
+        tracing::info!(address = %listener.address(), "serving HTTP");
+        env.spawn(anabranch_http::serve(env.clone(), listener, guard, monitor::plain_routes(env))).detach();
+        Ok(())
+    }
+}
+
+fn describe(name: IndexName, summary: &Summary) -> Value {
+    json!({
+        "backup": name.number, "time": name.time, "kind": name.kind.to_string(), "cluster": summary.source.to_string(),
+        "streams": summary.cut.positions.len(), "groups": summary.groups, "bytes": summary.event_bytes,
+        "cut": Token(summary.cut.clone()).to_string(),
+    })
+}
+
+fn confirm(Saved { backup, copied_bytes, .. }: &Saved, output: Output) -> Result<()> {
+    let (name, summary) = (backup.name, backup.summary()?);
+    let mut json = describe(name, &summary);
+    json["copied_bytes"] = json!(copied_bytes);
+    let text = format!(
+        "Saved backup {}, as of {}. It has {} of events, of which {} were new.",
+        name.number,
+        time(name.time),
+        size(summary.event_bytes),
+        size(*copied_bytes)
+    );
+    output.confirm(&json, text)
+}
+
+async fn list(target: &Target, output: Output) -> Result<()> {
+    let listed = anabranch_backup::list(target).await?;
+    let json = |(name, summary): &(IndexName, Result<Summary, Error>)| match summary {
+        Ok(summary) => describe(*name, summary),
+        Err(error) => {
+            json!({ "backup": name.number, "time": name.time, "kind": name.kind.to_string(), "error": error.to_string() })
+        }
+    };
+    output.list(&listed, json, "BACKUP\tAS OF\tKIND\tCLUSTER\tSTREAMS\tGROUPS\tSIZE", |(name, summary)| {
+        let rest = summary.as_ref().map_or_else(Error::to_string, |it| {
+            format!("{}\t{}\t{}\t{}", it.source, it.cut.positions.len(), it.groups, size(it.event_bytes))
+        });
+        format!("{}\t{}\t{}\t{rest}", name.number, time(name.time), name.kind)
+    })
+}
+
+async fn verify(target: &Target, number: Option<u64>, output: Output, progress: &Progress) -> Result<()> {
+    let contents = target.contents().await?;
+    contents.require_unpromoted()?;
+    let backup = Backup::find(target, &contents, number).await?;
+    let (IndexName { number, time: at, .. }, problems) =
+        (backup.name, anabranch_backup::verify(target, &backup, progress).await?);
+    problems.iter().for_each(note);
+    if !problems.is_empty() {
+        let advice = "delete any damaged objects and take another backup, or restore an earlier one";
+        return Err(Error::Damaged(format!("backup {number} cannot be restored whole; {advice}")).into());
+    }
+    output.show(
+        &describe(backup.name, &backup.summary()?),
+        format!("Backup {number}, as of {}, is whole.", time(at)),
+    )
+}
+
+async fn prune(target: &Target, keep: Keep, output: Output, progress: &Progress) -> Result<()> {
+    let Pruned { deleted_backups, kept_backups, deleted_bytes } =
+        anabranch_backup::prune(target, keep, progress).await?;
+    let json = json!({ "deleted": deleted_backups, "kept": kept_backups, "freed_bytes": deleted_bytes });
+    output.confirm(
+        &json,
+        format!(
+            "Deleted {deleted_backups} of {} backups, and freed {}.",
+            deleted_backups + kept_backups,
+            size(deleted_bytes)
+        ),
+    )
+}

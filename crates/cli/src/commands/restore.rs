@@ -1,0 +1,112 @@
+//! `anabranch restore`.
+
+use anabranch_backup::{Progress, Restore, Restored};
+use anabranch_model::{Checksum, Error, Token};
+use anabranch_platform::Env;
+use anabranch_storage::Location;
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde_json::json;
+
+use super::backup::{open, open_existing};
+use crate::connection::ClientArgs;
+use crate::logs::CopiesArg;
+use crate::node::RegistryArgs;
+use crate::output::{Output, time};
+use crate::progress::{run_on_cores, showing};
+
+#[derive(Args)]
+#[command(
+    after_help = "Start all the new cluster's nodes first, on empty folders and an empty registry, and do not run `anabranch \
+                  init`. If this is interrupted, run it again."
+)]
+pub struct Settings {
+    /// Where the backups are: a folder, or s3://bucket/prefix
+    location: Location,
+
+    /// Which backup. By default the newest
+    #[arg(long, conflicts_with = "in_place")]
+    number: Option<u64>,
+
+    /// The new hosts' --long-term. The backup is copied there, and stays as it is
+    #[arg(long, value_name = "LOCATION")]
+    long_term: Option<Location>,
+
+    /// Promote a standby: copy nothing, since the new hosts have the backups' location as their --long-term. That location
+    /// then holds no backups any more
+    #[arg(long)]
+    in_place: bool,
+
+    #[command(flatten)]
+    copies: CopiesArg,
+
+    #[command(flatten)]
+    registry: RegistryArgs,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let Settings { location, client, .. } = settings;
+    ensure!(
+        settings.in_place || settings.long_term.is_some(),
+        "give the new hosts' --long-term, or else --in-place"
+    );
+    run_on_cores(async |env| {
+        let (certs, progress) = (client.node_certs()?, Progress::default());
+        let storage = settings.long_term.as_ref().filter(|_| !settings.in_place);
+        let restore = Restore {
+            target: open_existing(&env, location, client)?,
+            backup: settings.number,
+            storage: storage.map(|it| open(&env, it, client, Some(client.patience()))).transpose()?,
+            choice: Checksum::of(format!("{storage:?} {:?}", settings.number).as_bytes()).0.into(),
+            registry: settings.registry.connect(&env.with_tls(certs.clone())),
+            copies: settings.copies.copies,
+            client: anabranch_client::Settings {
+                credentials: certs.map(|it| it.credentials()),
+                ..Default::default()
+            },
+            progress: progress.clone(),
+        };
+        let restored = tokio::select! {
+            biased;
+            restored = showing(&env, &progress, restore.run()) => restored?,
+            error = give_up_waiting(&env, &progress, client) => return Err(error.into()),
+        };
+        confirm(restored, Output { json: client.json })
+    })
+}
+
+/// Ends once the restore has waited for the same thing for as long as --wait allows. Copying may take any time.
+async fn give_up_waiting(env: &Env, progress: &Progress, client: &ClientArgs) -> Error {
+    let (mut step, mut since) = (progress.step(), env.now());
+    loop {
+        env.sleep(client.patience() / 20).await;
+        match progress.step() {
+            next if next != step => (step, since) = (next, env.now()),
+            _ if step.is_waiting && env.now() >= since + client.patience() => {
+                return Error::Interrupted(format!("gave up {}. It is safe to run this again", step.doing));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn confirm(Restored { cluster, from, cut, existed }: Restored, output: Output) -> Result<()> {
+    let ((number, at), source, cut) = (from.backup, from.source, Token(cut));
+    let mut source_cut = cut.clone();
+    source_cut.0.positions.iter_mut().for_each(|it| it.cluster = Some(source));
+    let json = json!({
+        "state": if existed { "exists" } else { "restored" }, "cluster": cluster.to_string(),
+        "source": source.to_string(), "backup": number, "time": at, "cut": cut.to_string(),
+        "source_cut": source_cut.to_string(),
+    });
+    let verb = if existed { "had already been restored" } else { "has been restored" };
+    let text = format!(
+        "Cluster {cluster} {verb} from backup {number} of cluster {source}, and is serving.\n\
+         It has all that was acknowledged before {}. The backup ends at this cut:\n{cut}",
+        time(at)
+    );
+    output.confirm(&json, text)
+}

@@ -1,0 +1,46 @@
+//! What happens at a location while a standby uses it.
+
+use std::fs;
+
+use anabranch_processes::wait_for;
+use anyhow::Result;
+
+use crate::rig::Desk;
+
+#[test]
+fn a_promotion_stops_a_standby_that_still_runs_and_cannot_be_made_twice() -> Result<()> {
+    let desk = Desk::new(false)?;
+    let old = desk.first_site()?;
+    let mut standby = old.start("anabranch backup --follow --interval 50ms --to standby")?;
+    wait_for("a backup", || Ok(old.run("anabranch backup verify standby").ok()))?;
+    let (new, rival) = (desk.waiting_site(1, "standby")?, desk.waiting_site(1, "standby")?);
+    let promote = "anabranch restore standby --in-place --registry $NEW_REGISTRY";
+    new.run(promote)?;
+    assert!(!wait_for("the standby to stop", || standby.ended())?.success());
+    assert!(fs::read_to_string(desk.path("background.log"))?.contains("has been promoted"));
+
+    rival.refuses(promote, "has been promoted");
+    for command in ["--to standby", "prune standby --keep-last 1", "list standby"] {
+        old.refuses(&format!("anabranch backup {command}"), "has been promoted");
+    }
+    assert_eq!(new.payments()?, 1000);
+    Ok(())
+}
+
+#[test]
+fn a_backup_copies_only_what_is_new_and_a_prune_frees_what_is_gone() -> Result<()> {
+    let desk = Desk::new(false)?;
+    let site = desk.first_site()?;
+    let back_up =
+        || anyhow::Ok(site.run("anabranch backup --to backups --json | jq .copied_bytes")?.parse::<u64>()?);
+    assert!(back_up()? > 10_000);
+    assert_eq!(back_up()?, 0);
+    site.run("echo 1001 | anabranch write payments")?;
+    assert!((1..100).contains(&back_up()?));
+
+    site.run("anabranch stream delete payments; anabranch backup --to backups")?;
+    site.run("anabranch backup prune backups --keep-last 2; anabranch backup verify backups --number 3")?;
+    site.run("anabranch backup prune backups --keep-last 1")?;
+    assert_eq!(site.run("find backups/cluster-* -type f")?, "");
+    Ok(())
+}

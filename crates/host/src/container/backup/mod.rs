@@ -1,0 +1,106 @@
+//! A container's part in a backup: it is read, and nothing else. `copy` lays out what was read as the container's own
+//! objects would be, and `seed` makes a container of that.
+
+pub mod copy;
+pub mod objects;
+pub mod seed;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anabranch_ledger::SpaceClass;
+use anabranch_model::{Checksum, ClientId, Error, Offset, Result, StreamId, Timestamp};
+use anabranch_wire::calls::backup::{CopiedEvents, CopyEvents, FollowWriters, TailDigest, WriterNews};
+use anabranch_wire::calls::events::Stretch;
+use bytes::Bytes;
+
+use super::{Container, Origin, Selection};
+use crate::state::{is_hidden, visible_stream};
+use crate::tuning::{BACKUP_REPLY_BYTES, STEP_BYTES};
+
+/// Backups take their turns to read as this client, so together they get no more than any other.
+const BACKUPS: ClientId = ClientId(u64::MAX);
+
+/// The answer waits for the log, so it comes from the latest owner, which has seen all that any cut has measured.
+pub(crate) async fn follow_writers(container: &Container, request: &FollowWriters) -> Result<WriterNews> {
+    let (&FollowWriters { follower, from, .. }, env) = (request, &container.env);
+    let read = container.durably(SpaceClass::Control, |core| {
+        let from = from.unwrap_or_else(|| core.state().begin_feed(follower, env.random(), env.now()));
+        core.state().feeds().read(follower, from, env.now())
+    });
+    read.await
+}
+
+pub(crate) async fn copy_events(
+    container: &Arc<Container>,
+    CopyEvents { segment, range, follows, .. }: &CopyEvents,
+) -> Result<(CopiedEvents, Vec<Bytes>)> {
+    if range.is_empty() {
+        return Err(Error::Invalid("a backup has asked for no bytes".into()));
+    }
+    let origin = match is_hidden(*segment) {
+        true => Origin::NumberPages(visible_stream(StreamId(segment.0)), BACKUPS),
+        false => Origin::Segment(*segment, BACKUPS),
+    };
+    let length = match origin {
+        Origin::NumberPages(stream, _) => {
+            container.durably(SpaceClass::Control, |it| Ok(it.state().number_pages(stream)?.length)).await?
+        }
+        _ => container.readable_past(*segment, range.start).await?.0,
+    };
+    if length <= range.start {
+        return Err(has_gone_back());
+    }
+    if let Some(digest) = follows {
+        require_tail(container, origin, range.start, *digest).await?;
+    }
+    let (mut unread, mut all) = (range.start..range.end.min(length), Selection::default());
+    while !unread.is_empty() && unread.start - range.start < BACKUP_REPLY_BYTES {
+        let Selection { stretches, parts } = read_step(container, origin, unread.clone()).await?;
+        unread.start += stretches.iter().map(|it| u64::from(it.bytes)).sum::<u64>();
+        all.stretches.extend(stretches);
+        all.parts.extend(parts);
+    }
+    let latest = container.inspect(|state| {
+        let times = state.segment(*segment).map(|it| it.times.latest_in(range.start.0..unread.start.0));
+        times.unwrap_or(Timestamp(u64::MAX))
+    });
+    Ok((CopiedEvents { stretches: all.stretches, latest }, all.parts))
+}
+
+async fn read_step(container: &Arc<Container>, origin: Origin, range: Range<Offset>) -> Result<Selection> {
+    let Origin::NumberPages(..) = origin else {
+        return Ok(container.read_events(origin, range, STEP_BYTES, false).await?.all());
+    };
+    let chunks =
+        container.read(origin, range.start..range.end.min(range.start + STEP_BYTES), range.end).await?;
+    let parts = Vec::from_iter(chunks.into_iter().map(|it| it.bytes));
+    let bytes = parts.iter().map(|it| it.len() as u32).sum();
+    Ok(Selection { stretches: vec![Stretch { offset: range.start, bytes, commit: None }], parts })
+}
+
+async fn require_tail(
+    container: &Arc<Container>,
+    origin: Origin,
+    end: Offset,
+    digest: TailDigest,
+) -> Result<()> {
+    let (mut unread, mut tail) = (Offset(end.0.saturating_sub(digest.bytes.into()))..end, Vec::new());
+    while !unread.is_empty() {
+        let chunks = match container.read(origin, unread.clone(), end).await {
+            Err(Error::Truncated { .. }) => return Ok(()),
+            chunks => chunks?,
+        };
+        unread.start += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
+        chunks.iter().for_each(|it| tail.extend_from_slice(&it.bytes));
+    }
+    (Checksum::of(&tail) == digest.checksum).then_some(()).ok_or_else(has_gone_back)
+}
+
+pub(crate) fn has_gone_back() -> Error {
+    Error::Invalid(
+        "the cluster lacks events that its last backup here has, as after a start from old disks; keep that backup, \
+         and give the next another location"
+            .into(),
+    )
+}

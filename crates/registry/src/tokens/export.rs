@@ -1,0 +1,51 @@
+//! Takes tokens and quotas out of a registry for a backup, and puts them into another.
+
+use anabranch_model::{Checksum, Error, QuotaTable, Result, codec};
+use anabranch_wire::calls::backup::AccessRecords;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{TokenRecord, Tokens};
+use crate::quotas::QuotaRecord;
+use crate::{Record, Registry, migration};
+
+const CONCURRENT_IMPORTS: usize = 256;
+
+impl Tokens {
+    /// Changes when this node hears of a new token, a revocation or other quotas. It asks the registry nothing.
+    pub fn digest_with(&self, quotas: &QuotaTable) -> Checksum {
+        let ids = Vec::from_iter(self.0.known.issued.borrow().keys().copied());
+        let tokens = Vec::from_iter(ids.into_iter().map(|id| (id, self.gossip().is_revoked(id))));
+        Checksum::of(&codec::encode(&(tokens, quotas)))
+    }
+
+    pub async fn export_with_quotas(registry: &Registry) -> Result<AccessRecords> {
+        let mut records = AccessRecords::new();
+        for folder in [TokenRecord::FOLDER, QuotaRecord::FOLDER] {
+            let entries = registry.backend.list(folder).await?.entries;
+            records
+                .extend(entries.into_iter().map(|(key, it)| (key, it.value)).filter(|it| !it.1.is_empty()));
+        }
+        Ok(records)
+    }
+
+    /// Waits for the registry for as long as it takes.
+    pub async fn import_with_quotas(registry: &Registry, records: AccessRecords) -> Result<()> {
+        let imports = stream::iter(records).map(|(key, value)| import(registry, key, value));
+        imports.buffer_unordered(CONCURRENT_IMPORTS).try_collect().await
+    }
+}
+
+async fn import(registry: &Registry, key: String, value: Bytes) -> Result<()> {
+    match (key.strip_prefix(TokenRecord::FOLDER), key.strip_prefix(QuotaRecord::FOLDER)) {
+        (Some(_), _) => {
+            let token: TokenRecord = migration::decode(&value)?;
+            match token.belongs_at(&key[TokenRecord::FOLDER.len()..]) {
+                true => registry.put(&token.hash.id(), &token).await,
+                false => Ok(()),
+            }
+        }
+        (_, Some(key)) => registry.put(key, &migration::decode::<QuotaRecord>(&value)?).await,
+        _ => Err(Error::Damaged(format!("a backup has {key:?} among its tokens and quotas"))),
+    }
+}

@@ -1,0 +1,246 @@
+//! The `restore` scenario: a bank is backed up in a storm, and its whole site is lost at some moment, storage and all.
+//!
+//! A site of another size is restored from the backups, in a storm of its own, and the tellers replay their outboxes. That
+//! site may be lost too. In the end each deposit must be there once, and every balance must be right.
+
+mod bank;
+mod books;
+mod judge;
+mod vault;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_backup::{Backup, Progress, Restore, Restored};
+use anabranch_client::{Compactor, Force};
+use anabranch_registry::RestoreNonce;
+use anabranch_registry::records::DeletionClaim;
+use anabranch_storage::file_store::{Conditions, MemoryBackend};
+use anabranch_world::World;
+use fastrand::Rng;
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use self::books::Books;
+use self::vault::Vault;
+use super::{Deployment, Tuning, add_host, trouble_storage};
+use crate::{Chance, Cluster, Credential, Process, Scenario, Storm};
+
+pub const RESTORE: Scenario = Scenario {
+    name: "restore",
+    run: |world| run(world).boxed_local(),
+    must_reach: &[
+        "client_entered_base",
+        "lost_deposit_replayed",
+        "lost_position_refused",
+        "restored_by_copying",
+        "restored_in_place",
+        "state_restored",
+    ],
+    must_reach_in_a_soak: &["backup_overtaken"],
+};
+
+async fn run(world: World) {
+    let mut rng = world.rng();
+    if rng.one_in(3) {
+        world.set_tls(Credential::node());
+    }
+    let mut site = Deployment::start(&world, draw_tuning(&mut rng)).await;
+    let books = Books::new(&world, site.credential_for("bank", &mut rng).await, &mut rng);
+    bank::create_streams(&site, &mut rng).await;
+
+    for _ in 0..rng.pick(&[1, 1, 2]) {
+        bank::open(&site, &books, &mut rng).await;
+        add_compactors(&site);
+        let vault = Vault::open(&site, &books, &mut rng);
+        let witness = world.env().spawn(judge::witness(site.client().await, books.clone()));
+        await_disaster(&site, &vault, &mut rng).await;
+        drop(witness);
+        destroy(&site);
+        let (restored, covers);
+        (site, restored, covers) = restore(&world, &vault, &mut rng).await;
+        judge::restored_site(&site, &books, &restored, covers, &mut rng).await;
+        books.rewind_to(covers, &mut rng);
+    }
+
+    books.close();
+    add_compactors(&site);
+    let branches = bank::open(&site, &books, &mut rng).await;
+    judge::await_every_balance(&site, &books).await;
+    branches.iter().for_each(|it| it.crash());
+    restart_hosts(&site).await;
+    judge::last_site(&site, &books).await;
+    require_nothing_left(&site).await;
+}
+
+fn draw_tuning(rng: &mut Rng) -> Tuning {
+    let mut tuning = Tuning::draw(rng);
+    tuning.host.max_writers = 1000;
+    tuning.controller.compaction.least_segment_bytes = rng.pick(&[1, 500]);
+    tuning
+}
+
+fn add_compactors(site: &Deployment) {
+    for (number, address) in site.host_addresses().into_iter().enumerate() {
+        site.cluster.add(&format!("compactor-{number}"), move |env, _| {
+            let (host, address) = (format!("host-{number}").parse().expect("it is a name"), address.clone());
+            async move { match (Compactor { host, address, max_keys: 1000 }).run(env).await {} }
+        });
+    }
+}
+
+async fn weather(storm: &Storm, site: &Deployment, mut rng: Rng) {
+    tracing::info!(?storm);
+    site.world().set_mishap_chance(rng.pick(&[0.0, 0.02, 0.3]));
+    tokio::select! {
+        biased;
+        () = storm.run(&site.cluster) => {}
+        () = trouble_storage(site, rng.fork()) => {}
+        () = add_host(site, storm.length, rng.fork()) => {}
+    }
+    for _ in 0..2 {
+        site.set_storage(Conditions::default()).await;
+        site.world().sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Usually the site is lost in the storm. Otherwise the backups must first get going again.
+async fn await_disaster(site: &Deployment, vault: &Vault, rng: &mut Rng) {
+    let (world, storm) = (site.world(), Storm::draw(rng));
+    world.sleep(rng.span(Duration::from_secs(8))).await;
+    let (moment, chance) = ((!rng.one_in(4)).then(|| rng.span(storm.length)), rng.fork());
+    let calm = async {
+        weather(&storm, site, chance).await;
+        let since = vault.calm_down();
+        site.require("a backup", async || {
+            vault.covers(None).filter(|it| *it >= since).ok_or("none is new".into())
+        })
+        .await;
+    };
+    let disaster = async {
+        let Some(moment) = moment else { return std::future::pending().await };
+        world.sleep(moment).await;
+        while vault.covers(None).is_none() {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = calm => {}
+        () = disaster => {}
+    }
+}
+
+/// The next site has machines of the same names, with nothing on them.
+fn destroy(site: &Deployment) {
+    let world = site.world();
+    site.cluster.processes().iter().for_each(|it| it.lose_for_good());
+    crate::faults::put_right(&site.cluster);
+    for Process { node, .. } in site.cluster.processes().iter().map(Arc::as_ref) {
+        node.disk().wipe();
+    }
+    world.env().count("site_lost");
+}
+
+/// Also gives a time before which all that was acknowledged must be in the backup.
+async fn restore(world: &World, vault: &Arc<Vault>, rng: &mut Rng) -> (Arc<Deployment>, Restored, Duration) {
+    let (is_in_place, tuning, target) = (rng.bool(), draw_tuning(rng), vault.sound_target());
+    let listed = anabranch_backup::list(&target).await.expect("the backups can be listed");
+    let older = listed.iter().map(|(name, _)| name.number).filter(|it| vault.covers(Some(*it)).is_some());
+    let number = rng.choice(Vec::from_iter(older)).filter(|_| !is_in_place && rng.one_in(3));
+    for (name, _) in listed {
+        let backup =
+            Backup::read(&target, name).await.expect("an index is intact").expect("nothing prunes now");
+        let problems = anabranch_backup::verify(&target, &backup, &Progress::default()).await;
+        assert!(
+            problems == Ok(Vec::new()) || !vault.has_confirmed(name),
+            "{name} is not whole: {problems:?}"
+        );
+    }
+    let contents = target.contents().await.expect("the vault can be listed");
+    let heir = Backup::find(&target, &contents, number).await.expect("there is a backup").heir();
+
+    let cluster = Cluster::start_for(is_in_place.then_some(heir), world, tuning.shape.clone());
+    let storage = if is_in_place { vault.backend.clone() } else { MemoryBackend::default() };
+    let site = Deployment::on_storage(storage, cluster.clone(), tuning);
+    if !is_in_place {
+        // This makes the restore come to the id that the simulator has drawn.
+        site.finish("drawing an id", site.registry().put("nonce", &RestoreNonce(heir.0 ^ cluster.id.0)))
+            .await;
+    }
+    vault.serve(&cluster);
+    if number.is_none() {
+        vault.add_pruner(&cluster);
+    }
+    let outcome = add_restorer(&site, number, is_in_place);
+    for _ in 0..rng.pick(&[0, 0, 3, 10]) {
+        world.sleep(rng.span(cluster.conditions.latency * 100)).await;
+        let (victim, restorer) =
+            (rng.pick(&cluster.processes()), cluster.processes().pop().expect("it was added"));
+        let victim = rng.pick(&[victim, restorer]);
+        victim.crash();
+        victim.start();
+    }
+    site.finish("creating the cluster", site.registry().cluster()).await;
+    if rng.bool() {
+        weather(&Storm::draw(rng), &site, rng.fork()).await;
+    }
+    let restored =
+        site.require("the end of the restore", async || outcome.lock().clone().ok_or("it runs".into())).await;
+    world.env().count(if is_in_place { "restored_in_place" } else { "restored_by_copying" });
+    assert_eq!(restored.cluster, cluster.id);
+    let is_done = |it: &Arc<Process>| ["restorer", vault::PRUNER, vault::VAULT].contains(&it.node.name());
+    cluster.processes().into_iter().filter(is_done).for_each(|it| cluster.remove(&it));
+    (site, restored, vault.covers(number).expect("some backup was confirmed"))
+}
+
+fn add_restorer(site: &Deployment, backup: Option<u64>, is_in_place: bool) -> Arc<Mutex<Option<Restored>>> {
+    let (outcome, copies, file_stores) =
+        (Arc::new(Mutex::new(None)), site.tuning.shape.copies, site.file_stores());
+    let reported = outcome.clone();
+    site.cluster.add("restorer", move |env, registry| {
+        let storage = (!is_in_place).then(|| vault::target_at(&env, &file_stores));
+        let (target, client, progress) = (Vault::target(&env), Default::default(), Progress::default());
+        let (restore, outcome) = (
+            Restore { target, backup, storage, choice: 0, registry, copies, client, progress },
+            reported.clone(),
+        );
+        async move {
+            match restore.run().await {
+                Ok(restored) => *outcome.lock() = Some(restored),
+                Err(error) => return assert!(!error.is_refusal(), "the restore was refused: {error}"),
+            }
+            std::future::pending().await
+        }
+    });
+    outcome
+}
+
+/// Gives each new owner time to delete what it takes for garbage.
+async fn restart_hosts(site: &Deployment) {
+    for host in site.hosts() {
+        host.crash();
+        host.start();
+    }
+    site.finish("a claim", DeletionClaim::make(&site.registry(), false)).await;
+    site.world().sleep(Duration::from_secs(3) + 2 * site.tuning.host.collect_interval).await;
+}
+
+/// What only older backups needed must go too, if the vault has been promoted.
+async fn require_nothing_left(site: &Deployment) {
+    let client = site.client().await;
+    for name in bank::STREAMS.into_iter().chain([bank::SCRATCH]) {
+        if let Some(stream) = site.finish("opening a stream", client.stream(name).map(|it| Ok(it.ok()))).await
+        {
+            site.finish("deleting a stream", stream.delete_with(Force::Yes)).await;
+        }
+    }
+    let is_empty = async || {
+        let objects = Vec::from_iter(site.objects().into_keys().filter(|it| it.contains("/stream-")));
+        objects.is_empty().then_some(()).ok_or(format!("{objects:?} remain"))
+    };
+    site.require("an empty store", is_empty).await;
+    for alarm in ["foreign_objects_found", "objects_missing"] {
+        assert_eq!(site.world().count(alarm), 0, "{alarm}");
+    }
+}
