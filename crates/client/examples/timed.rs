@@ -22,7 +22,8 @@ async fn main() -> Outcome {
     };
     let client = Client::connect(address).await?;
     let stream = client.stream(stream).await?;
-    let lines = if let ("write", [file]) = (*work, rest) { std::fs::read_to_string(file)? } else { String::new() };
+    let lines =
+        if let ("write", [file]) = (*work, rest) { std::fs::read_to_string(file)? } else { String::new() };
     let began = Instant::now();
     match (*work, rest) {
         ("write", [_]) => write(&stream, &lines).await?,

@@ -1,7 +1,6 @@
 //! Events and streams as JSON, the same over HTTP as from the command line.
 
 use std::borrow::Cow;
-use std::io::Write;
 
 use anabranch_client::{SegmentDescription, StoredEvent, StreamDescription, StreamSummary};
 use anabranch_model::{Error, Event, NewEvent, Result, Sequence, StreamSettings, Timestamp};
@@ -9,6 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::ser::{CharEscape, CompactFormatter, Formatter};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -135,7 +135,9 @@ fn write_end(event: &StoredEvent, out: &mut Vec<u8>) {
         out.extend(name.as_bytes());
         serde_json::to_writer(&mut *out, &number).expect(IN_MEMORY);
     }
-    write!(out, r#","id":"{}"}}}}"#, event.id()).expect(IN_MEMORY);
+    out.extend(b",\"id\":\"");
+    out.extend(event.id().to_ascii());
+    out.extend(b"\"}}");
 }
 
 fn write_field(start: &str, bytes: &[u8], out: &mut Vec<u8>) {
@@ -154,21 +156,35 @@ fn write_name(start: &str, bytes: &[u8], out: &mut Vec<u8>) -> bool {
 
 /// Without quotes.
 fn write_encoded(bytes: &[u8], is_text: bool, out: &mut Vec<u8>) {
-    // It has no early exit, so that it is vectorised. Escaping looks at one byte at a time.
-    let needs_escapes =
-        || bytes.iter().fold(false, |any, &byte| any | (byte < b' ') | (byte == b'"') | (byte == b'\\'));
     if !is_text {
-        out.extend(BASE64_STANDARD.encode(bytes).as_bytes());
-    } else if needs_escapes() {
-        let quote = out.len();
-        serde_json::to_writer(&mut *out, str::from_utf8(bytes).expect("it is text")).expect(IN_MEMORY);
-        out.pop();
-        out.remove(quote);
-    } else {
-        out.extend(bytes);
+        return out.extend(BASE64_STANDARD.encode(bytes).as_bytes());
+    }
+    for block in bytes.chunks(ESCAPE_BLOCK_BYTES) {
+        // It has no early exit, so that it is vectorised.
+        match block.iter().fold(false, |any, &byte| any | (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
+            true => block.iter().for_each(|&byte| write_escaped(byte, out)),
+            false => out.extend(block),
+        }
     }
 }
 
+fn write_escaped(byte: u8, out: &mut Vec<u8>) {
+    let escape = match byte {
+        b'"' => CharEscape::Quote,
+        b'\\' => CharEscape::ReverseSolidus,
+        b' '.. => return out.push(byte),
+        b'\n' => CharEscape::LineFeed,
+        b'\r' => CharEscape::CarriageReturn,
+        b'\t' => CharEscape::Tab,
+        0x08 => CharEscape::Backspace,
+        0x0c => CharEscape::FormFeed,
+        _ => CharEscape::AsciiControl(byte),
+    };
+    CompactFormatter.write_char_escape(out, escape).expect(IN_MEMORY);
+}
+
+/// Text is searched for what needs an escape this much at a time, which is many times as fast as byte by byte.
+const ESCAPE_BLOCK_BYTES: usize = 32;
 const IN_MEMORY: &str = "writing to memory does not fail";
 /// A multiple of three, so that pieces of base64 can be joined.
 const PIECE_BYTES: usize = 24 << 10;
@@ -246,6 +262,13 @@ mod tests {
     use anabranch_model::{Event, Offset, SegmentId};
 
     use super::*;
+
+    #[test]
+    fn text_is_escaped_just_as_serde_would() {
+        let (text, mut out) = (String::from_iter('\0'..'\u{900}'), Vec::new());
+        write_encoded(text.as_bytes(), true, &mut out);
+        assert_eq!([b"\"", &out[..], b"\""].concat(), serde_json::to_vec(&text).unwrap());
+    }
 
     #[test]
     fn an_events_pieces_join_up_to_the_event() {

@@ -84,9 +84,20 @@ pub struct EventId {
 }
 
 /// Both parts have a fixed width, so that ids sort as text just as they do here.
+impl EventId {
+    /// Its text: the segment and the offset, in 16 hexadecimal digits each. Formatting would pad them a digit at a time.
+    pub fn to_ascii(self) -> [u8; 33] {
+        let mut text = [b'-'; 33];
+        for (number, digits) in [self.segment.0, self.offset.0].into_iter().zip(text.chunks_mut(17)) {
+            hex::encode_to_slice(number.to_be_bytes(), &mut digits[..16]).expect("there is just room");
+        }
+        text
+    }
+}
+
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}-{:016x}", self.segment.0, self.offset.0)
+        f.write_str(str::from_utf8(&self.to_ascii()).expect("it is ASCII"))
     }
 }
 

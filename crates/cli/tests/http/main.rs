@@ -6,6 +6,7 @@ mod crowding;
 mod curl;
 mod deploy;
 mod documents;
+mod drafts;
 mod groups;
 mod health;
 mod late_calls;

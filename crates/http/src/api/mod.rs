@@ -3,6 +3,7 @@
 mod append;
 mod body;
 mod caller;
+mod draft;
 mod groups;
 mod pages;
 mod read;

@@ -1,6 +1,6 @@
 //! Makes pages of a reader's events, a chunk at a time and only as fast as they are sent.
 //!
-//! JSON can be six times as large as an event, so neither a page nor a large event is ever held as text.
+//! JSON can be six times as large as an event, so no large event is ever held as text, and a page only as a [draft](super::draft).
 
 use std::time::Duration;
 
@@ -16,28 +16,46 @@ use crate::admission::Admitted;
 use crate::json::{self, Unwritten};
 
 const FULL_PAGE_BYTES: usize = 1 << 20;
-const FULL_CHUNK_BYTES: usize = 64 << 10;
+pub const FULL_CHUNK_BYTES: usize = 64 << 10;
 const BEGINNING: &str = r#"{"events":["#;
 
 pub struct Pages {
     env: Env,
     source: Source,
-    limit: usize,
     /// How long a page that has an event waits for more.
     gather: Duration,
     revoked: Shared<BoxFuture<'static, ()>>,
-    /// The page that has been begun.
-    page: Option<Page>,
-    /// What is left of its last event.
-    rest: Option<Unwritten>,
+    filling: Filling,
+    /// Ends the page that has been begun.
+    alarm: Option<BoxFuture<'static, ()>>,
     /// It came after some events. Their page is ended as any other, and this is given next.
     failure: Option<Error>,
 }
 
-struct Page {
+/// How full a page is.
+pub struct Filling {
+    pub limit: usize,
     events: usize,
     bytes: usize,
-    alarm: BoxFuture<'static, ()>,
+    /// What is left of its last event.
+    pub rest: Option<Unwritten>,
+}
+
+impl Filling {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, events: 0, bytes: 0, rest: None }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.events < self.limit && self.bytes < FULL_PAGE_BYTES
+    }
+
+    pub fn add(&mut self, event: StoredEvent, text: &mut Vec<u8>) {
+        let before = text.len();
+        text.extend(if self.events > 0 { "," } else { BEGINNING }.as_bytes());
+        self.rest = json::write_first_piece(event, text);
+        (self.events, self.bytes) = (self.events + 1, self.bytes + text.len() - before);
+    }
 }
 
 pub struct Chunk {
@@ -55,9 +73,11 @@ pub enum Ending {
 }
 
 impl Pages {
-    pub fn new(env: &Env, admitted: &Admitted, source: Source, limit: usize, gather: Duration) -> Self {
+    pub fn new(env: &Env, admitted: &Admitted, mut source: Source, limit: usize, gather: Duration) -> Self {
         let (env, revoked) = (env.clone(), admitted.revoked());
-        Self { env, source, limit, gather, revoked, page: None, rest: None, failure: None }
+        let mut filling = Filling::new(limit);
+        source.draft.iter_mut().for_each(|draft| std::mem::swap(&mut draft.filling, &mut filling));
+        Self { env, source, gather, revoked, filling, alarm: None, failure: None }
     }
 
     /// It tells where the reader starts.
@@ -65,9 +85,9 @@ impl Pages {
         format!("{BEGINNING}{}", self.end(Ending::Empty)).into()
     }
 
-    /// Between pages, unless it has failed.
-    pub fn into_source(self) -> Option<Source> {
-        self.failure.is_none().then_some(self.source)
+    /// Between pages, unless it has failed. It also gives their limit.
+    pub fn into_source(self) -> Option<(Source, usize)> {
+        self.failure.is_none().then_some((self.source, self.filling.limit))
     }
 
     pub fn position(&self) -> Position {
@@ -76,36 +96,39 @@ impl Pages {
 
     /// Whether a page has been begun, and not ended.
     pub fn is_within_page(&self) -> bool {
-        self.page.is_some()
+        self.filling.events > 0
     }
 
-    /// An error comes between pages, unless the token is revoked in the middle of an event.
+    /// An error comes between pages, unless the token is revoked in the middle of an event or a draft.
     pub async fn next(&mut self) -> Result<Chunk> {
         self.failure.take().map_or(Ok(()), Err)?;
-        if self.rest.is_some() && self.revoked.clone().now_or_never().is_some() {
+        let drafted = self.source.draft.as_mut().and_then(|draft| draft.chunks.pop_front());
+        let drafted = drafted.map(|(text, _)| text).filter(|text| !text.is_empty());
+        if (drafted.is_some() || self.filling.rest.is_some()) && self.revoked.clone().now_or_never().is_some()
+        {
             return Err(revocation());
+        }
+        if let Some(text) = drafted {
+            return Ok(Chunk { text, ending: None });
         }
         let mut text = Vec::new();
         while text.len() < FULL_CHUNK_BYTES {
             let before = text.len();
-            if let Some((page, rest)) = self.page.as_mut().zip(self.rest.take()) {
-                self.rest = rest.write_piece(&mut text);
-                page.bytes += text.len() - before;
+            if let Some(rest) = self.filling.rest.take() {
+                self.filling.rest = rest.write_piece(&mut text);
+                self.filling.bytes += text.len() - before;
                 continue;
             }
             // A chunk's first event is waited for, so that a revocation or a late page is noticed once for each chunk.
-            let at_hand = (before > 0 && self.has_room()).then(|| self.source.reader.buffered_event());
+            let at_hand =
+                (before > 0 && self.filling.has_room()).then(|| self.source.reader.buffered_event());
             let next = match at_hand.flatten() {
                 Some(event) => Ok(Ok(event)),
                 None => self.next_event().await,
             };
-            let ending = match (next, self.page.is_some()) {
-                (Ok(Ok(event)), is_begun) => {
-                    text.extend(if is_begun { "," } else { BEGINNING }.as_bytes());
-                    self.rest = json::write_first_piece(event, &mut text);
-                    let begin = || Page { events: 0, bytes: 0, alarm: self.env.sleep(self.gather) };
-                    let page = self.page.get_or_insert_with(begin);
-                    (page.events, page.bytes) = (page.events + 1, page.bytes + text.len() - before);
+            let ending = match (next, self.is_within_page()) {
+                (Ok(Ok(event)), _) => {
+                    self.filling.add(event, &mut text);
                     continue;
                 }
                 (Ok(Err(ending)), _) => ending,
@@ -115,25 +138,22 @@ impl Pages {
                     Ending::More
                 }
             };
-            text.extend(if self.page.take().is_some() { "" } else { BEGINNING }.as_bytes());
+            text.extend(if self.is_within_page() { "" } else { BEGINNING }.as_bytes());
+            (self.filling, self.alarm) = (Filling::new(self.filling.limit), None);
             text.extend(self.end(ending).as_bytes());
             return Ok(Chunk { text, ending: Some(ending) });
         }
         Ok(Chunk { text, ending: None })
     }
 
-    fn has_room(&self) -> bool {
-        self.page.as_ref().is_none_or(|page| page.events < self.limit && page.bytes < FULL_PAGE_BYTES)
-    }
-
     /// Or why the page ends here.
     async fn next_event(&mut self) -> Result<Result<StoredEvent, Ending>> {
-        if !self.has_room() {
+        if !self.filling.has_room() {
             return Ok(Err(Ending::More));
         }
-        let (alarm, if_late) = match &mut self.page {
-            None => (&mut self.env.sleep(DEADLINE), Ending::Empty),
-            Some(page) => (&mut page.alarm, Ending::More),
+        let (alarm, if_late) = match self.is_within_page() {
+            false => (&mut self.env.sleep(DEADLINE), Ending::Empty),
+            true => (self.alarm.get_or_insert_with(|| self.env.sleep(self.gather)), Ending::More),
         };
         tokio::select! {
             biased;

@@ -77,8 +77,8 @@ async fn rest_of_page(unfinished: Unfinished) -> Result<Option<(Vec<u8>, Unfinis
 }
 
 fn end_page(gateway: &Gateway, pages: Pages, ending: Ending) {
-    if let Some(source) = pages.into_source().filter(|_| ending == Ending::More) {
-        gateway.idle_sources.keep(&gateway.env, source);
+    if let Some((source, limit)) = pages.into_source().filter(|_| ending == Ending::More) {
+        gateway.idle_sources.keep(&gateway.env, source, limit);
     }
 }
 
@@ -151,8 +151,10 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         ..ReadOptions::default()
     };
     let allowance = gateway.read_ahead.allowance(&target.admitted);
+    let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
     let open = async {
-        let mut source = match gateway.idle_sources.take(&wanted, &last_cut, &target.admitted) {
+        let take_idle = || gateway.idle_sources.take(&wanted, limit, &last_cut, &target.admitted);
+        let mut source = match (!options.latest).then(take_idle).flatten() {
             Some(source) => source,
             None => Source::open(stream, wanted, allowance, last_cut).await?,
         };
@@ -162,7 +164,6 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         Ok(source)
     };
     let source = search(&gateway.env, open).await?;
-    let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
     Ok(Pages::new(&gateway.env, &target.admitted, source, limit, if follows { GATHER } else { DEADLINE }))
 }
 

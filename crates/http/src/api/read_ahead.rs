@@ -75,6 +75,12 @@ pub struct ReadAhead {
     spare: Arc<Semaphore>,
 }
 
+impl ReadAhead {
+    pub fn take_spare(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.spare.clone().try_acquire_many_owned(bytes as u32).ok()
+    }
+}
+
 impl Allowance for ReadAhead {
     fn allow_places(&self, places: usize) -> Result<()> {
         let readers = places.div_ceil(PLACES_PER_READER) as u64;

@@ -4,17 +4,21 @@
 //! that the stream is in, and most pages are full long before they reach it. So a page first reads up to the last cut that was
 //! taken here, and takes its own only if it gets that far.
 //!
-//! The reader of a page that was full is kept for a moment, and reads ahead. A request that goes on from just there takes it over.
+//! The reader of a page that was full is kept for a moment, and drafts the next. A request that goes on from just there takes it over.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anabranch_client::{Allowance, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
+use super::draft::Draft;
 use super::read_ahead::ReadAhead;
 use crate::admission::Admitted;
 
@@ -27,6 +31,7 @@ pub type LastCut = Arc<Mutex<Option<Position>>>;
 
 pub struct Source {
     pub reader: Reader,
+    pub draft: Option<Draft>,
     /// It has given no event, and so follows the head if that moves.
     is_at_head: bool,
     /// The reader is to stop at a cut from before the request.
@@ -44,29 +49,52 @@ pub struct IdleSources {
 }
 
 impl IdleSources {
-    pub fn keep(self: &Arc<Self>, env: &Env, source: Source) {
+    pub fn keep(self: &Arc<Self>, env: &Env, mut source: Source, limit: usize) {
         let (this, id, mut sources) = (self.clone(), self.next.fetch_add(1, Relaxed), self.sources.lock());
         if sources.len() < MAX_IDLE_SOURCES {
             source.allowance.admitted.lock().take();
+            source.draft = Some(Draft::new(source.reader.position(), limit));
             sources.insert(id, source);
-            let idle = env.sleep(IDLE_FOR);
+            let clock = env.clone();
             let expire = async move {
-                idle.await;
+                clock.timeout(IDLE_FOR, this.draft(id)).await;
                 this.sources.lock().remove(&id);
             };
             env.spawn(expire).detach();
         }
     }
 
+    async fn draft(&self, id: u64) -> Infallible {
+        let chunk = |cx: &mut Context<'_>| match self.sources.lock().get_mut(&id) {
+            Some(Source { draft: Some(draft), reader, allowance, .. }) => {
+                draft.poll_chunk(cx, reader, allowance)
+            }
+            _ => Poll::Ready(false),
+        };
+        loop {
+            // The end of the last page, and the host's own work, share this thread.
+            tokio::task::yield_now().await;
+            if !poll_fn(chunk).await {
+                return std::future::pending().await;
+            }
+        }
+    }
+
     /// One that was opened by the same caller, and would give just what a new one would.
-    pub fn take(&self, wanted: &ReadOptions, last_cut: &LastCut, admitted: &Admitted) -> Option<Source> {
+    pub fn take(
+        &self,
+        wanted: &ReadOptions,
+        limit: usize,
+        last_cut: &LastCut,
+        admitted: &Admitted,
+    ) -> Option<Source> {
         let Start::At(from) = &wanted.from else { return None };
-        let fits = |_: &u64, Source { options, reader, last_cut: its_cut, .. }: &mut Source| {
+        let fits = |_: &u64, Source { options, draft, last_cut: its_cut, .. }: &mut Source| {
             Arc::ptr_eq(its_cut, last_cut)
                 && (options.keys, &options.key) == (wanted.keys, &wanted.key)
                 && options.until_or_later == wanted.until_or_later
                 && (wanted.until_or_later || options.until == wanted.until)
-                && reader.position() == *from
+                && draft.as_ref().is_some_and(|draft| draft.from == *from && draft.filling.limit == limit)
         };
         let (_, mut source) = self.sources.lock().extract_if(.., fits).next()?;
         *source.allowance.admitted.lock() = Some(admitted.clone());
@@ -89,7 +117,7 @@ impl Source {
             options.until = if needs_cut { earlier } else { Some(take_cut(&stream, &last_cut).await?) };
         }
         let reader = stream.reader_within(options.clone(), allowance.clone()).await?;
-        Ok(Self { reader, is_at_head, needs_cut, stream, options, allowance, last_cut })
+        Ok(Self { reader, draft: None, is_at_head, needs_cut, stream, options, allowance, last_cut })
     }
 
     /// Safe to cancel.
