@@ -1,4 +1,4 @@
-.PHONY: build build-kafka check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -140,6 +140,12 @@ bench-state-kafka:
 bench-readers: build
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/readers.py $(or $(BENCH),interfaces)
+
+# A write, a read and a stage through Rust, the command, HTTP, Python and asyncio. BENCH=HTTP times only those rows.
+bench-interfaces: build
+	@python/tools/install release
+	cargo build --release -p anabranch-client --example timed
+	PYTHONPATH=python/tools $(VENV)/python -u python/bench/interfaces.py $(BENCH)
 
 # The longest stall in a rolling restart, in draining and removing nodes, and at a host's return, with no backlog and with 2 GB.
 # It fails over 50 ms. It takes 7 GB under TMPDIR.

@@ -62,7 +62,9 @@ class Ways:
             "Python read": lambda _: self.read_in_python(self.source),
             "Python stage": self.stage_in_python,
             "asyncio write": lambda to: asyncio.run(self.write_in_a_task(to)),
-            "asyncio read": lambda _: self.require(asyncio.run(read_in_a_task(self.cluster.address, self.source))),
+            "asyncio read": lambda _: self.require(
+                asyncio.run(read_in_a_task(self.cluster.address, self.source))
+            ),
             "asyncio stage": lambda to: asyncio.run(self.stage_in_a_task(to)),
         }
 
@@ -80,12 +82,16 @@ class Ways:
         assert events == len(self.events)
 
     def rust(self, *words: str) -> float:
-        return float(subprocess.check_output([TARGET / "release/examples/timed", self.cluster.address, *words]))
+        return float(
+            subprocess.check_output([TARGET / "release/examples/timed", self.cluster.address, *words])
+        )
 
     def command(self, *words: str) -> None:
         with self.file.open() as lines:
             command = [str(self.cluster.binary), *words, "--connect", self.cluster.address]
-            subprocess.run(command, stdin=lines, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, check=True)
+            subprocess.run(
+                command, stdin=lines, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, check=True
+            )
 
     def write_by_http(self, stream: str) -> None:
         connection = http.client.HTTPConnection(self.http)
@@ -138,7 +144,9 @@ def main(cluster: Cluster, folder: Path, only: str) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("only", nargs="?", default="", help="time only the rows that have this in their names")
+    parser.add_argument(
+        "only", nargs="?", default="", help="time only the rows that have this in their names"
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, up("release", Path(scratch, "cluster")) as running:
         main(running, Path(scratch), arguments.only)
