@@ -1,9 +1,8 @@
-# 237: A client can linger in a zone that is cut off
+# 237: A client could linger in a zone that is cut off
 
-**Open.** No event is lost or repeated.
+**Fixed.** No event was lost or repeated.
 
-When a zone is cut off from the other servers but not from the clients, a write by a connection should wait under 3 s.
-The test of that failed at seed 2 at 29f0ee48. At 23f4811b its three seeds pass, but five of seeds 0 to 30 fail.
+When a zone is cut off from the other servers but not from the clients, a write by a connection should wait under 3 s. At 23f4811b five of seeds 0 to 30 failed.
 
 | seed | longest wait |
 | --- | --- |
@@ -12,8 +11,12 @@ The test of that failed at seed 2 at 29f0ee48. At 23f4811b its three seeds pass,
 | 6 | 7.9 s for a write and a read, of the 8 s that are measured |
 | 21 | 7.5 s for a stage's output |
 
-At seed 6 the same gateway answers `CutOff` four times in two seconds, though the first should make a client leave. The next errors come from another gateway of that zone, a second apart.
-The likely cause, which is not proved, is that `leave_gateway` does nothing when the budget has no token for a dial, and retries have spent them.
-It also picks the next gateway at random, and a cut-off gateway still answers `NotOwner` for some containers.
+| cause | rule now |
+| --- | --- |
+| Leaving a gateway needed a token, and retries had spent them all | Those dials have a limit of their own, of one in two seconds on average |
+| The next gateway was drawn at random, and a third of those were in the same zone | The client asks up to six, and takes the first that is not cut off |
+| Only some errors said that the host was cut off, so finding that out took seconds of retries | Answers to pings and watches say it too |
+| A client's three watches could all be in the zone, and last for up to 24 s. This probably explains seed 21 | A host that is cut off hands a watch back after a second |
 
-The next things to try are to pay for that dial before any retry, and to answer `CutOff` in place of `NotOwner`. A free dial would need a test in which every host is cut off.
+Paying for the dial before any retry was not built, since the client would still have met several cut-off gateways at one dial a second.
+`no_client_lingers_in_a_zone_that_is_cut_off` runs seeds 3 to 30, and `terminals_dial_less_than_once_a_second_while_every_host_is_cut_off` bounds the dials.

@@ -59,8 +59,8 @@ pub const LONGEST_DATAGRAM_PROBE_PAUSE: Duration = Duration::from_secs(64);
 pub const ENQUIRY_SPACING: Duration = Duration::from_millis(150);
 /// A wait gets another watch each time it has lasted this much longer, so it has three before a frozen host is replaced.
 pub const FURTHER_WATCH_AFTER: Duration = Duration::from_millis(75);
-/// A watch lasts at least this long, which a failover does not.
-pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
+/// A client that always has watches replaces them about this far apart. Changes come in quick succession, and each uses all up.
+pub const WATCH_RENEWAL_SPACING: Duration = Duration::from_millis(150);
 /// How often a request that waits looks whether a reply is arriving only in part. Looking sends nothing.
 pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Of the clients that have no datagrams to test an owner with, those of about this many gateways may dial it when
@@ -68,6 +68,13 @@ pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub const GATEWAYS_BYPASSED: f64 = 8.0;
 /// A gateway that cannot reach an owner which the client cannot reach either is left only after so many longest pauses.
 pub const SILENT_OWNER_PAUSES: u32 = 2;
+/// A client whose gateway is cut off asks at most so many other hosts. If a third of all are cut off, it is then unlucky
+/// less than once in 700 times.
+pub const HOSTS_ASKED_WHEN_CUT_OFF: usize = 6;
+/// It waits this long for each that it has asked before it asks again. That is half of what the budget's floor would allow.
+pub const CUT_OFF_DIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// A relayed write that takes this long shows its container to be late. A terminal's events begin to overlap at about this.
+pub const LATE_RELAYED_WRITE: Duration = Duration::from_millis(125);
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
 pub const MAX_UNANSWERED_DATAGRAMS: usize = 256;
 /// Traffic to one container is worth a socket to its owner from this rate on.
@@ -146,6 +153,8 @@ pub const JUST_ANSWERED: Duration = Duration::from_millis(100);
 pub const WRITE_DETOUR_FACTOR: u32 = 4;
 /// A gateway has this long to answer a probe before another is probed. A busy one reads its sockets every 10 ms.
 pub const GATEWAY_HEAD_START: Duration = Duration::from_millis(12);
+/// A call that has been failing waits one part in this many of its age before it probes. No other gateway has been better so far.
+pub const HEDGE_AGE_DIVISOR: u32 = 8;
 
 // When a transaction sends.
 

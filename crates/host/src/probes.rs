@@ -72,12 +72,9 @@ impl Probes {
         self.storage_failure.lock().clone()
     }
 
-    /// Most of the hosts that it probes are in other zones, so this holds in a zone that is cut off, and not outside it.
-    pub fn finds_most_hosts_silent(&self) -> bool {
-        let mut links = self.links.report();
-        links.retain(|link| matches!(link.subject, Component::Host(_)));
-        let silent = links.iter().filter(|link| link.unanswered_age >= Some(self.settings.rpc_timeout));
-        2 * silent.count() > links.len()
+    /// The question is asked when a probe fails, and a connection's rough timers may end that a little before its timeout.
+    fn cut_off_after(&self) -> Duration {
+        self.settings.rpc_timeout * 3 / 4
     }
 
     fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
@@ -101,6 +98,7 @@ impl Probes {
             probes.insert(key.clone(), former.remove(key).unwrap_or_else(start));
         }
         former.into_keys().for_each(|(name, _)| self.links.forget(&Component::Host(name)));
+        self.routes.set_cut_off(self.links.are_most_hosts_silent(self.cut_off_after()));
     }
 
     fn probe(&self, subject: Component, address: Address) -> impl Future<Output = Infallible> + use<> {
@@ -109,6 +107,7 @@ impl Probes {
         let (routes, forwarder, gauge) = (self.routes.clone(), self.forwarder.clone(), self.gauge.clone());
         peer.call_as_any_node();
         let (observer, storage_schedule) = (self.observer, self.storage_schedule.clone());
+        let cut_off_after = self.cut_off_after();
         async move {
             let (mut last, mut known_boot, mut round_trip) = (None, None, Duration::MAX);
             let is_peer = matches!(subject, Component::Host(_));
@@ -144,6 +143,8 @@ impl Probes {
                         }
                         Err(_) => sample.fail(),
                     }
+                    // Most of those are in other zones, so this holds in a zone that is cut off, and not outside it.
+                    routes.set_cut_off(links.are_most_hosts_silent(cut_off_after));
                 }
                 if is_peer { links.pause_between_peers().await } else { links.pause().await }
             }

@@ -74,6 +74,13 @@ pub const RELAY_OVERDRAFT: u64 = 4;
 /// How long a client's call waits here for a controller to lead. It is well under a client's timeout, since it may be
 /// this host that is cut off, and the client leaves it only after errors.
 pub const LEADER_AWAITED_FOR: Duration = Duration::from_millis(500);
+/// In an outage that outlasts any election, it waits for one part in this many of that. Any longer than the limit, and its
+/// client would ping this host.
+pub const LEADER_WAITS_PER_OUTAGE: u32 = 6;
+pub const LONGEST_LEADER_WAIT: Duration = Duration::from_millis(900);
+/// News of a planned move is spread over this long. Every idle reader has three watches, and answering and renewing them
+/// all at once would fill each machine's queue just when the takeover needs a dozen round trips.
+pub const PLANNED_NEWS_SPREAD: Duration = Duration::from_millis(800);
 /// The shortest and longest pause between probes of the leader while calls wait. A failover takes up to the longest more.
 pub const LEADER_PROBE_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::from_millis(50));
 /// A container that has refused no datagram for this long, and for as long as it had been refusing them, has recovered.

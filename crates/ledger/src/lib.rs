@@ -6,6 +6,7 @@
 
 mod batch;
 mod client;
+mod coalescing;
 mod confirmation;
 mod copier;
 mod ensemble;

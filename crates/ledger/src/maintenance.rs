@@ -49,7 +49,7 @@ pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stoppe
                 .sleep(Duration::from_secs_f64(room_lasts).min(log.client.settings.upkeep_interval))
                 .await;
         }
-        log.client.env.timeout(log.client.settings.upkeep_interval, wanted.changed()).await;
+        log.client.env.timeout_roughly(log.client.settings.upkeep_interval, wanted.changed()).await;
     }
 }
 
@@ -126,7 +126,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         last_surveyed = holders;
         tokio::select! {
             biased;
-            _ = client.env.timeout(pause, records.changed()) => {}
+            _ = client.env.timeout_roughly(pause, records.changed()) => {}
             () = log.outgrown.notified() => {}
         }
     }

@@ -29,7 +29,7 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
     let LogClient { env, settings, .. } = &log.client;
     let (mut short_since, mut refusals) = (BTreeMap::new(), Refusals::default());
     loop {
-        env.sleep(settings.upkeep_interval).await;
+        env.sleep_roughly(settings.upkeep_interval).await;
         let record = log.record();
         short_since.retain(|number, _| record.ledgers.iter().any(|ledger| ledger.number == *number));
         if record.closed_ledgers().next().is_none() {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_model::{LedgerNumber, Lsn, Result};
 use anabranch_platform::{Backoff, Task};
@@ -10,8 +11,10 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Append, Stored};
 use anabranch_wire::links::Sample;
 use anabranch_wire::rpc::{Peer, Reply};
+use futures::future::Either;
 
 use crate::Stopped;
+use crate::coalescing::Coalescing;
 use crate::shared::Shared;
 use crate::window::{Follower, Health};
 
@@ -74,18 +77,29 @@ impl Replicator {
     async fn stream(&self, mut next: Lsn, mut probing: bool) -> Result<Stored> {
         let peer = self.log.client.prompt_peer(&self.member.server)?;
         let (client, server) = (&self.log.client, Component::LogServer(self.member.server.clone()));
-        let mut in_flight: VecDeque<(Lsn, Reply<Append>, Option<Sample>)> = VecDeque::new();
+        let mut in_flight: VecDeque<(Lsn, Reply<Append>, Option<Sample>, Instant)> = VecDeque::new();
+        let mut coalescing = Coalescing::new();
         loop {
             let appended = self.log.appended.notified();
+            let (now, mut sent_bytes) = (client.env.now(), 0);
             while (in_flight.is_empty() || !probing)
-                && let Some(reply) = self.send(&peer, next)
+                && coalescing.paused_until(now).is_none()
+                && let Some((reply, bytes)) = self.send(&peer, next)
             {
-                in_flight.push_back((next, reply, client.links.sample(&server)));
-                next = next.next();
+                in_flight.push_back((next, reply, client.links.sample(&server), now));
+                (next, sent_bytes) = (next.next(), sent_bytes + bytes.max(1));
             }
-            let Some((lsn, oldest, sample)) = in_flight.front_mut() else {
+            let Some((lsn, oldest, sample, sent)) = in_flight.front_mut() else {
                 appended.await;
                 continue;
+            };
+            let sent = *sent;
+            if sent_bytes > 0 {
+                coalescing.on_sent(sent_bytes, sent, now);
+            }
+            let may_send_more = match coalescing.paused_until(now) {
+                Some(until) => Either::Left(client.env.sleep_until(until)),
+                None => Either::Right(appended),
             };
             tokio::select! {
                 biased;
@@ -97,14 +111,15 @@ impl Replicator {
                     let Stored::Durable(room) = stored else { return Ok(stored) };
                     self.log.change_window(|window| window.note_durable(self.ledger, &self.member.server, *lsn, room));
                     in_flight.pop_front();
+                    coalescing.on_answered(sent, in_flight.front().map(|(.., sent)| *sent), client.env.now());
                     probing = false;
                 }
-                () = appended => {}
+                () = may_send_more => {}
             }
         }
     }
 
-    fn send(&self, peer: &Peer, lsn: Lsn) -> Option<Reply<Append>> {
+    fn send(&self, peer: &Peer, lsn: Lsn) -> Option<(Reply<Append>, usize)> {
         let mut window = self.log.window.lock();
         window.follower(self.ledger, &self.member.server).filter(|follower| !follower.health.is_final())?;
         let (entry, space_class) = window.entry(lsn)?;
@@ -118,7 +133,10 @@ impl Replicator {
             space_class,
             entry: entry.info,
         };
-        Some(peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]))
+        Some((
+            peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]),
+            entry.head.len() + entry.body.len(),
+        ))
     }
 
     /// `None` once this member will take no more.

@@ -42,7 +42,7 @@ pub(crate) async fn keep_best_servers(
     let (mut resent, mut grace) = (None, settings.upkeep_interval);
     loop {
         if env.now() >= next_tick {
-            next_tick = env.now() + settings.upkeep_interval;
+            next_tick = env.rough_deadline(settings.upkeep_interval);
             let stalled = log.window.lock().tick();
             stalled.into_iter().for_each(|server| shunned.add(server, env.now(), settings.upkeep_interval));
         }

@@ -26,6 +26,9 @@ const HURRIED_WAIT: Duration = Duration::from_millis(10);
 /// Among so many times a ledger's copies, there is nearly always a spare in every zone.
 const NEAREST_PER_COPY: usize = 3;
 
+/// So many handshakes take about fifty packets.
+const DIALS_AT_ONCE: usize = 8;
+
 pub(crate) type Answers = BTreeMap<NodeName, ReplicaStatus>;
 
 impl LogClient {
@@ -83,6 +86,24 @@ impl LogClient {
     pub(crate) async fn survey_all(&self, survey: GetReplicaStatus, enough: usize) -> Answers {
         let servers = self.roster().keys().cloned().collect();
         self.survey(survey, servers, enough).await
+    }
+
+    /// Connects to every server, a few at a time, for a takeover that is coming. That surveys them all at once while writers
+    /// wait, and in a large cluster so many handshakes would fill this machine's queue.
+    pub async fn connect_ahead(&self) {
+        let roster = self.roster();
+        let servers = roster.keys().filter(|it| roster.len() > 2 * DIALS_AT_ONCE && !self.is_avoided(it));
+        let peers =
+            Vec::from_iter(servers.filter_map(|it| self.prompt_peer(it).ok()).filter(|it| !it.is_idle()));
+        let mut dials = FuturesUnordered::new();
+        for peer in peers {
+            if dials.len() == DIALS_AT_ONCE {
+                dials.next().await;
+            }
+            dials
+                .push(self.env.timeout(STRAGGLERS_WAIT, peer.call(&GetReplicaStatus::of(LogId::Controller))));
+        }
+        while dials.next().await.is_some() {}
     }
 
     /// The servers that answered, in ring order but with the avoided ones last. Only those that are draining are shunned.

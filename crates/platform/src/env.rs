@@ -148,7 +148,7 @@ impl Env {
         self.platform.sleep_until(deadline)
     }
 
-    /// For periodic work. It may end up to 25 ms early or late, so as to share a wake-up with the process's other such
+    /// For periodic work. It may end up to 100 ms early or late, so as to share a wake-up with the process's other such
     /// timers. Wake-ups are most of what an idle node costs. In a loop, the errors do not add up.
     pub fn sleep_roughly(&self, span: Duration) -> BoxFuture<'static, ()> {
         self.sleep_until(self.rough_deadline(span))
@@ -170,6 +170,11 @@ impl Env {
             Either::Left((output, _)) => Some(output),
             Either::Right(_) => None,
         }
+    }
+
+    /// As [`Env::timeout`], for periodic work that an event may bring forward. See [`Env::sleep_roughly`].
+    pub async fn timeout_roughly<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.timeout(self.rough_deadline(limit).saturating_duration_since(self.now()), work).await
     }
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {

@@ -54,6 +54,13 @@ impl KnownDelays {
         *self.0.lock() = (!delays.is_empty()).then(|| (delays, now + BELIEVED_FOR));
     }
 
+    /// For a client that has found a container late by itself. It is a guess, so it is brief, and replaces no news.
+    pub fn assume(&self, container: ContainerId, delay: Duration, now: Instant) {
+        let mut known = self.0.lock();
+        known.take_if(|(_, until)| now >= *until);
+        known.get_or_insert_with(|| (ExpectedDelays::new([(container, delay)]), now + REPEAT_INTERVAL));
+    }
+
     pub fn get(&self, now: Instant) -> ExpectedDelays {
         let known = self.0.lock();
         known.as_ref().filter(|(_, until)| now < *until).map(|(delays, _)| delays.clone()).unwrap_or_default()

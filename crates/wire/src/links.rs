@@ -20,8 +20,9 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// Probes are this many times as frequent while a suspicion is being confirmed. Each still waits for the last one's
 /// answer, so a congested link gets few more.
 const FASTER_BY: u32 = 10;
-/// They are this many times rarer while all the nodes that an observer probes are idle.
-const IDLE_SLOWER_BY: u32 = 4;
+/// The pause while all the nodes that an observer probes are idle. It is just over the silence that earns a verdict, so the
+/// next round of probes is enough to show that.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// The runtime rounds each deadline up by as much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A link that has not been used for this long says nothing about the present.
@@ -120,8 +121,10 @@ impl Links {
         let (now, mut due) = (self.0.env.now(), *self.0.next_probe.lock());
         if due <= now {
             let are_all_idle = self.0.links.lock().values().filter_map(|it| it.is_idle).min() == Some(true);
-            let interval = SAMPLE_INTERVAL * if are_all_idle { IDLE_SLOWER_BY } else { 1 };
-            due = now + interval.mul_f64(1.0 + self.0.env.random_fraction() / 2.0);
+            due = match are_all_idle {
+                true => self.0.env.rough_deadline(IDLE_PROBE_INTERVAL),
+                false => now + SAMPLE_INTERVAL.mul_f64(1.0 + self.0.env.random_fraction() / 2.0),
+            };
             *self.0.next_probe.lock() = due;
         }
         self.sleep_until(due, true).await
@@ -167,6 +170,13 @@ impl Links {
             _ => None,
         };
         failing.filter_map(name).collect()
+    }
+
+    pub fn are_most_hosts_silent(&self, for_at_least: Duration) -> bool {
+        let (links, now) = (self.0.links.lock(), self.0.env.now());
+        let hosts = || links.iter().filter(|(subject, _)| matches!(subject, Component::Host(_)));
+        let silent = hosts().filter(|(_, link)| link.unanswered().is_some_and(|at| now >= at + for_at_least));
+        2 * silent.count() > hosts().count()
     }
 
     /// Waits until an answer shows that another link is overdue.

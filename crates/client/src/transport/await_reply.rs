@@ -6,14 +6,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, Error, Result};
+use anabranch_model::{Address, ContainerId, Error, Result};
 
 use super::budget::{Priority, Purpose};
 use super::health::Circuit;
 use super::routing::pick;
 use super::watches::{Connect, Interest};
 use super::{Hosts, Route, State};
-use crate::tuning::{GATEWAYS_BYPASSED, LATE_AFTER, LEADERLESS_RETRY_PAUSE, SILENT_OWNER_PAUSES, SLOW_PING};
+use crate::tuning::{
+    GATEWAYS_BYPASSED, LATE_AFTER, LATE_RELAYED_WRITE, LEADERLESS_RETRY_PAUSE, SILENT_OWNER_PAUSES, SLOW_PING,
+};
 
 /// What a long wait for a reply means.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +62,13 @@ impl Hosts {
                     state.health.record_wait(now - sent);
                 }
                 self.on_answer_from(&mut state, route.peer.address(), sent);
+                // Only answers to datagrams tell of delays. A writer whose events overlap sends none until it holds one back.
+                if let Some(container) = route.container.filter(|_| !route.direct && wait == Wait::Suspicious)
+                    && now >= sent + LATE_RELAYED_WRITE
+                    && state.has_datagrams_for(container)
+                {
+                    self.delays.assume(container, LATE_AFTER, now);
+                }
                 drop(state);
                 // A long timeout may no longer be needed.
                 if timeout_factor > 1 && !route.direct {
@@ -113,7 +122,14 @@ impl Hosts {
         }
         if is_lost {
             state.on_connection_lost(&route.peer, sent, &self.env);
-        } else if !route.direct && state.routing.is_gateway(host) {
+        } else if *error == Error::CutOff && state.routing.lists(host) {
+            self.on_cut_off(&mut state, host);
+        } else if route.direct {
+            let is_still_owner = route.container.is_some_and(|it| state.routing.owner(it) == Some(host));
+            if is_still_owner && matches!(error, Error::NotOwner(_) | Error::Interrupted(_)) {
+                self.ask_former_owner(&mut state, &route.peer);
+            }
+        } else if state.routing.is_gateway(host) {
             let (mut patience, mut wants_another) = (self.settings.patience, false);
             if let Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } = error
                 && route.container.is_some()
@@ -125,10 +141,9 @@ impl Hosts {
                 }
             }
             let (routing, now) = (&mut state.routing, self.env.now());
-            // One that the routes leave out, such as a drained seed, is left at its first error. So is one that is cut off.
+            // One that the routes leave out, such as a drained seed, is left at its first error.
             if routing.on_gateway_error(sent, now, patience)
                 || !routing.lists(host)
-                || *error == Error::CutOff
                 || (wants_another && routing.has_first_gateway_erred_for(SLOW_PING, now))
             {
                 self.leave_gateway(&mut state, host);
@@ -182,6 +197,12 @@ impl Hosts {
         {
             self.dial_for_routes(state, &failed);
         }
+    }
+}
+
+impl State {
+    fn has_datagrams_for(&self, container: ContainerId) -> bool {
+        self.routing.owner(container).is_some_and(|owner| self.health.cluster_by_datagram(owner).is_some())
     }
 }
 

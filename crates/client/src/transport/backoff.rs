@@ -118,6 +118,7 @@ impl Hosts {
                 if owner.as_ref().is_some_and(is_direct) { Connect::ForGood } else { Connect::Never };
             let reported = container.and_then(|id| state.refusing_for.remove(&id)).unwrap_or_default();
             let suspect = owner.unwrap_or_else(|| state.gateway(&self.env));
+            let since = since.max(state.reconnected_at);
             let age = now.saturating_duration_since(since.max(state.offline_until)).max(reported);
             let bypass_at = state.health.direct_from(&suspect).filter(|at| *at > last.at);
             (suspect, connect, age, state.health.longest_pause(), state.offline_until, bypass_at)
@@ -162,8 +163,14 @@ impl Hosts {
             self.env.count("client_reconnected");
             let is_stuck = |address: &Address, peer: &mut Peer| address != host && !peer.has_connected();
             state.peers.extract_if(is_stuck).for_each(|(_, peer)| peer.disconnect());
-            self.reconnected.notify_waiters();
+            self.on_reconnected(state);
         }
+    }
+
+    /// A try that was under way may yet fail, and its trouble is then no older than this.
+    pub(super) fn on_reconnected(&self, state: &mut State) {
+        state.reconnected_at = self.env.now();
+        self.reconnected.notify_waiters();
     }
 
     /// Returns once what was sent to a container by the routes of `version` has another way to go.

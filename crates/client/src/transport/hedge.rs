@@ -8,6 +8,7 @@
 //! from the budget, and are left out when that has run out, since hedging cannot help where everything is slow.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Address, Result};
 use anabranch_wire::calls::events::{CheckLeader, WatchRoutes};
@@ -17,7 +18,9 @@ use futures::stream::FuturesUnordered;
 
 use super::budget::{Priority, Purpose};
 use super::{Awaited, Hosts, Need, Route, Wait, retry};
-use crate::tuning::{GATEWAY_HEAD_START, HOSTS_CONSULTED, LATE_FLOOR, SHORTEST_RETRY_PAUSE, SLOW_PING};
+use crate::tuning::{
+    GATEWAY_HEAD_START, HEDGE_AGE_DIVISOR, HOSTS_CONSULTED, LATE_FLOOR, SHORTEST_RETRY_PAUSE, SLOW_PING,
+};
 
 /// How far a probe goes.
 #[derive(Clone, Copy)]
@@ -35,14 +38,24 @@ impl Hosts {
         request: &C,
         probe: Probe,
     ) -> Result<C::Reply> {
-        let tries =
-            retry(self.retries(None), self.settings.write_deadline, || self.call_hedged(request, probe));
+        let began = self.env.now();
+        let call = || self.call_hedged_after((self.env.now() - began) / HEDGE_AGE_DIVISOR, request, probe);
+        let tries = retry(self.retries(None), self.settings.write_deadline, call);
         self.waits.watch(Awaited::Controller, |_| true, tries).await
     }
 
     /// One try, of one or more copies. An error is true of them all.
     pub async fn call_hedged<C: Call + Sync>(
         self: &Arc<Self>,
+        request: &C,
+        probe: Probe,
+    ) -> Result<C::Reply> {
+        self.call_hedged_after(Duration::ZERO, request, probe).await
+    }
+
+    async fn call_hedged_after<C: Call + Sync>(
+        self: &Arc<Self>,
+        least_pause: Duration,
         request: &C,
         probe: Probe,
     ) -> Result<C::Reply> {
@@ -61,7 +74,7 @@ impl Hosts {
                 Some(reply) = copies.next() => {
                     return reply.map_err(|error| if copies.is_empty() { error } else { error.in_doubt() });
                 }
-                quicker = self.find_quicker(&gateway, probe), if copies.len() < HOSTS_CONSULTED => {
+                quicker = self.find_quicker(&gateway, least_pause, probe), if copies.len() < HOSTS_CONSULTED => {
                     self.env.count("commit_request_repeated");
                     self.state.lock().slow_gateway = Some(gateway.peer.address().clone());
                     copies.push(send(quicker.clone()));
@@ -71,10 +84,10 @@ impl Hosts {
         }
     }
 
-    async fn find_quicker(self: &Arc<Self>, gateway: &Route, probe: Probe) -> Route {
+    async fn find_quicker(self: &Arc<Self>, gateway: &Route, least_pause: Duration, probe: Probe) -> Route {
         let mut pause = self.state.lock().lateness.limit(self.env.now()).min(SLOW_PING);
         loop {
-            self.env.sleep(pause).await;
+            self.env.sleep(pause.max(least_pause)).await;
             pause = SLOW_PING.min(pause * 2);
             if self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
                 tokio::select! {

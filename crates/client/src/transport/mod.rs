@@ -3,6 +3,7 @@
 //! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
 //! One that has failed waits in `backoff`. All three wait in the one loop of `attempt`, while `watches` bring news of
 //! moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
+//! `cut_off` leaves a gateway that has lost the other hosts.
 //!
 //! Everything beyond a request's first try is paid for from `budget`, so trouble makes a client's traffic fall.
 //!
@@ -15,6 +16,7 @@ mod backoff;
 mod budget;
 mod callbacks;
 mod changes;
+mod cut_off;
 mod datagram_client;
 mod datagrams;
 mod encryption;
@@ -82,7 +84,7 @@ pub struct Hosts {
     routes_version: AtomicU64,
     /// Unlike a `watch` channel, it wakes those that wait in a fixed order, so a simulation repeats exactly.
     routes_changed: Notify,
-    /// Told when the client has been cut off from all hosts, and no longer is.
+    /// Told when the client, or its gateway, has been cut off from the hosts, and no longer is.
     reconnected: Notify,
     /// Ends the tasks in the background when the client is told to stay off the network.
     disconnected: watch::Sender<()>,
@@ -93,12 +95,14 @@ struct State {
     peers: FxHashMap<Address, Peer>,
     clock: StoreClock,
     offline_until: Instant,
+    reconnected_at: Instant,
     routes_checked_at: Instant,
     health: Health,
     watches: Watches,
     /// When the routes were last asked for because their changes did not fit in a datagram.
     routes_fetched_at: Option<Instant>,
     search: Option<Search>,
+    next_cut_off_dial_at: Instant,
     /// The last container that stored a datagram, and when.
     last_served: Option<(ContainerId, Instant)>,
     /// The probes and dials that are under way, or are waiting for the budget.
@@ -140,6 +144,12 @@ impl State {
     fn is_served_elsewhere(&self, suspect: &Address, now: Instant) -> bool {
         self.last_served
             .is_some_and(|(id, at)| now < at + PROBE_INTERVAL && self.routing.owner(id) != Some(suspect))
+    }
+
+    /// Whether the container's owner has said that it keeps one of this client's calls waiting for lack of capacity.
+    fn is_under_backpressure(&self, container: ContainerId) -> bool {
+        let peer = self.routing.owner(container).and_then(|owner| self.peers.get(owner));
+        peer.is_some_and(Peer::is_under_backpressure)
     }
 
     /// Lets a connection close once its calls have ended.
@@ -208,11 +218,13 @@ impl Hosts {
             peers: FxHashMap::default(),
             clock: StoreClock::new(env.wall_clock(), now),
             offline_until: now,
+            reconnected_at: now,
             routes_checked_at: now,
             health: Health::new(settings.patience),
             watches: Watches::default(),
             routes_fetched_at: None,
             search: None,
+            next_cut_off_dial_at: now,
             last_served: None,
             paid_tasks: FxHashSet::default(),
             refusing_for: FxHashMap::default(),
@@ -399,12 +411,17 @@ impl Hosts {
     /// A container to hold the appends that `slow` has kept waiting, if it is late.
     pub fn holder_instead_of(&self, slow: ContainerId, waited: Duration) -> Option<ContainerId> {
         let state = self.state.lock();
-        let holders = state.lateness.stand_ins(
+        // It would have to pull the detour through its log, and still store what it holds.
+        if state.is_under_backpressure(slow) {
+            return None;
+        }
+        let mut holders = state.lateness.stand_ins(
             slow,
             waited,
             &state.routing.apart_from(slow, &state.health),
             self.env.now(),
         );
+        holders.retain(|holder| !state.is_under_backpressure(*holder));
         // Where the others answer promptly, a detour takes the place of a try at the slow one, and congests nothing.
         let is_affordable = || {
             state.lateness.limit(self.env.now()) <= 3 * LATE_AFTER

@@ -19,29 +19,41 @@ use crate::tuning::{SLOW_PING, TROUBLE_MEMORY};
 impl Hosts {
     /// Learns the routes that a host has, and whether it answers. Returns that.
     pub(super) async fn ask_for_routes(self: &Arc<Self>, peer: &Peer, request: WatchRoutes) -> bool {
+        self.refresh_routes(peer, request).await.is_some()
+    }
+
+    /// The same, but gives the answer.
+    pub(super) async fn refresh_routes(
+        self: &Arc<Self>,
+        peer: &Peer,
+        request: WatchRoutes,
+    ) -> Option<RouteRefresh> {
         let sent = self.env.now();
         peer.set_timeout_factor(self.state.lock().health.timeout_factor(sent));
         let call = if request.wait_ms > 0 { Peer::call_deferrable } else { Peer::call_with };
         let reply = call(peer, &request, &[]).await;
         let mut state = self.state.lock();
         match reply {
-            Ok((RouteRefresh { routes, stamp }, _)) => {
+            Ok((reply, _)) => {
                 state.health.on_connection_answered(peer.address());
                 self.on_answer_from(&mut state, peer.address(), sent);
-                state.clock = StoreClock::new(stamp, sent);
-                if routes.is_some() {
+                state.clock = StoreClock::new(reply.stamp, sent);
+                if reply.routes.is_some() {
                     state.watches.informant = Some(peer.address().clone());
                 }
                 drop(state);
-                routes.iter().for_each(|routes| self.learn(routes));
+                reply.routes.iter().for_each(|routes| self.learn(routes));
                 self.state.lock().adopt_if_without_gateway(peer);
-                true
+                if reply.is_cut_off {
+                    self.on_cut_off(&mut self.state.lock(), peer.address());
+                }
+                Some(reply)
             }
             Err(error) => {
                 if peer.is_lost_by(&error) {
                     state.on_connection_lost(peer, sent, &self.env);
                 }
-                false
+                None
             }
         }
     }
@@ -115,7 +127,10 @@ impl Hosts {
                 }
                 (true, None) => {
                     health.on_host_left(host, now);
-                    peers.remove(host).inspect(Peer::disconnect);
+                    // A host that was only slow is soon back, and thousands of workers would all connect to it again.
+                    if routing.is_gateway(host) || !peers.get(host).is_some_and(Peer::is_idle) {
+                        peers.remove(host).inspect(Peer::disconnect);
+                    }
                 }
                 _ => {}
             }

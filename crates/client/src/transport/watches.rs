@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ClusterId};
 use anabranch_platform::Task;
-use anabranch_wire::calls::events::{LONGEST_WATCH, WatchRoutes};
+use anabranch_wire::calls::events::{LONGEST_WATCH, SHORTEST_WATCH, WatchRoutes};
 use anabranch_wire::datagram::{Datagram, WATCH_PADDING};
 use anabranch_wire::rpc::Peer;
 
@@ -20,7 +20,7 @@ use super::budget::{Priority, Purpose, jittered};
 use super::routing::pick;
 use super::{Hosts, State};
 use crate::tuning::{
-    FURTHER_WATCH_AFTER, HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SHORTEST_WATCH, SLOW_PING,
+    FURTHER_WATCH_AFTER, HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING, WATCH_RENEWAL_SPACING,
 };
 
 /// A request's need for news.
@@ -53,6 +53,8 @@ pub struct Watches {
     needed: Option<(Instant, Instant)>,
     /// The host that has just sent later routes, and so is neither frozen nor cut off. It is the best to dial next.
     pub informant: Option<Address>,
+    /// When an owner that had turned a request down was last asked for the routes.
+    owner_asked_at: Option<Instant>,
 }
 
 struct Watch {
@@ -87,7 +89,7 @@ impl Watches {
     /// Later routes use them all up.
     pub fn end_all(&mut self) {
         self.live.clear();
-        self.next_at = None;
+        (self.next_at, self.owner_asked_at) = (None, None);
     }
 
     /// Notes that they are needed now, and gives for how long they have been.
@@ -157,6 +159,8 @@ impl Hosts {
         // Changes often come in quick succession, and each would use up all the dials that had been made since the last.
         let is_at_informant = state.watches.informant.take_if(|it| *it == host).is_some();
         let pause = if is_at_informant && needs_dial { SLOW_PING } else { LATE_FLOOR };
+        let is_standing = needed_for > SHORTEST_WATCH && cluster.is_none();
+        let pause = if is_standing { jittered(WATCH_RENEWAL_SPACING, &self.env).max(pause) } else { pause };
         self.env.count("routes_watched");
         tracing::trace!(%host, %suspect, needs_dial, "leaving a watch");
         let lasts = match needs_dial && connect == Connect::ForThisWatch {
@@ -189,9 +193,26 @@ impl Hosts {
         *state.watches.next_at.insert(now + pause)
     }
 
+    /// For an owner that is alive, and no longer serves its container. Long watches hear of a planned move only gradually.
+    pub(super) fn ask_former_owner(self: &Arc<Self>, state: &mut State, owner: &Peer) {
+        let now = self.env.now();
+        if state.watches.owner_asked_at.is_none_or(|at| now >= at + state.health.longest_pause())
+            && self.budget.try_spend(Purpose::Watch, Priority::Fresh)
+        {
+            state.watches.owner_asked_at = Some(now);
+            // It may have been fenced a moment before it hears of the move.
+            let request =
+                WatchRoutes { known: state.routing.version(), wait_ms: SLOW_PING.as_millis() as u16 };
+            let (hosts, owner) = (self.clone(), owner.clone());
+            self.spawn(async move { _ = hosts.ask_for_routes(&owner, request).await });
+        }
+    }
+
     async fn watch_by_connection(self: Arc<Self>, peer: Peer, request: WatchRoutes, left_at: Instant) {
-        if !self.ask_for_routes(&peer, request).await {
-            self.state.lock().watches.discount(peer.address(), left_at);
+        match self.refresh_routes(&peer, request).await {
+            None => self.state.lock().watches.discount(peer.address(), left_at),
+            Some(reply) if reply.is_cut_off => self.state.lock().watches.set_end(left_at, self.env.now()),
+            Some(_) => {}
         }
     }
 

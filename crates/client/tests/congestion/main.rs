@@ -8,10 +8,14 @@ mod cluster;
 #[path = "../cluster/events.rs"]
 mod events;
 
+mod backpressure;
 mod chokes;
+mod dials;
 mod homecoming;
 mod idle;
+mod idle_hosts;
 mod outages;
+mod planned_moves;
 mod slow_owner;
 mod terminals;
 

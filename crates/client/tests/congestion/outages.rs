@@ -208,7 +208,6 @@ fn terminals_that_none_of_80_hosts_can_serve_send_under_a_third_of_their_usual_t
 }
 
 #[test]
-#[should_panic(expected = "more traffic than the aim")] // Known bug 176
 fn a_call_that_waits_for_a_leader_costs_under_three_messages_a_second() {
     require_under(
         3.0,

@@ -34,7 +34,6 @@ fn most_writes_that_follow_unanswered_ones_to_a_late_host_keep_to_datagrams() {
 }
 
 #[test]
-#[should_panic(expected = "too many went by connections")] // Known bug 176
 fn every_writer_to_a_late_host_returns_to_datagrams() {
     require_fewer_writes_by_connection(100);
 }

@@ -218,7 +218,10 @@ fn server(
         .serve(move |call| take_health_call(&for_probes, &probed, call))
         .serve(move |call: ControlCall| match &*for_clients.borrow() {
             Some(term) => {
-                called.count_request();
+                // Every host asks that, even in a cluster that has no clients.
+                if !matches!(call, ControlCall::GetCompactionWork(_)) {
+                    called.count_request();
+                }
                 term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader))
             }
             None => call.fail(&Error::NotLeader),

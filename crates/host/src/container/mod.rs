@@ -35,7 +35,7 @@ use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::{CheckBudget, LongTerm};
-use anabranch_wire::calls::events::Source;
+use anabranch_wire::calls::events::{Append, Source};
 use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
@@ -315,6 +315,10 @@ impl Container {
             }
             None => {}
         }
+    }
+
+    pub fn has_backpressure_for(&self, append: &Append) -> bool {
+        self.core.lock().has_backpressure_for(append)
     }
 
     /// Runs `act` now, and gives its result once all that it saw and did is durable under this owner.

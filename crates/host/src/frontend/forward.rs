@@ -20,7 +20,10 @@ use anabranch_wire::rpc::{
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::tuning::{LEADER_AWAITED_FOR, LEADER_PROBE_PAUSE, MAX_CONTROL_CALL_BYTES};
+use crate::tuning::{
+    LEADER_AWAITED_FOR, LEADER_PROBE_PAUSE, LEADER_WAITS_PER_OUTAGE, LONGEST_LEADER_WAIT,
+    MAX_CONTROL_CALL_BYTES,
+};
 
 /// It is encoded once, however many calls it answers.
 type Map = (Epoch, Encoded<GetMap>);
@@ -36,6 +39,8 @@ pub(crate) struct Forwarder {
     /// Held by the one call that is probing the leader for all.
     probes: tokio::sync::Mutex<ProbeSchedule>,
     failed_probes: AtomicU64,
+    /// When a probe first failed, unless a leader has answered since.
+    leaderless_since: Mutex<Option<Instant>>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
     maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<Map>>>>>,
@@ -61,6 +66,7 @@ impl Forwarder {
             }
             .into(),
             failed_probes: AtomicU64::new(0),
+            leaderless_since: Mutex::default(),
             maps: Mutex::default(),
         }
     }
@@ -139,13 +145,13 @@ impl Forwarder {
         {
             return call.fail(&error);
         }
-        let deadline = env.now() + LEADER_AWAITED_FOR;
+        let deadline = self.end_of_wait(env.now());
         while call.method() != GetMap::METHOD {
             let forwarded = match self.leader() {
                 Ok(leader) => call.forward(&leader).await,
                 Err(error) => Err((call, error)),
             };
-            let Err((returned, error)) = forwarded else { return self.leader_answered.notify_waiters() };
+            let Err((returned, error)) = forwarded else { return self.on_leader_answered() };
             if !self.finds_leader_after(env, &error, deadline).await {
                 // People make these calls, and seldom, so the registry can be asked on their behalf.
                 let is_for_operator = [GetStatus::METHOD, GetCheckedStatus::METHOD, GetPending::METHOD]
@@ -162,6 +168,17 @@ impl Forwarder {
                 Err(error) => responder.fail(&error),
             }
         }
+    }
+
+    fn on_leader_answered(&self) {
+        *self.leaderless_since.lock() = None;
+        self.leader_answered.notify_waiters();
+    }
+
+    /// Until when a call that comes now waits for a leader. Its client then sends it again.
+    fn end_of_wait(&self, now: Instant) -> Instant {
+        let outage = self.leaderless_since.lock().map(|since| now - since).unwrap_or_default();
+        now + (outage / LEADER_WAITS_PER_OUTAGE).clamp(LEADER_AWAITED_FOR, LONGEST_LEADER_WAIT)
     }
 
     pub async fn check_leader(&self, env: &Env) -> Result<()> {
@@ -192,8 +209,9 @@ impl Forwarder {
                 let answer = async { self.leader()?.call(&GetOutcome { txn: TxnId(0) }).await }.await;
                 if answer.err().is_none_or(|error| error.is_refusal()) {
                     schedule.backoff.reset();
-                    return self.leader_answered.notify_waiters();
+                    return self.on_leader_answered();
                 }
+                self.leaderless_since.lock().get_or_insert(env.now());
                 self.failed_probes.fetch_add(1, Relaxed);
             }
         };

@@ -209,7 +209,7 @@ impl Host {
 
     /// Clients are slow to leave a gateway that cannot reach an owner, since that is usually the owner's fault.
     fn unless_cut_off(&self, unreachable: Error) -> Error {
-        if self.probes.finds_most_hosts_silent() { Error::CutOff } else { unreachable }
+        if self.routes.is_cut_off() { Error::CutOff } else { unreachable }
     }
 
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {
@@ -237,9 +237,14 @@ impl Host {
     /// Calls the other hosts in turn, whether or not anything is relayed to them. A container or a client may come to
     /// need any link at any moment, and would otherwise wait a whole timeout to find that it is broken.
     pub async fn check_relay_links(self: &Arc<Self>) -> Infallible {
-        let mut last = None;
+        let (mut last, mut most_hosts) = (None, 0);
         loop {
             let hosts = self.other_hosts();
+            // Each starts somewhere else as the cluster grows, or they would all call the same host at once.
+            if hosts.len() > most_hosts {
+                (last, most_hosts) =
+                    (hosts.iter().nth(self.env.random() as usize % hosts.len()).cloned(), hosts.len());
+            }
             last = hosts.iter().find(|&host| Some(host) > last.as_ref()).or(hosts.first()).cloned();
             if let Some(address) = last.clone().filter(|it| !self.relay.is_silent(it)) {
                 let (host, peer, sent) = (self.clone(), self.relay.prompt.get(&address), self.env.now());

@@ -2,20 +2,23 @@
 //!
 //! A client whose request is late or has failed leaves a *watch* at a few hosts. So thousands of clients hear of a
 //! move within a round trip, at the cost of a packet or two each, and none of them polls.
+//!
+//! Idle readers always have watches, and most moves do not concern them. So they are told of a planned move gradually.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::events::{GetRoutes, LONGEST_WATCH, RouteRefresh, WatchRoutes};
+use anabranch_wire::calls::events::{GetRoutes, LONGEST_WATCH, RouteRefresh, SHORTEST_WATCH, WatchRoutes};
 use anabranch_wire::calls::orders::Assign;
 use anabranch_wire::routes::{RouteChanges, RouteMap, Routes};
 use anabranch_wire::rpc::{Inbound, Peer};
 use tokio::sync::watch;
 
 use crate::server::Host;
+use crate::tuning::PLANNED_NEWS_SPREAD;
 
 /// It has a lock of its own, since writes are answered while the host's assignments are locked.
 #[derive(Clone, Default)]
@@ -29,6 +32,10 @@ struct Table {
     assigned: u64,
     /// Every host that has ever been in the routes, with the version in which its entry last changed.
     changed_in: BTreeMap<Address, u64>,
+    /// The latest version that clients could not have heard of from a former owner.
+    unplanned: u64,
+    /// See [`RouteRefresh::is_cut_off`].
+    is_cut_off: bool,
 }
 
 impl RouteTable {
@@ -67,6 +74,9 @@ impl RouteTable {
                 || !changes.hosts.is_empty()
                 || routes.oldest_master_key != table.routes.oldest_master_key;
             if is_changed {
+                if !is_planned(&table.routes, &routes) {
+                    table.unplanned = routes.version;
+                }
                 table.map.apply(&changes);
                 table.changed_in.extend(changes.hosts.into_iter().map(|(host, _)| (host, routes.version)));
                 table.routes = routes;
@@ -77,6 +87,14 @@ impl RouteTable {
 
     pub fn version(&self) -> u64 {
         self.0.borrow().routes.version
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.0.borrow().is_cut_off
+    }
+
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.0.send_if_modified(|table| std::mem::replace(&mut table.is_cut_off, is_cut_off) != is_cut_off);
     }
 
     /// Fetches another host's routes, if their `version` is later than any that the leader has sent here.
@@ -121,17 +139,47 @@ impl RouteTable {
         let later = async { table.wait_for(|table| table.routes.version > known).await.is_ok() };
         env.timeout(LONGEST_WATCH.min(Duration::from_millis(wait_ms.into())), later).await == Some(true)
     }
+
+    /// As [`RouteTable::watch`], but a long watch then waits for its turn, for as long as all the news is of planned moves.
+    async fn watch_in_turn(&self, env: &Env, known: u64, wait_ms: u16) {
+        let was_current = self.version() == known;
+        let is_long = Duration::from_millis(wait_ms.into()) > SHORTEST_WATCH;
+        if self.watch(env, known, wait_ms).await && was_current && is_long {
+            let mut table = self.0.subscribe();
+            let unplanned = async { drop(table.wait_for(|table| table.unplanned > known).await) };
+            env.timeout(PLANNED_NEWS_SPREAD.mul_f64(env.random_fraction()), unplanned).await;
+        }
+    }
+}
+
+/// Whether every container that has moved has a former owner that is still up, and sends its own clients on.
+fn is_planned(before: &Routes, after: &Routes) -> bool {
+    let containers = |routes: &Routes| routes.hosts.iter().map(|(_, owned)| owned.len()).sum::<usize>();
+    let hosts = BTreeSet::from_iter(after.hosts.iter().map(|(host, _)| host));
+    containers(before) == containers(after)
+        && before.hosts.iter().all(|(host, _)| hosts.contains(host))
+        && before.boots.iter().all(|boot| after.boots.contains(boot))
 }
 
 impl Host {
     pub async fn watch_routes(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<WatchRoutes>) {
         let stamp = self.env.wall_clock();
         if request.wait_ms > 0 {
-            self.routes.watch(&self.env, request.known, request.wait_ms).await;
+            // A watch is of no use here then. It is held for a while all the same, since it may come straight back.
+            let until_cut_off = async {
+                let held_until = self.env.now() + self.settings.rpc_timeout;
+                drop(self.routes.0.subscribe().wait_for(|table| table.is_cut_off).await);
+                self.env.sleep_until(held_until).await;
+            };
+            tokio::select! {
+                biased;
+                () = self.routes.watch_in_turn(&self.env, request.known, request.wait_ms) => {}
+                () = until_cut_off => {}
+            }
         }
         let is_later = self.routes.0.borrow().routes.version > request.known;
         let routes = is_later.then(|| self.routes.get(&self.env).ok()).flatten();
-        responder.reply(&RouteRefresh { routes, stamp });
+        responder.reply(&RouteRefresh { routes, stamp, is_cut_off: self.routes.is_cut_off() });
     }
 }
 

@@ -40,6 +40,7 @@ impl Host {
         if relaying == Relaying::PassingThrough {
             body = responder.count_while_held(body);
         }
+        let hurried = hurried_shadow_append(&request).map(|append| (append, responder.backpressure_signal()));
         let appends = match with_their_events(request.appends, body) {
             Ok(appends) => appends,
             Err(error) => return responder.fail(&error),
@@ -52,6 +53,12 @@ impl Host {
                 record_latency(&env, &written, arrived);
             }
         });
+        if let Some((append, signal)) = hurried
+            && self.container(append.container).is_ok_and(|it| it.has_backpressure_for(&append))
+        {
+            self.env.count("backpressure_signalled");
+            signal();
+        }
     }
 
     fn relaying_of(&self, write: &Write, body: &Bytes) -> Relaying {
@@ -100,6 +107,12 @@ pub(crate) fn record_latency(env: &Env, written: &Written, arrived: Instant) {
     if let Some(timing) = timing {
         env.metrics().time(timing, env.now() - arrived);
     }
+}
+
+/// The last append of a call whose sender will make a detour if the answer is late.
+fn hurried_shadow_append(write: &Write) -> Option<Append> {
+    let is_hurried = Duration::from_millis(write.max_defer_ms.into()) <= Write::LOG_ONLY && !write.from_relay;
+    write.appends.last().copied().filter(|append| is_hurried && append.shadow().is_some())
 }
 
 /// A small call that a writer has brought to the owner. More of the same will follow, and wait for the beat.

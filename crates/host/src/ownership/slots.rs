@@ -334,7 +334,7 @@ impl Host {
             if let Err(error) = responder.push(&HostReport { lost_leader, ..self.host_report() }, &[]) {
                 return responder.fail(&error);
             }
-            self.env.timeout(interval, changed).await;
+            self.env.timeout_roughly(interval, changed).await;
         }
     }
 

@@ -24,6 +24,8 @@ use crate::records::HostRecord;
 use crate::{Registry, Revision};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Each exchange costs a TLS handshake, so a node that has the registry and nothing to tell takes one turn in this many.
+const TURNS_PER_IDLE_EXCHANGE: u64 = 20;
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TOKENS_PER_CALL: usize = 65_536;
 /// How many hosts are asked to try those that this node cannot reach.
@@ -53,6 +55,8 @@ struct Link {
     /// How much of this node's log the host has, and how much of the host's this node has.
     sent: AtomicUsize,
     received: AtomicUsize,
+    /// The oldest master key, as the host has last been told it.
+    told_master_key: AtomicU32,
     /// Exchanges that overlap share a connection. None is kept in between, or each node would hold one to every host.
     peer: Mutex<Weak<Peer>>,
 }
@@ -142,9 +146,17 @@ impl Gossip {
             let hosts = self.hosts.lock();
             hosts.values().nth(turn % hosts.len().max(1)).cloned()
         };
-        if let Some(link) = link {
+        let is_spot_check = || self.env.random().is_multiple_of(TURNS_PER_IDLE_EXCHANGE);
+        if let Some(link) = link.filter(|link| self.may_have_news(link) || is_spot_check()) {
             self.exchange(&link).await.ok();
         }
+    }
+
+    /// Whether this node has something to tell the host, or may have missed something since it lacks the registry.
+    fn may_have_news(&self, link: &Link) -> bool {
+        link.sent.load(Relaxed) < self.revoked.borrow().log.len()
+            || link.told_master_key.load(Relaxed) < self.oldest_master_key().0
+            || !self.registry.follow::<HostRecord>().view().is_current()
     }
 
     async fn follow_hosts(&self) -> Infallible {
@@ -182,8 +194,11 @@ impl Gossip {
         let mut former = std::mem::take(hosts);
         for host in records {
             let same = former.remove(&host.name).filter(|link| link.host.boot == host.boot);
-            let (name, (sent, received, peer)) = (host.name.clone(), Default::default());
-            hosts.insert(name, same.unwrap_or_else(|| Arc::new(Link { host, sent, received, peer })));
+            let (name, (sent, received, told_master_key, peer)) = (host.name.clone(), Default::default());
+            hosts.insert(
+                name,
+                same.unwrap_or_else(|| Arc::new(Link { host, sent, received, told_master_key, peer })),
+            );
         }
     }
 
@@ -198,6 +213,7 @@ impl Gossip {
             let counts = [request.told.tokens.len(), answer.tokens.len()];
             self.note(answer);
             link.sent.fetch_max(sent + counts[0], Relaxed);
+            link.told_master_key.fetch_max(request.told.oldest_master_key.0, Relaxed);
             link.received.fetch_max(received + counts[1], Relaxed);
             if !counts.contains(&MAX_TOKENS_PER_CALL) {
                 return Ok(());

@@ -483,6 +483,8 @@ pub struct GetRoutes;
 
 /// The longest that a host keeps a client's watch for later routes. Routers forget a flow of datagrams after about 30 s.
 pub const LONGEST_WATCH: Duration = Duration::from_secs(24);
+/// A watch that asks for no longer than this is for a request that has just become late. A failover takes less.
+pub const SHORTEST_WATCH: Duration = Duration::from_secs(2);
 
 /// Asks for routes later than the version that the caller has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -502,6 +504,8 @@ pub struct RouteRefresh {
     pub routes: Option<Routes>,
     /// The store's time when the call arrived.
     pub stamp: Timestamp,
+    /// Most of the hosts that this one probes are silent, so there may be later routes than it has.
+    pub is_cut_off: bool,
 }
 
 /// A new ticket, with which the bearer of a token can send encrypted datagrams to every host.

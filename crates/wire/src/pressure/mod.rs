@@ -23,7 +23,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::meter::{LoadMeter, Work};
-use self::tuning::TICK;
+use self::tuning::{IDLE_TICK, TICK};
 use crate::calls::health::{Component, Load, PROBE_PADDING, Pressure, ProbeReply, RoutesSummary, TimedProbe};
 use crate::rpc::Inbound;
 
@@ -92,7 +92,7 @@ impl PressureGauge {
         let (Shared { requests, containers, beacons, meter }, mut sockets) = (&*self.0, BTreeMap::new());
         *meter.lock() = LoadMeter::default();
         loop {
-            env.sleep_roughly(TICK).await;
+            env.sleep_roughly(if self.is_idle() { IDLE_TICK } else { TICK }).await;
             let (pressure, is_missed) = {
                 let (requests, containers) = (requests.load(Relaxed), containers.load(Relaxed));
                 let mut meter = meter.lock();

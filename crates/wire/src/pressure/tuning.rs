@@ -4,10 +4,12 @@ use std::time::Duration;
 
 /// A node that is missed must say that it is alive before the 300 ms after which it would be found silent.
 pub const TICK: Duration = Duration::from_millis(100);
+/// An idle node is probed so seldom that this is soon enough.
+pub const IDLE_TICK: Duration = Duration::from_millis(200);
 /// Twice the longest pause between two probes of one observer.
 pub const LONGEST_PROBE_GAP: Duration = Duration::from_millis(120);
 /// The same slack for a node that is idle, and so is probed less often.
-pub const LONGEST_IDLE_PROBE_GAP: Duration = Duration::from_millis(300);
+pub const LONGEST_IDLE_PROBE_GAP: Duration = Duration::from_millis(560);
 /// An observer's latest probe counts for one part in this many of its mean.
 pub const PROBES_AVERAGED: u32 = 4;
 /// This only bounds memory. A host has three observers, and a leader up to seven for each standby.

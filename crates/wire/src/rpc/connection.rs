@@ -97,6 +97,7 @@ struct Waiting {
     waiter: Waiter,
     method: Method,
     is_deferrable: bool,
+    is_under_backpressure: bool,
 }
 
 impl Connection {
@@ -138,6 +139,15 @@ impl Connection {
         self.calls.lock().closed.is_some()
     }
 
+    pub fn is_idle(&self) -> bool {
+        let calls = self.calls.lock();
+        calls.closed.is_none() && calls.waiting.is_empty()
+    }
+
+    pub fn is_under_backpressure(&self) -> bool {
+        self.calls.lock().waiting.values().any(|call| call.is_under_backpressure)
+    }
+
     pub fn has_connected(&self) -> bool {
         self.connected.load(Relaxed)
     }
@@ -157,7 +167,12 @@ impl Connection {
         let level = self.level.as_deref().map(ClusterLevel::get).unwrap_or_default();
         let header @ Header { method, is_deferrable, .. } = Header { id: calls.last_id, level, ..request };
         match calls.closed.clone().map_or_else(|| calls.version.send(&self.outbox, header, head, body), Err) {
-            Ok(()) => drop(calls.waiting.insert(header.id, Waiting { waiter, method, is_deferrable })),
+            Ok(()) => {
+                drop(calls.waiting.insert(
+                    header.id,
+                    Waiting { waiter, method, is_deferrable, is_under_backpressure: false },
+                ))
+            }
             Err(error) => waiter.finish(Err(error)),
         }
         self.called.notify_one();
@@ -214,7 +229,10 @@ impl Connection {
         settings: PeerSettings,
     ) -> Result<Infallible, Broken> {
         let token = ShownToken::of(env);
+        let began = env.now();
         let socket = env.connect(address).await?;
+        // Behind a full queue, the handshake and the first call together can outlast a timeout that each alone would meet.
+        self.heard.fetch_or(env.now() >= began + settings.rpc_timeout / TICKS_PER_TIMEOUT, Relaxed);
         token.require_unchanged()?;
         self.connected.store(true, Relaxed);
         let mut inbox = Inbox::new(socket.reader, None);
@@ -267,7 +285,10 @@ impl Connection {
             let mut calls = self.calls.lock();
             calls.version.receive(&mut frame, || calls.waiting.get(&id).map(|call| call.method))?;
             let last = match (kind, calls.waiting.get(&id).map(|call| &call.waiter)) {
-                (Kind::Heartbeat, _) => continue,
+                (Kind::Heartbeat, _) => {
+                    calls.waiting.get_mut(&id).into_iter().for_each(|call| call.is_under_backpressure = true);
+                    continue;
+                }
                 (Kind::Reply, Some(Waiter::Stream(stream))) => {
                     drop(stream.send(Ok(frame)));
                     continue;

@@ -38,6 +38,7 @@ pub(super) enum Kind {
     End,
     /// The call failed. The head is an [`Error`].
     Failure,
+    /// With a call's id, it also says that the server keeps that call waiting for lack of capacity.
     Heartbeat,
     /// The server is closing the connection. The head is an [`Error`].
     Goodbye,

@@ -127,6 +127,16 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
     }
 
+    /// Whether it has an open connection, on which no call is waiting.
+    pub fn is_idle(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_idle())
+    }
+
+    /// Whether any call that is waiting has had [`Responder::backpressure_signal`](super::Responder::backpressure_signal).
+    pub fn is_under_backpressure(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_under_backpressure())
+    }
+
     /// Whether part of a reply has arrived, and the rest has not.
     pub fn is_mid_frame(&self) -> bool {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_mid_frame.load(Relaxed))

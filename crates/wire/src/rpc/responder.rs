@@ -119,6 +119,12 @@ impl<C: Call> Responder<C> {
         self.debt.session.hastened.notify_one();
     }
 
+    /// Gives what tells the caller that this call waits for lack of capacity, and that sending it elsewhere would not help.
+    pub fn backpressure_signal(&self) -> impl FnOnce() + use<C> {
+        let (session, id) = (self.debt.session.clone(), self.debt.id);
+        move || session.outbox.push_signal(Header::new(Kind::Heartbeat, id))
+    }
+
     /// Says that this call could have waited in `lull`. After many such in a row, its connection's next does.
     pub fn lull(&self, lull: &Arc<Lull>) {
         self.debt.session.ask_for_lull(lull);

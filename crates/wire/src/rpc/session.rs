@@ -283,6 +283,11 @@ impl Session {
             }
             if self.debts.lock().calls == 0 {
                 self.heard.notified().await;
+                // A call that was answered at once, as a probe is, needs no timer.
+                if !self.may_be_awaited() {
+                    self.wrote.store(false, Relaxed);
+                    continue;
+                }
             }
             let interval = self.seat.as_ref().map_or(interval, |seat| seat.heartbeat_interval(interval));
             let longest_silence = || if self.is_deferrable() { DEFERRAL_SLOWS_BY } else { 1 };

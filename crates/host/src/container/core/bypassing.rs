@@ -69,6 +69,19 @@ impl Core {
         self.overload.is_behind() && !self.bypass.is_storage_stalled && !self.throttle.is_stopped()
     }
 
+    /// Whether a transaction's append, which has just come and is in a hurry, waits for capacity that its detour would
+    /// need too: for an object, for the throttle, or behind the pulls of earlier detours.
+    pub fn has_backpressure_for(&self, append: &Append) -> bool {
+        let is_held = match (append.source, self.state().segment(append.segment)) {
+            (Source::Shadow { txn, participant, .. }, Ok(segment)) => {
+                self.bypass.holds((segment.stream, Sender::Participant(txn, participant)))
+            }
+            _ => false,
+        };
+        let is_queued = self.admission.next(Class::Bulk).is_some();
+        is_held || (is_queued && (self.throttle.is_limiting() || self.admission.has_pulls()))
+    }
+
     /// Whether a stream's transactions make an object in a moment, however little each of them has, as those of
     /// thousands of workers do. Their commits then wait longer, so this ends as soon as the worst is over.
     fn gathers_small_appends(&self, stream: StreamId) -> bool {

@@ -18,7 +18,7 @@ pub(crate) async fn drop_read_blocks(container: Arc<Container>) {
     let (env, interval) = (&container.env, container.settings.log.upkeep_interval / SWEEPS_PER_UPKEEP);
     loop {
         let runs = container.inspect(|state| state.runs().all().size_hint().0);
-        env.sleep(interval.max(SWEEP_PAUSE_PER_RUN * runs as u32)).await;
+        env.sleep_roughly(interval.max(SWEEP_PAUSE_PER_RUN * runs as u32)).await;
         let is_unread = unread(&mut container.core.lock());
         container.cache.lock().sweep(container.env.now(), is_unread);
     }

@@ -100,9 +100,8 @@ fn clients_soon_leave_a_zone_that_is_cut_off_though_they_still_reach_it() {
     lose_a_zone(cut_off_from_other_servers);
 }
 
-/// About one seed in six shows it, and which ones do changes with the draws.
+/// In about one seed in six, some client meets several gateways of that zone in a row.
 #[test]
-#[should_panic(expected = "a WriteByConnection took")] // Known bug 237
 fn no_client_lingers_in_a_zone_that_is_cut_off() {
     (3..31).for_each(|seed| lose_a_zone_at(seed..seed + 1, cut_off_from_other_servers));
 }
