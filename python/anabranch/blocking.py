@@ -74,6 +74,10 @@ def connect(
     return Client(Call.wait(_native.connect(addresses, options)))
 
 
+def _seconds(given: _T | datetime) -> _T | float:
+    return given.timestamp() if isinstance(given, datetime) else given
+
+
 class Client:
     """A cluster's client. It rides out failovers and follows scales. Threads and tasks may share it."""
 
@@ -141,7 +145,7 @@ class Client:
     def reset_group(
         self,
         name: str,
-        to: str | float,
+        to: str | float | datetime,
         *,
         state: Literal["keep", "clear"] | None = None,
         dry_run: bool = False,
@@ -149,10 +153,11 @@ class Client:
         """Moves a stage that has no workers, and describes it as it then is, or after a dry run would be.
 
         Args:
-            to: "head", "tail", a position or a cut, or a time in seconds since 1970.
+            to: "head", "tail", a position or a cut, or a time as for `position_at`.
             state: Needed if the stage has any. If it is kept, events that are read again count in it twice.
         """
-        return _group_info(json.loads(Call.wait(self._native.reset_group(name, to, state, dry_run))))
+        after = Call.wait(self._native.reset_group(name, _seconds(to), state, dry_run))
+        return _group_info(json.loads(after))
 
     def state_of(self, group: str, key: bytes | str) -> KeyState | None:
         """What a stage has committed for one key, if anything. It is too slow to call for every event."""
@@ -190,8 +195,7 @@ class Client:
                 position that lacks some of those keys is refused. To change `n`, see `join_positions`.
             key: Reads only this key's events.
         """
-        start = start.timestamp() if isinstance(start, datetime) else start
-        return Reader(Call.wait(self._open(stream).reader(start, until, share, key)))
+        return Reader(Call.wait(self._open(stream).reader(_seconds(start), until, share, key)))
 
     def latest(self, stream: str, key: bytes | str) -> Event | None:
         """A key's latest event, or None if it has none or that is a tombstone."""
@@ -200,10 +204,10 @@ class Client:
     def position_at(self, stream: str, time: float | datetime) -> str:
         """A position before every event of this time or later. A number is in seconds since 1970.
 
-        Events' times need not be in order, so earlier events may follow it too.
+        Events' times need not be in order, so earlier events may follow it too. It is refused if
+        compaction has removed a tombstone of this time or later.
         """
-        seconds = time.timestamp() if isinstance(time, datetime) else time
-        return Call.wait(self._open(stream).position_at(seconds))
+        return Call.wait(self._open(stream).position_at(_seconds(time)))
 
     def cut(self, *streams: str) -> str:
         """A position in each stream, after all that has been acknowledged, which splits no transaction."""
@@ -252,7 +256,7 @@ class Client:
         commit_every: float = 10,
         name: str | None = None,
         mode: Literal["worker", "aligned", "stage"] = "worker",
-        start: str | None = None,
+        start: str | float | datetime | None = None,
         max_batch_events: int = 500,
         transaction_timeout: float = 60,
         member_timeout: float = 10,
@@ -265,8 +269,8 @@ class Client:
             source: One stream, or several to be joined by key. `batch.source` says which a batch is from.
             name: A worker of the same name is replaced at once. None draws a name.
             mode: Workers commit each at its own time, all at the same time, or all in one transaction.
-            start: Where the group starts, if it is new: "head" (the default), "tail", or a position or a
-                cut. One that exists goes on from its last commit, with a warning if this is "head" or the
+            start: Where the group starts, if it is new: "head" (the default), "tail", a time, a position or
+                a cut. One that exists goes on from its last commit, with a warning if this is "head" or the
                 start that the group was made with. Any other is refused.
             max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
             transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
@@ -278,7 +282,7 @@ class Client:
             name=name,
             commit_every=commit_every,
             mode=mode,
-            start=start,
+            start=_seconds(start),
             max_batch_events=max_batch_events,
             transaction_timeout=transaction_timeout,
             member_timeout=member_timeout,
@@ -293,7 +297,7 @@ class Client:
         *,
         source: str,
         slots: int = 16,
-        start: str | None = None,
+        start: str | float | datetime | None = None,
         name: str | None = None,
         max_batch_events: int = 500,
         member_timeout: float = 10,
@@ -306,7 +310,7 @@ class Client:
         """
         options = dict(
             slots=slots,
-            start=start,
+            start=_seconds(start),
             name=name,
             max_batch_events=max_batch_events,
             member_timeout=member_timeout,

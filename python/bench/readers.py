@@ -74,7 +74,7 @@ def search(cluster: Cluster, options: argparse.Namespace) -> None:
                 transaction.write("history", str(number), data, time=number)
     time.sleep(30)  # The hosts' caches let go of the events.
     waits = []
-    for second in random.sample(range(events), 20):
+    for second in random.sample(range(events), 100):
         began = time.perf_counter()
         first_event = next(client.reader("history", start=second))
         waits.append(1000 * (time.perf_counter() - began))

@@ -7,12 +7,13 @@ use tokio::sync::watch;
 use crate::call::Call;
 use crate::event::Event;
 use crate::process::{Exclusive, Local};
+use crate::stream::GivenStart;
 
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct SinkArguments {
     pub slots: u32,
-    pub start: Option<String>,
+    pub start: Option<GivenStart>,
     pub name: Option<String>,
     pub max_batch_events: usize,
     pub member_timeout: f64,

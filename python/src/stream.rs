@@ -45,7 +45,7 @@ pub struct StageOptions {
     name: Option<String>,
     commit_every: f64,
     mode: String,
-    start: Option<String>,
+    start: Option<GivenStart>,
     max_batch_events: usize,
     transaction_timeout: f64,
     member_timeout: f64,
@@ -54,7 +54,7 @@ pub struct StageOptions {
 }
 
 #[derive(FromPyObject)]
-enum GivenStart {
+pub enum GivenStart {
     Text(String),
     Time(f64),
 }
@@ -79,11 +79,15 @@ impl Stream {
             .map_err(exception)
     }
 
-    fn start(&self, start: &str) -> PyResult<Start> {
+    fn start(&self, start: Option<GivenStart>) -> PyResult<Start> {
         match start {
-            "head" => Ok(Start::Head),
-            "tail" => Ok(Start::Tail),
-            token => self.position(token).map(Start::At),
+            None => Ok(Start::Unspecified),
+            Some(GivenStart::Time(time)) => timestamp(time).map(Start::Time),
+            Some(GivenStart::Text(text)) => match text.as_str() {
+                "head" => Ok(Start::Head),
+                "tail" => Ok(Start::Tail),
+                token => self.position(token).map(Start::At),
+            },
         }
     }
 }
@@ -153,10 +157,7 @@ impl Stream {
         }
         let (stream, to_tail) = (self.get()?, until == Some("tail"));
         let mut options = ReadOptions {
-            from: match start {
-                GivenStart::Text(text) => self.start(&text)?,
-                GivenStart::Time(time) => Start::Time(timestamp(time)?),
-            },
+            from: self.start(Some(start))?,
             until_or_later: to_tail,
             key: key.map(|key| bytes(&key).map(<[u8]>::to_vec)).transpose()?,
             until: until.filter(|_| !to_tail).map(|token| self.position(token)).transpose()?,
@@ -173,7 +174,7 @@ impl Stream {
 
     fn sink(&self, group: String, options: SinkArguments) -> PyResult<Call> {
         let SinkArguments { slots, start, name, max_batch_events, member_timeout } = options;
-        let start = start.map_or(Ok(Start::Unspecified), |start| self.start(&start))?;
+        let start = self.start(start)?;
         let options =
             SinkOptions { slots, start, name, max_batch_events, member_timeout: seconds(member_timeout)? };
         let stream = self.get()?;
@@ -199,7 +200,7 @@ impl Stream {
             name: options.name,
             commit_every: seconds(options.commit_every)?,
             mode,
-            start: options.start.map_or(Ok(Start::Unspecified), |start| self.start(&start))?,
+            start: self.start(options.start)?,
             max_batch_events: options.max_batch_events,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,

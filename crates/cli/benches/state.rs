@@ -1,7 +1,8 @@
 //! How fast a stateful stage runs, and how soon a worker takes over a million keys: `make bench-state`.
 //!
 //! A takeover lasts from a replacement's call to join until it has its first batch. Every count is checked after each.
-//! The arguments are the number of keys, and the number of updates of each before the second set of takeovers.
+//! The arguments are the number of keys, and the number of updates of each before the second set of takeovers. Beyond a
+//! million keys or so, state spills to disk.
 
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use anabranch_drills::Site;
 use anyhow::{Result, ensure};
 
 const SEGMENTS: u32 = 8;
-/// These updates come from input, and are timed. The rest are made without any, which is quicker.
-const TIMED_UPDATES: u64 = 4;
+/// About so many updates come from input, and are timed. The rest are made without any, which is quicker.
+const TIMED_EVENTS: u64 = 4_000_000;
 
 struct Bench<'a> {
     site: &'a Site,
@@ -28,12 +29,13 @@ fn main() -> Result<()> {
     let bench = Bench { site: &site, input: create("input")?, output: create("output")?, keys };
     site.run(bench.count(1))?;
     site.run(bench.take_over(1))?;
-    let events_per_s = (TIMED_UPDATES * keys) as f64 / site.run(bench.count(TIMED_UPDATES))?.as_secs_f64();
+    let timed = TIMED_EVENTS.div_ceil(keys);
+    let events_per_s = (timed * keys) as f64 / site.run(bench.count(timed))?.as_secs_f64();
     println!("one worker counts {events_per_s:.0} events a second");
     let (mut worker, _) = site.run(bench.restore())?;
-    (TIMED_UPDATES + 2..=updates).try_for_each(|count| site.run(bench.update(&mut worker, count)))?;
+    (timed + 2..=updates).try_for_each(|count| site.run(bench.update(&mut worker, count)))?;
     drop(worker);
-    site.run(bench.take_over(updates.max(TIMED_UPDATES + 1)))?;
+    site.run(bench.take_over(updates.max(timed + 1)))?;
     let status = std::fs::read_to_string("/proc/self/status")?;
     println!(
         "peak memory: {}",
