@@ -56,6 +56,18 @@ Such an append still flushes what its sender had held, takes its turn in the fai
 
 In 20 GB and 16 segments, the first event came after 30 ms at the median of 20 tries, and 763 ms at worst. Another run gave 33 and 476 ms. The worst is unexplained, and misses the aim of 100 ms.
 
+A later search for the cause could not bring it back, with the same hosts and a load average of 50 on 24 cores:
+
+| | tries | about | worst |
+| --- | --- | --- | --- |
+| 6 GB | 30 | 20 ms | 46 ms |
+| the same after 35 idle seconds, since the first guess was a connection that had been closed | 12 | 23 ms | 32 ms |
+| 20 GB | 100 | 25 ms | 82 ms |
+| the same after a scale, which leaves a quarter of the index | 30 | 65 ms | 80 ms |
+
+Nearly all of the time is the search, and not the first delivery. By one host's count, a try fetches about 50 MB of blocks, or 90 MB from sealed segments. On [memory that the hypervisor has yet to back](fresh-memory.md) that would cost
+over 100 ms, which may be the cause, but that was not shown. A run on a fresh machine did not end within the time that it was given. Nothing was changed, and the benchmark now makes 100 tries.
+
 ## HTTP pages and `async for`
 
 Events a second, in default pages that Python parses, on eight quiet cores:
@@ -73,7 +85,7 @@ The last two changes were not measured apart. Python's own parsing is now about 
 
 ## What comes next
 
-1. Find the cause of the slowest searches by time.
+1. Run the search by time on a fresh machine. If it is slow there, keep each extent's latest time in the index's pages, so that a search fetches one block of each segment.
 2. Passes of single ranges, so that a hot range does not rewrite cold ones. Keeping small values in memory would also save the second reading.
 3. Nothing slows writers that outrun the compactors.
 4. Move the reader's handling of bases out of `reader/mod.rs`.

@@ -61,7 +61,27 @@ A million keys, with one worker (`make bench-state`, `make bench-state-kafka`):
 | Kafka Streams 4.4, on the quiet machine | 1.30 s | 6.48 s after 5 | 142,000 |
 
 Kafka's brokers did not fsync, its time leaves out the rebalance, and it has one run each. Its changelog kept the default settings, under which so little is not compacted. Our worker's process peaked at 246 MB.
-The one run with 100 updates hit the benchmark's own limit of 120 s for a hung call, which now applies to each step. It has not been repeated.
+The one run with 100 updates hit the benchmark's own limit of 120 s for a hung call, which now applies to each step.
+
+The later runs had 8 cores each of one quiet machine, side by side:
+
+| | takeover after 1 update of each | after more | events a second | peak memory |
+| --- | --- | --- | --- | --- |
+| a million keys | 0.31, 0.29, 0.33 s | 0.57, 0.55, 0.24 s after 100 | 308,000 | 234 MB |
+| four million, which spill | 5.7, 4.6, 6.5 s | 8.2, 4.5, 4.6 s after 2 | 90,000 | 244 MB |
+| Kafka Streams, a million | 1.36 s | 12.5 s after 10 | 93,000 | |
+
+On an overloaded machine the takeovers after 100 updates took 1.29, 0.81 and 0.53 s, and four million keys took 264 MB. So memory is bounded, and state on disk costs three to four times as much for each key.
+
+**A pipeline without state.** The commits of this work lie among others that changed the score, so no two of them bracket it. Instead all eight were reverted from a2d0e9bb: state, compaction, headers, the index of times and the changes to groups.
+`pipeline.toml` ran for 20 s with commits every 5 s, with TLS and etcd, alternately on the quiet machine. All runs passed.
+
+| | scores, in order | median |
+| --- | --- | --- |
+| without | 14,913; 18,405; 17,955; 18,417 | 18,180 |
+| with | 16,275; 18,851; 18,927; 17,926 | 18,390 |
+
+No loss shows. The first pair came straight after the builds. The others differ by +2.4, +5.4 and -2.7%, so a loss of a percent or two could hide in the noise.
 
 ## Dead letters, sinks and rejoining
 
@@ -94,9 +114,9 @@ Collection now keeps everything from a stream's oldest object that is in use. A 
 
 ## What comes next
 
-1. Run `make bench-state` with 100 updates, and with 20 million keys. State that has spilled to disk is tested for correctness, but its speed and memory are unmeasured.
-2. Time a stateless pipeline against the commit before state. It makes no further call, but that is no measurement.
+1. Restore state that spills in sorted runs. It goes through the map key by key, at a quarter of the speed.
+2. Report workers' memory in `balances.toml`. Only `make bench-state` measures it.
 3. Profile the 17%. Start with fewer changelog segments, and with sending changes before the tick.
 4. A worker that is given more keys stops reading its own until it has restored them, and a restart restores everything. With state of many gigabytes, both will matter.
 5. The stateful scenario does not run under late copies of calls, nor with several sources or sinks. Those have tests of their own, with fewer faults.
-6. HTTP has no look-up or reset, and the status page shows lag only in bytes. A sink's number of slots cannot change.
+6. The status page shows lag only in bytes. A sink's number of slots cannot change.
