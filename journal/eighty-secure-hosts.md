@@ -142,3 +142,5 @@ The next questions: with an early check and [graded relief](slow-hosts.md#stragg
 The container that came home gave 0.1% for 14 s, where it had given 0.7, and 0.03% of the events took over 32 s from end to end.
 Acknowledgements are four times as often late while several workers flush, so spreading the flushes looked promising. It gained nothing, and was not kept: the worst machines are full on average, and not only in bursts.
 On one of them the terminals took 0.31 of a core, the workers 0.17 and the tunnel 0.86.
+
+The next question: with a cheaper write, and with slow clients' datagrams leaving together, do the slowest client machines have room? The run changes the grid every four seconds, so that each setting meets the same machines.
