@@ -41,7 +41,7 @@ Most of the stalls were one timeout that began only when another had ended.
 
 In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes. Before the last four, 4 of 600 did (167, 227, 249 and 468), and those four fixes come from them. Those seeds now pass. Of 200 fresh ones, one still misses (1017), which is too few to show that the rate has fallen. These cases remain:
 
-- At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. Heartbeats in every term would prevent that, and have not been tried.
+- At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. A leader now writes heartbeats whenever some controller does not follow it, which ended the duel.
   Later changes drew other links at that seed, so a test makes such a split by hand. It stalled for 8 s at each of three seeds. In the one that was traced, the last move came 4 s after the split.
   So most of the stall comes after the duel. Probably the clients keep the routes of the side that lost, whose hosts hear of no later ones. That was not confirmed.
 - If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
@@ -94,7 +94,7 @@ The fix for pulls has no test of its own.
 
 Each host makes up to ten more calls a second, and keeps a connection to every other host. Every move makes each host read one small object. A client may have six watches where it had three. The reply to a probe has a new field, and a leader one more standing.
 If a quorum of the controller's ledger has been declared lost, the takeover that gives it up begins up to 5 s later.
-A leader that has had a rival writes to the registry every 0.8 s for the rest of its term. If it dies, a standby that never heard it claims 1.6 s later. Clients that reach only the rival's hosts get no turns.
+A leader writes to the registry every 0.8 s for as long as some controller does not follow it. If it dies, a standby that never heard it claims 1.6 s later. Clients that reach only the rival's hosts get no turns.
 A leader without the registry is replaced up to 30 s later, and a host that the standby lacks gets a verdict meanwhile. The record, the call `Vacate` and that verdict are new.
 
 ## What failed on the way

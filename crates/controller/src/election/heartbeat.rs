@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_model::OwnerEpoch;
 use anabranch_registry::Swap;
-use anabranch_registry::records::Heartbeat;
+use anabranch_registry::records::{ControllerRecord, Heartbeat};
 use tokio::sync::watch;
 
 use crate::leader::ControllerContext;
@@ -16,20 +16,20 @@ use crate::leader::ControllerContext;
 /// In patiences, of which there is one between two beats.
 const TIMEOUT_FACTOR: u32 = 2;
 
-/// Beats during each `contested` term: while its containers are first being placed, and then while all are served.
-pub async fn beat(
-    context: ControllerContext,
-    mut contested: watch::Receiver<Option<OwnerEpoch>>,
-) -> Infallible {
+/// Beats during each term in which some controller is not following: while its containers are first being placed, and then while all are served.
+pub async fn beat(context: ControllerContext, mut term: watch::Receiver<Option<OwnerEpoch>>) -> Infallible {
     let ControllerContext { env, registry, settings, serves_all, .. } = &context;
     let mut revision = None;
     loop {
-        let Ok(Some(epoch)) = contested.wait_for(Option::is_some).await.map(|it| *it) else {
+        let Ok(Some(epoch)) = term.wait_for(Option::is_some).await.map(|it| *it) else {
             return std::future::pending().await;
         };
         let began = env.now();
-        while *contested.borrow() == Some(epoch) {
-            if serves_all.load(Relaxed) || env.now() - began < settings.takeover_timeout {
+        // Standbys take a moment to follow a new leader.
+        env.sleep(settings.tick).await;
+        while *term.borrow() == Some(epoch) {
+            let is_serving = serves_all.load(Relaxed) || env.now() - began < settings.takeover_timeout;
+            if is_serving && may_have_rival(&context) {
                 match registry.swap(Heartbeat::KEY, revision, &Heartbeat { epoch, nonce: env.random() }).await
                 {
                     Ok(Swap::Written(written)) => revision = Some(written),
@@ -40,6 +40,11 @@ pub async fn beat(
             env.sleep(settings.rpc_timeout).await;
         }
     }
+}
+
+fn may_have_rival(ControllerContext { name, registry, standbys, .. }: &ControllerContext) -> bool {
+    let (following, controllers) = (standbys.addresses(), registry.follow::<ControllerRecord>());
+    controllers.view().values().any(|it| it.name != *name && !following.contains(&it.address))
 }
 
 /// Whether the owner of `epoch` is beating. One that never has is not waited for.

@@ -60,8 +60,8 @@ struct Candidate {
     context: ControllerContext,
     node: Node,
     term: watch::Sender<Option<Term>>,
-    /// The epoch of that term, if it has a rival that it has not heard from.
-    contested: watch::Sender<Option<OwnerEpoch>>,
+    /// The epoch of that term, for its heartbeat.
+    own_epoch: watch::Sender<Option<OwnerEpoch>>,
     post: RoleCell,
     /// How many times in a row it has been deposed by a controller that it never heard from.
     duels: u32,
@@ -166,8 +166,8 @@ async fn serve(
     let beacon_keys = BeaconKeys::default();
     let server = server(&context, cluster, &term, &beacon_keys);
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
-    let contested = watch::Sender::new(None);
-    let beat = heartbeat::beat(context.clone(), contested.subscribe());
+    let own_epoch = watch::Sender::new(None);
+    let beat = heartbeat::beat(context.clone(), own_epoch.subscribe());
     let for_continuity = context.clone();
     let continuity =
         env.spawn(async move { for_continuity.continuity.run(&for_continuity, incarnations).await });
@@ -175,7 +175,7 @@ async fn serve(
         context,
         node,
         term,
-        contested,
+        own_epoch,
         post: RoleCell::new(env),
         duels: 0,
         failed_takeovers: 0,
@@ -279,9 +279,7 @@ impl Candidate {
             let epoch = self.stand_by().await?.next();
             let (calls, inbox) = mpsc::unbounded_channel();
             self.term.send_replace(Some(Term { epoch, standing: LeaderStatus::TakingOver, calls }));
-            if self.duels > 0 {
-                self.contested.send_replace(Some(epoch));
-            }
+            self.own_epoch.send_replace(Some(epoch));
             let (env, keys) = (&self.context.env, self.beacon_keys.subscribe());
             let sender = (Component::Controller(self.node.address.clone()), self.context.logs.boot());
             let standbys = move || Vec::from_iter(keys.borrow().clone());
@@ -292,7 +290,7 @@ impl Candidate {
                 Err(stopped) = self.serve_term(epoch, inbox, &mut has_led) => stopped,
                 later = owner_after(&self.context, epoch) => Stopped::Superseded(later?.epoch),
             };
-            self.contested.send_if_modified(|it| it.take().is_some());
+            self.own_epoch.send_if_modified(|it| it.take().is_some());
             self.context.serves_all.store(false, Relaxed);
             self.last_heard = self.term.send_replace(None).map(|term| term.standing);
             self.record_end_of_term();
