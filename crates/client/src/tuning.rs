@@ -131,10 +131,6 @@ pub const BUSY_WRITER_FACTOR: u32 = 4;
 pub const BURST_GAP: Duration = Duration::from_millis(1);
 /// Lone writes are found by a linear search. A client with more than this in flight is warm, and gains little by them.
 pub const MAX_LONE_WRITES: usize = 64;
-/// A lone write is held for at most one part in this many of the usual wait for an answer.
-pub const SEND_GRIDS_PER_WAIT: u64 = 8;
-/// A finer grid than the first is lost in a timer's lateness, and a coarser one than the second would gain little more.
-pub const SEND_GRID_MS: (u64, u64) = (2, 8);
 /// Roughly what keeping an event costs beyond its own bytes.
 pub const EVENT_OVERHEAD_BYTES: usize = 256;
 /// A backlog goes in several calls, so that the first is being stored while the next travels.

@@ -19,7 +19,6 @@ use tokio::sync::oneshot;
 use super::callbacks::{Callback, Callbacks};
 use super::encryption::Encryption;
 use super::enquiry::Silences;
-use super::send_grid::HeldPackets;
 use crate::prefetch::prefetch;
 use crate::tuning::MAX_UNANSWERED_DATAGRAMS;
 
@@ -29,7 +28,6 @@ type Awaited = Arc<Mutex<Waiters>>;
 struct Waiters {
     by_id: FxHashMap<DatagramId, Waiter>,
     callbacks: Callbacks,
-    held_packets: HeldPackets,
     /// That of the socket's task, once it has run.
     waker: Option<Waker>,
     silences: Silences,
@@ -139,7 +137,7 @@ impl DatagramClient {
     }
 
     /// Sends a write whose answer needs no future. With `None` nothing was sent, and the callback is never made.
-    pub fn send_with_callback(&self, bytes: &[u8], send_at: Instant, callback: Callback) -> Option<()> {
+    pub fn send_with_callback(&self, bytes: &[u8], callback: Callback) -> Option<()> {
         let (host, buffer) = (&callback.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
         let to = *self.endpoints.lock().get(host)?;
         let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
@@ -147,15 +145,10 @@ impl DatagramClient {
         let open = self.udp.lock();
         let ((udp, _), mut waiters) = (open.as_ref()?, self.awaited.lock());
         waiters.has_room_for_write().then_some(())?;
-        let Waiters { callbacks, held_packets, waker, .. } = &mut *waiters;
-        let (is_held, waker) = (send_at > callback.sent, waker.as_ref()?);
-        callbacks.add(callback, waker)?;
-        if is_held {
-            held_packets.hold(&self.env, (to, packet.to_vec()), send_at, waker);
-        } else {
-            drop(waiters);
-            udp.send(to, packet);
-        }
+        let Waiters { callbacks, waker, .. } = &mut *waiters;
+        callbacks.add(callback, waker.as_ref()?)?;
+        drop(waiters);
+        udp.send(to, packet);
         Some(())
     }
 
@@ -268,21 +261,19 @@ struct Receiver {
 }
 
 impl Receiver {
-    /// Sends the packets that are due, and turns the callbacks that are overdue into waiters.
-    fn poll_timers(&self, udp: &dyn DatagramSocket, cx: &mut Context<'_>) {
+    /// Turns the callbacks that are overdue into waiters.
+    fn poll_callbacks(&self, cx: &mut Context<'_>) {
         let mut waiters = self.awaited.lock();
         if waiters.closings != self.closings {
             return;
         }
         waiters.waker.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
-        let packets = waiters.held_packets.take_due(cx);
         let overdue = waiters.callbacks.take_overdue(cx).into_iter().map(|it| {
             let answer = waiters.add(&it.datagram, Some(it.container));
             (it.handler, Expected { datagram: it.datagram, answer, awaited: self.awaited.clone() })
         });
         let overdue = Vec::from_iter(overdue);
         drop(waiters);
-        packets.into_iter().for_each(|(to, packet)| udp.send(to, &packet));
         overdue.into_iter().for_each(|(handler, expected)| handler.on_overdue(expected));
     }
 }
@@ -333,7 +324,7 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
     let mut arrival = |cx: &mut Context<'_>| {
         // An answer that has arrived is not overdue, however long this process has been paused.
         let arrival = arrivals.poll_next_unpin(cx);
-        arrival.is_pending().then(|| receiver.poll_timers(&*udp, cx));
+        arrival.is_pending().then(|| receiver.poll_callbacks(cx));
         arrival
     };
     while poll_fn(&mut arrival).await.is_some() {
@@ -342,7 +333,7 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
         // Anyone can send to this port, and must not be able to keep the application's thread here.
         while udp.take_batch(&mut take) {
             tokio::task::yield_now().await;
-            lazy(|cx| receiver.poll_timers(&*udp, cx)).await;
+            lazy(|cx| receiver.poll_callbacks(cx)).await;
         }
     }
 }

@@ -22,7 +22,7 @@ use super::callbacks::{AnswerHandler, Callback};
 use super::datagram_client::{Expected, SentDatagram};
 use super::health::Circuit;
 use super::watches::{Connect, Interest};
-use super::{Hosts, State, send_grid};
+use super::{Hosts, State};
 use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER};
 
 thread_local! {
@@ -39,7 +39,7 @@ impl Hosts {
     ) -> Option<impl Future<Output = Result<Written>> + use<>> {
         let (now, container) = (self.env.now(), appends[0].container);
         let (unsent, expected) = DATAGRAM.with_borrow_mut(|datagram| {
-            let (sent, ..) = self.prepare_write(appends, events, now, datagram)?;
+            let (sent, _) = self.prepare_write(appends, events, now, datagram)?;
             let expected = self.post.expect_for(sent, Some(container))?;
             let is_sent = self.post.send_now(&self.env, datagram, &expected.datagram.host).is_some();
             Some(((!is_sent).then(|| datagram.clone()), expected))
@@ -56,12 +56,11 @@ impl Hosts {
         handler: Arc<dyn AnswerHandler>,
     ) -> Option<DatagramId> {
         DATAGRAM.with_borrow_mut(|bytes| {
-            let (datagram, usual_wait, late_after) =
+            let (datagram, late_at) =
                 self.prepare_write(&[append], std::slice::from_ref(event), sent, bytes)?;
             let (id, container) = (datagram.id, append.container);
-            let send_at = sent + send_grid::hold_for(&self.env, usual_wait);
-            let callback = Callback { datagram, container, sent, late_at: send_at + late_after, handler };
-            self.post.send_with_callback(bytes, send_at, callback).map(|()| id)
+            let callback = Callback { datagram, container, sent, late_at, handler };
+            self.post.send_with_callback(bytes, callback).map(|()| id)
         })
     }
 
@@ -69,14 +68,14 @@ impl Hosts {
         self.post.prefetch();
     }
 
-    /// Encodes appends in `datagram`, if they may go as one. Also gives the usual wait, and one that is late.
+    /// Encodes appends in `datagram`, if they may go as one. Also gives when its answer will be late.
     fn prepare_write(
         self: &Arc<Self>,
         appends: &[Append],
         events: &[Bytes],
         now: Instant,
         datagram: &mut Vec<u8>,
-    ) -> Option<(SentDatagram, Duration, Duration)> {
+    ) -> Option<(SentDatagram, Instant)> {
         let bytes = appends.iter().map(|append| append.bytes as usize).sum();
         if !self.settings.datagrams
             || bytes > MAX_DATAGRAM_BYTES
@@ -103,11 +102,7 @@ impl Hosts {
         self.post.encryption.fits(datagram).then_some(())?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
-        Some((
-            SentDatagram { id, host: owner },
-            state.health.usual_wait(),
-            state.health.late_after(DATAGRAM_LATE_AFTER),
-        ))
+        Some((SentDatagram { id, host: owner }, now + state.health.late_after(DATAGRAM_LATE_AFTER)))
     }
 
     /// Waits for the answer to a write, which it first sends if that is `unsent`.

@@ -124,10 +124,6 @@ impl Health {
         (LATE_FACTOR * self.usual_wait).clamp(least, SLOW_PING)
     }
 
-    pub fn usual_wait(&self) -> Duration {
-        self.usual_wait
-    }
-
     /// One long wait counts as no more than a late one, so a single host in trouble changes little.
     pub fn record_wait(&mut self, took: Duration) {
         let took = took.min(self.late_after(LATE_AFTER));

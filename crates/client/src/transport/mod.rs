@@ -29,7 +29,6 @@ mod refresh;
 mod retry;
 mod routing;
 mod search;
-mod send_grid;
 mod store_clock;
 mod waits;
 mod watches;

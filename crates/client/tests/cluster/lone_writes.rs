@@ -150,22 +150,3 @@ fn a_lone_write_that_passes_its_deadline_is_in_doubt_and_stops_its_writer() {
         assert_eq!(refusal, Some(ErrorKind::Unknown));
     });
 }
-
-#[test]
-fn slow_writes_leave_at_the_next_point_of_a_grid() {
-    run_with(true, 3, 3, async |cluster| {
-        let (mut terminal, world) = (Terminal::start(&cluster, 6, Settings::default()).await, &cluster.world);
-        world.set_conditions(Conditions { latency: 25 * MILLISECOND, ..Conditions::default() });
-        try_join_all(terminal.write(WARM_UP..100, SECOND).await).await.unwrap();
-        for number in 100..120 {
-            let ack = terminal.write(number..number + 1, SECOND).await;
-            let (before, env) = (terminal.meter.datagrams(), world.node("terminal").env());
-            env.sleep(Duration::from_micros(7999 - env.wall_clock().0 % 8000)).await;
-            assert_eq!(terminal.meter.datagrams(), before);
-            env.sleep(2 * MILLISECOND).await;
-            assert_eq!(terminal.meter.datagrams(), before + 1);
-            try_join_all(ack).await.unwrap();
-        }
-        require_exactly(&read(&terminal.stream).await, 0..120);
-    });
-}
