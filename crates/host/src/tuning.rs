@@ -31,6 +31,8 @@ pub const LONGEST_TURN_BYTES: u64 = 4 << 20;
 pub const DATAGRAM_BATCHES_PER_TURN: usize = 32;
 /// So many answers to one client share a datagram. They take under half of one, and are lost together.
 pub const ANSWERS_PER_DATAGRAM: usize = 12;
+/// More of a sealed segment's successors would not fit in a datagram.
+pub const SUCCESSORS_PER_ANSWER: usize = 64;
 /// A write that was held for longer has an answer of its own. Its client enquires ever more seldom, so each loss costs it seconds.
 pub const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(100);
 /// A segment or a shadow of any size may have few events in the keys that are wanted, so the search for them is bounded.

@@ -23,7 +23,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use anabranch_model::formats::PROTOCOL;
-use anabranch_model::{Checksum, ClusterId, Error, Result, WriterId, codec};
+use anabranch_model::{Checksum, ClusterId, Error, Result, Segment, WriterId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,8 @@ pub struct Answer {
     /// Since the sender's version, if that is older. So routes spread with no packets of their own.
     pub route_changes: Option<RouteChanges>,
     pub delays: ExpectedDelays,
+    /// If the write's one append met a sealed segment, those that follow it. They are left out if they do not fit.
+    pub successors: Vec<Segment>,
     pub written: Written,
 }
 

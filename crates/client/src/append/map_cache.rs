@@ -25,6 +25,20 @@ impl Layout {
         Self { map, named: Stored::default() }
     }
 
+    /// The same epoch, with one of its segments replaced. `None` unless the successors have just that segment's keys.
+    pub fn patched(&self, sealed: SegmentId, successors: &[Segment]) -> Option<Self> {
+        let place = self.map.segments.iter().position(|segment| segment.id == sealed)?;
+        let keys = self.map.segments[place].range;
+        let end = successors
+            .iter()
+            .try_fold(keys.start(), |start, it| (it.range.start() == start).then_some(it.range.end()));
+        (end == Some(keys.end())).then(|| {
+            let mut map = StreamMap::clone(&self.map);
+            map.segments.splice(place..=place, successors.iter().copied());
+            Self::new(Arc::new(map))
+        })
+    }
+
     pub fn has(&self, segment: Segment) -> bool {
         *self.map.segment_for(anabranch_model::KeyHash(segment.range.start() as u32)) == segment
     }
@@ -147,5 +161,32 @@ impl SegmentMapCache {
             Ok(segments)
         };
         self.first_segments.get_or_try_init(ask).await.map(Vec::as_slice)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::KeyRange;
+
+    use super::*;
+
+    #[test]
+    fn only_a_split_or_a_move_is_patched_into_a_map() {
+        let divided = |count, first_id| {
+            let segment = |(id, range)| Segment { id: SegmentId(id), container: ContainerId(0), range };
+            Vec::from_iter((first_id..).zip(KeyRange::ALL.divide(count)).map(segment))
+        };
+        let (halves, quarters) = (divided(2, 0), divided(4, 10));
+        let layout = Layout::new(Arc::new(StreamMap {
+            stream: StreamId(1),
+            epoch: Epoch(0),
+            segments: halves.clone(),
+        }));
+        let patched =
+            |successors: &[Segment]| Some(layout.patched(SegmentId(0), successors)?.map.segments.clone());
+        assert_eq!(patched(&quarters[..2]), Some(vec![quarters[0], quarters[1], halves[1]]));
+        for others in [&divided(1, 20)[..], &quarters[..1], &quarters[1..2], &quarters[..3], &[]] {
+            assert_eq!(patched(others), None);
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Instant;
 
-use anabranch_model::ContainerId;
+use anabranch_model::{ContainerId, Segment};
 use anabranch_wire::calls::events::Written;
 use anabranch_wire::datagram::DatagramId;
 use futures::FutureExt;
@@ -20,7 +20,7 @@ use super::datagram_client::{Expected, SentDatagram};
 /// It is called with none of the transport's locks held.
 pub trait AnswerHandler: Send + Sync {
     fn hosts(&self) -> &Arc<Hosts>;
-    fn on_answer(self: Arc<Self>, id: DatagramId, written: Written);
+    fn on_answer(self: Arc<Self>, id: DatagramId, written: Written, successors: Vec<Segment>);
     /// The write must now be [awaited](Hosts::await_written) like any other.
     fn on_overdue(self: Arc<Self>, expected: Expected);
 }

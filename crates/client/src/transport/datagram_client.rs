@@ -293,7 +293,7 @@ impl Drop for Receiver {
 async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, receiver: Receiver) {
     let Ok(mut arrivals) = udp.arrivals() else { return };
     let awaited = &receiver.awaited;
-    let hand_out = |answer: Answer| {
+    let hand_out = |mut answer: Answer| {
         let mut waiters = awaited.lock();
         if let Some(Callback { datagram, container, sent, handler, .. }) = waiters.callbacks.remove(answer.id)
         {
@@ -301,8 +301,9 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
             drop(waiters);
             prefetch(&handler);
             prefetch(handler.hosts());
+            let successors = std::mem::take(&mut answer.successors);
             let written = handler.hosts().accept(&datagram.host, container, answer, false, sent);
-            return handler.on_answer(datagram.id, written);
+            return handler.on_answer(datagram.id, written, successors);
         }
         waiters.on_heard(answer.id);
         let waiter = waiters.by_id.remove(&answer.id);

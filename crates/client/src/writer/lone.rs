@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anabranch_model::{Segment, Sequence, Timestamp, WriterId};
+use anabranch_model::{Epoch, Segment, Sequence, Timestamp, WriterId};
 use anabranch_wire::calls::events::{Append, Mark, Outcome, Sequenced, Source, Written};
 use anabranch_wire::datagram::DatagramId;
 
@@ -139,10 +139,17 @@ impl AnswerHandler for AppendSender<Writers> {
         &self.map_cache.hosts
     }
 
-    fn on_answer(self: Arc<Self>, id: DatagramId, written: Written) {
-        match self.change_quietly(|writers| writers.end_lone_write(id, Some(&written))) {
-            None => self.hosts().budget.on_success(),
-            Some((ticket, sent)) => self.adopt_flight(ticket, sent, std::future::ready(Ok(written))),
+    fn on_answer(self: Arc<Self>, id: DatagramId, written: Written, successors: Vec<Segment>) {
+        let Some((ticket, sent)) = self.change_quietly(|writers| writers.end_lone_write(id, Some(&written)))
+        else {
+            return self.hosts().budget.on_success();
+        };
+        let (env, sealed) = (&self.hosts().env, ticket.append.segment);
+        let outdated =
+            self.change_quietly(|writers| writers.follow_successors(env.now(), sealed, &successors));
+        self.adopt_flight(ticket, sent, std::future::ready(Ok(written)));
+        if let Some(epoch) = outdated {
+            env.spawn(refresh_layout(self.clone(), epoch)).detach();
         }
     }
 
@@ -153,4 +160,11 @@ impl AnswerHandler for AppendSender<Writers> {
         let reply = hosts.await_written(None, ticket.append.container, expected, false, sent.at);
         self.adopt_flight(ticket, sent, reply);
     }
+}
+
+/// Other segments were probably sealed too. If this fails, the next write to one of them tries again.
+async fn refresh_layout(sender: Arc<AppendSender<Writers>>, outdated: Epoch) {
+    let Hosts { env, settings, .. } = &**sender.hosts();
+    let layout = env.timeout(settings.patience, sender.map_cache.layout_after(outdated, None)).await;
+    sender.change(|writers, now| writers.end_refresh(now, layout.and_then(Result::ok)));
 }

@@ -31,6 +31,8 @@ use crate::tuning::BUSY_WRITER_FACTOR;
 pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
     lone_writes: LoneWrites,
+    /// The layout has been patched, and a later map is being fetched.
+    is_refreshing: bool,
     writer_segments: WriterSegments,
     send_windows: SendWindows<(WriterId, SegmentId)>,
     /// Each container's own, since one whose clock has been ahead may refuse the others' stamps.
@@ -67,6 +69,7 @@ impl Writers {
         Self {
             queues: FxHashMap::default(),
             lone_writes: LoneWrites::default(),
+            is_refreshing: false,
             writer_segments,
             send_windows: SendWindows::new(),
             clocks: FxHashMap::default(),
@@ -150,6 +153,26 @@ impl Writers {
         }
         self.lone_writes.writer_of(id).into_iter().for_each(|writer| self.enqueue_lone_writes(writer));
         Some(self.lone_writes.take_enqueued(id))
+    }
+
+    /// Puts a sealed segment's successors in its place, if they are a split or a move of it. Gives the epoch if a later
+    /// map should now be fetched, in which case [`Writers::end_refresh`] must follow.
+    ///
+    /// The rule of a [`Queue`] holds for any division of the keys into whole segments. A merged successor cannot be used
+    /// for only some of its keys, since its mark would then vouch for events that have yet to reach it.
+    pub fn follow_successors(
+        &mut self,
+        now: Instant,
+        sealed: SegmentId,
+        successors: &[Segment],
+    ) -> Option<Epoch> {
+        self.adopt(now, self.writer_segments.layout.patched(sealed, successors)?);
+        (!std::mem::replace(&mut self.is_refreshing, true)).then_some(self.writer_segments.layout.map.epoch)
+    }
+
+    pub fn end_refresh(&mut self, now: Instant, layout: Option<Layout>) {
+        self.is_refreshing = false;
+        layout.into_iter().for_each(|layout| self.adopt(now, layout));
     }
 
     fn enqueue_lone_writes(&mut self, writer: WriterId) {

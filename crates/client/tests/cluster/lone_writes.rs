@@ -150,3 +150,54 @@ fn a_lone_write_that_passes_its_deadline_is_in_doubt_and_stops_its_writer() {
         assert_eq!(refusal, Some(ErrorKind::Unknown));
     });
 }
+
+/// Sends 20 lone writes that are far apart, each after `prepare`, and gives their mean wait.
+async fn mean_wait(terminal: &mut Terminal, first: u64, prepare: impl AsyncFn()) -> Duration {
+    let (world, mut waits) = (terminal.cluster.world.clone(), Duration::ZERO);
+    for number in first..first + 20 {
+        prepare().await;
+        // Each meets the hosts' beat at another phase.
+        let phase = Duration::from_micros(500 * (number - first));
+        world.sleep(2 * SECOND - Duration::from_nanos(world.elapsed().subsec_nanos().into()) + phase).await;
+        let sent = world.elapsed();
+        terminal.write_alone(number).await.await.unwrap();
+        waits += world.elapsed() - sent;
+    }
+    waits / 20
+}
+
+#[test]
+fn a_lone_write_to_a_segment_that_has_moved_takes_one_more_round_trip() {
+    run_with(true, 3, 3, async |cluster| {
+        let mut terminal = Terminal::start(&cluster, 6, Settings::default()).await;
+        let stream = cluster.client("admin").await.stream("events").await.unwrap();
+        cluster.world.set_conditions(Conditions { latency: 3 * MILLISECOND / 2, ..Conditions::default() });
+        let began = cluster.world.elapsed();
+        for _ in 0..20 {
+            terminal.client.routes().await.unwrap();
+        }
+        let round_trip = (cluster.world.elapsed() - began) / 20;
+        let move_all = async || {
+            let map = stream.map().await.unwrap();
+            let (seal, ranges) = map.segments.iter().map(|it| (it.id, it.range)).unzip();
+            stream.scale(ScalePlan::Replace { seal, ranges }).await.unwrap();
+        };
+        let usual = mean_wait(&mut terminal, WARM_UP, async || ()).await;
+        let after_move = mean_wait(&mut terminal, WARM_UP + 20, move_all).await;
+        println!("round trip {round_trip:?}, usual wait {usual:?}, after a move {after_move:?}");
+        assert!(after_move < usual + round_trip * 3 / 2);
+        require_exactly(&read(&stream).await, 0..WARM_UP + 40);
+    });
+}
+
+#[test]
+fn a_terminal_that_meets_one_sealed_segment_meets_no_other_of_that_scale() {
+    run_with(true, 3, 3, async |cluster| {
+        let mut terminal = Terminal::start(&cluster, 6, Settings::default()).await;
+        let stream = cluster.client("admin").await.stream("events").await.unwrap();
+        stream.scale(ScalePlan::To(24)).await.unwrap();
+        let before = terminal.meter.datagrams();
+        try_join_all(terminal.write(WARM_UP..WARM_UP + 60, SECOND / 10).await).await.unwrap();
+        assert_eq!(terminal.meter.datagrams(), before + 61);
+    });
+}

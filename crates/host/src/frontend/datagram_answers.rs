@@ -7,9 +7,9 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ClientId, ClusterId, ContainerId};
+use anabranch_model::{ClientId, ClusterId, ContainerId, Segment, SegmentId};
 use anabranch_platform::{DatagramSocket, Env, OutgoingDatagrams};
-use anabranch_wire::calls::events::{Outcome, Written};
+use anabranch_wire::calls::events::{Mark, Outcome, Written};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_AMPLIFICATION, MAX_DATAGRAM_BYTES};
 use anabranch_wire::delays::KnownDelays;
 use anabranch_wire::encryption::REQUEST_OVERHEAD_BYTES;
@@ -38,6 +38,7 @@ pub(super) struct Request {
     pub known_routes: u64,
     /// `None` unless it is a write.
     pub container: Option<ContainerId>,
+    pub segment: Option<SegmentId>,
 }
 
 impl Request {
@@ -93,12 +94,15 @@ impl AnswerQueue {
     }
 }
 
+pub(super) type FindSuccessors<'a> = &'a (dyn Fn(ContainerId, SegmentId) -> Option<Vec<Segment>> + Sync);
+
 pub(super) struct AnswerSender<'a> {
     env: &'a Env,
     udp: &'a dyn DatagramSocket,
     cluster: ClusterId,
     routes: &'a RouteTable,
     delays: &'a KnownDelays,
+    successors_of: FindSuccessors<'a>,
     refusals: Refusals,
     /// These keep their memory from one batch to the next.
     spare_queue: Vec<(Request, Reply)>,
@@ -114,6 +118,7 @@ impl<'a> AnswerSender<'a> {
         cluster: ClusterId,
         routes: &'a RouteTable,
         delays: &'a KnownDelays,
+        successors_of: FindSuccessors<'a>,
     ) -> Self {
         let (refusals, spare_queue, encoded, outgoing) = Default::default();
         Self {
@@ -122,6 +127,7 @@ impl<'a> AnswerSender<'a> {
             cluster,
             routes,
             delays,
+            successors_of,
             refusals,
             spare_queue,
             encoded,
@@ -176,6 +182,9 @@ impl<'a> AnswerSender<'a> {
         let refusing_for_ms =
             refusing_for.filter(|_| known_routes <= routes_version).map_or(0, |it| it.as_millis() as u32);
         let delays = container.map(|_| self.delays.get(now)).unwrap_or_default();
+        let is_sealed = matches!(written.outcomes[..], [Outcome::Mark(Mark { sealed: true, .. })]);
+        let sealed = container.zip(request.segment).filter(|_| is_sealed);
+        let successors = sealed.and_then(|(container, segment)| (self.successors_of)(container, segment));
         Answer {
             id,
             cluster: self.cluster,
@@ -184,6 +193,7 @@ impl<'a> AnswerSender<'a> {
             routes_version,
             route_changes,
             delays,
+            successors: successors.unwrap_or_default(),
             written,
         }
     }
@@ -213,7 +223,7 @@ impl<'a> AnswerSender<'a> {
         let answer = Datagram::Answer(answer);
         if let (None, Datagram::Answer(mut answer)) = (self.send_alone(to, &answer), answer) {
             answer.route_changes.iter_mut().for_each(|changes| changes.hosts.clear());
-            answer.delays = Default::default();
+            (answer.delays, answer.successors) = Default::default();
             self.send_alone(to, &Datagram::Answer(answer));
         }
     }

@@ -21,8 +21,8 @@ use super::datagram_answers::{AnswerQueue, AnswerSender, Reply, Request, Sender}
 use super::tickets::Bearer;
 use super::write::{Relaying, record_latency, require_whole, with_their_events};
 use crate::server::Host;
-use crate::state::Holdings;
-use crate::tuning::{DATAGRAM_BATCHES_PER_TURN, PENDING_OVERHEAD_BYTES};
+use crate::state::{Holdings, State};
+use crate::tuning::{DATAGRAM_BATCHES_PER_TURN, PENDING_OVERHEAD_BYTES, SUCCESSORS_PER_ANSWER};
 
 /// Without security a client chooses these ids, so the hash has a random key. Nothing depends on their order.
 type Ids = ahash::AHashSet<DatagramId>;
@@ -110,12 +110,25 @@ impl Host {
     /// Sends all the answers that are ready together, so a container does not wait for that while it holds its lock.
     pub async fn answer_datagrams(self: Arc<Self>) {
         let Some(datagrams) = &self.datagrams else { return };
+        let successors_of = |container, segment| {
+            let few = |state: &State| {
+                state
+                    .segment(segment)
+                    .ok()?
+                    .successors
+                    .as_ref()
+                    .filter(|it| it.len() <= SUCCESSORS_PER_ANSWER)
+                    .cloned()
+            };
+            self.container(container).ok()?.inspect(few)
+        };
         let mut sender = AnswerSender::new(
             &self.env,
             &*datagrams.udp,
             datagrams.cluster,
             &self.routes,
             &self.probes.delays,
+            &successors_of,
         );
         loop {
             sender.send_next(&datagrams.answers).await;
@@ -129,6 +142,7 @@ impl Host {
             arrived: self.env.now(),
             known_routes,
             container: None,
+            segment: None,
         };
         match Datagram::decode(bytes) {
             Ok((Datagram::Probe(id), events)) => {
@@ -137,10 +151,10 @@ impl Host {
             Ok((Datagram::Write { id, cluster, known_routes, appends }, events))
                 if cluster == datagrams.cluster && appends.iter().all(suits) =>
             {
-                let container = appends.first().map(|append| append.container);
+                let (container, segment) = appends.first().map(|it| (it.container, it.segment)).unzip();
                 self.write_datagram(
                     datagrams,
-                    Request { container, ..request(from, id, known_routes) },
+                    Request { container, segment, ..request(from, id, known_routes) },
                     appends,
                     events,
                 )

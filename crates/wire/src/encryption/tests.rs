@@ -116,6 +116,7 @@ fn the_answer_to_a_probe_is_no_larger_than_the_probe_even_in_an_old_cluster() {
         refusing_for_ms: 0,
         routes_version,
         route_changes: None,
+        successors: Vec::new(),
         written,
     };
     let [probe, answer] = [Datagram::Probe(id), Datagram::Answer(answer)].map(|it| it.encode(&[]).unwrap());

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::{LogSpace, Progress, Replicated, SpaceClass};
 use anabranch_model::{
     ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, StreamId,
+    WriterId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
@@ -368,6 +369,10 @@ impl Core {
             lsn
         } else {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
+            if self.tails.durable(append.segment).sealed && is_turned_away_by_seal(&append, &outcome) {
+                slot.fill(outcome);
+                return 0;
+            }
             self.machine.barrier_at(SpaceClass::Data)
         };
         self.gathering.add(false);
@@ -580,6 +585,13 @@ impl Core {
         untouched.for_each(|pending| pending.slot.fail(Error::NotOwner(self.id)));
         self.tails.wake_all();
     }
+}
+
+/// Whether the outcome says only that the segment was sealed without any of an anonymous writer's append. Once the seal
+/// is durable that is true whoever owns the container, so the answer need not wait for the log.
+fn is_turned_away_by_seal(append: &Append, outcome: &Outcome) -> bool {
+    let (Source::Writer(events), Outcome::Mark(mark)) = (append.source, outcome) else { return false };
+    matches!(events.writer, WriterId::Anonymous(_)) && mark.sealed && mark.sequence < events.first
 }
 
 /// What an append counts towards: nothing if it is a detour or is being pulled, or if its segment is sealed.
