@@ -231,6 +231,11 @@ pub const INITIAL_WINDOW_BYTES_PER_S: f64 = 128.0 * 1024.0;
 pub const LARGEST_INITIAL_WINDOW_BYTES: usize = 1 << 20;
 /// A smaller flush would cost the store mostly its overhead.
 pub const LEAST_WINDOW_BYTES: usize = SMALL_APPEND_BYTES;
+/// The shortest and longest wait of a worker with a full window for its output to go straight into objects. In less, hosts
+/// would use the log anyway.
+pub const FULL_WINDOW_WAIT: (Duration, Duration) = (Duration::from_millis(350), Duration::from_secs(1));
+/// That wait takes at most one part in this many of the time until the tick, so the worker has caught up by its cut-off.
+pub const FULL_WINDOW_WAITS_BEFORE_TICK: u32 = 4;
 /// How often in a row a worker does incomplete work again before it tells its stage. One bad event would make it do so
 /// for ever, while a write that is cancelled now and then needs no error.
 pub const MAX_SILENT_REDOS: u32 = 10;

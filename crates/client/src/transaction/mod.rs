@@ -225,6 +225,18 @@ impl Transaction {
         self.streams.values().for_each(|append_sender| append_sender.change(Shadows::flush));
     }
 
+    /// Sends all that has been written, and lets hosts defer it until `end`. Returns then, or once all of it is stored.
+    pub(crate) async fn store_by(&self, end: Instant) {
+        let (env, senders) = (&self.hosts.env, self.streams.values());
+        senders.clone().for_each(|sender| sender.change(|shadows, now| shadows.store_by(now, end)));
+        let stored = async {
+            for sender in senders {
+                sender.wait_for(|shadows| shadows.is_flushed().then_some(())).await;
+            }
+        };
+        env.timeout(end.saturating_duration_since(env.now()), stored).await;
+    }
+
     /// Nothing more will be written before the flush. If that can spare the store's logs, this sends what is left now, and
     /// says so.
     pub(crate) fn cut_off(&self) -> bool {

@@ -58,6 +58,8 @@ pub struct Shadows {
     /// From then, nothing is deferrable until all that is queued has been acknowledged.
     hurried_since: Option<Instant>,
     is_flushing: bool,
+    /// When a flush will come that is earlier than the transaction's last.
+    early_flush_at: Option<Instant>,
     was_throttled: bool,
     /// The last container to answer was behind, and so defers even what is in a hurry.
     is_store_behind: bool,
@@ -88,6 +90,7 @@ impl Shadows {
             moved_at: None,
             hurried_since: None,
             is_flushing: false,
+            early_flush_at: None,
             was_throttled: false,
             is_store_behind: false,
             late_check: None,
@@ -172,7 +175,14 @@ impl Shadows {
         self.fill_window(now);
     }
 
+    /// Sends all that has been gathered, ahead of a flush at `end`.
+    pub fn store_by(&mut self, now: Instant, end: Instant) {
+        self.early_flush_at = Some(end);
+        self.stop_gathering(now);
+    }
+
     pub fn flush(&mut self, now: Instant) {
+        self.early_flush_at = None;
         self.hurry(now);
         self.stop_gathering(now);
         self.is_flushing = !self.is_flushed();
@@ -223,7 +233,8 @@ impl Shadows {
     }
 
     fn max_defer(&self, now: Instant) -> Duration {
-        if self.hurried_since.is_some() { Duration::ZERO } else { self.pacing.max_defer(now) }
+        let pacing = Pacing { flush_at: self.early_flush_at.or(self.pacing.flush_at), ..self.pacing };
+        if self.hurried_since.is_some() { Duration::ZERO } else { pacing.max_defer(now) }
     }
 
     fn stop_gathering(&mut self, now: Instant) {

@@ -8,6 +8,7 @@ mod batch;
 mod batch_size;
 mod cut_off;
 mod dead_letters;
+mod idle_time;
 mod inputs;
 mod keyed;
 mod member;
@@ -38,6 +39,7 @@ pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
 use cut_off::CutOff;
 use dead_letters::Savepoint;
+use idle_time::IdleTime;
 use inputs::{Inputs, Positions};
 pub use keyed::{LentState, State};
 use member::Member;
@@ -118,6 +120,7 @@ struct Work {
     round: u64,
     tick: Tick,
     cut_off: CutOff,
+    idle: IdleTime,
     /// Ends at the tick, if that is so near that an ordinary timer's lateness would matter.
     alarm: Option<Task>,
     /// Kept, so that beginning again after a cancellation finds the same transaction.
@@ -250,12 +253,9 @@ impl Worker {
             }
             let bytes =
                 self.slow_start.left_bytes(self.transaction().map_or(0, Transaction::unacknowledged_bytes));
-            if bytes == 0 && !self.slow_start.wants_commit() {
-                env.count("worker_filled_window");
-                self.slow_start.begin_wait(env.now());
-                // Whatever has gone wrong, the commit will tell.
-                self.flush().await.ok();
-                self.slow_start.on_flushed(env.now(), self.is_throttled());
+            let is_emptying = self.work.as_ref().is_some_and(|work| work.idle.wait_ends().is_some());
+            if is_emptying || (bytes == 0 && !self.slow_start.wants_commit()) {
+                self.empty_window().await;
                 continue;
             }
             let due = self.work.as_ref().map(|work| work.tick.due);
@@ -335,6 +335,23 @@ impl Worker {
         self.reader.keys()
     }
 
+    async fn empty_window(&mut self) {
+        let env = self.source.hosts().env.clone();
+        env.count("worker_filled_window");
+        self.slow_start.begin_wait(env.now());
+        if let Some(Work { tick, idle, transaction: Some(transaction), renewal: Some(renewal), .. }) =
+            &mut self.work
+            && !transaction.was_throttled()
+            && let Some(end) = idle.wait_ends().or_else(|| idle.begin_wait(env.now(), tick.due))
+        {
+            renewal.during(transaction.store_by(end)).await;
+        }
+        // Whatever has gone wrong, the commit will tell.
+        self.flush().await.ok();
+        self.slow_start.on_flushed(env.now(), self.is_throttled());
+        self.work.iter_mut().for_each(|work| work.idle.on_flushed(env.now()));
+    }
+
     fn is_cut_off(&mut self, now: Instant) -> bool {
         self.work.as_mut().is_some_and(|Work { cut_off, transaction, .. }| {
             cut_off.holds_input(now, || transaction.as_ref().is_some_and(Transaction::cut_off))
@@ -390,7 +407,10 @@ impl Worker {
         }
         let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
         self.busy += batch.took;
-        self.work.iter_mut().for_each(|work| work.cut_off.on_batch(batch.took));
+        if let Some(work) = &mut self.work {
+            work.cut_off.on_batch(batch.took);
+            work.idle.on_batch(batch.took);
+        }
         let taken_bytes = self.slow_start.taken_bytes();
         self.batch_size.record(batch, taken_bytes - bytes..taken_bytes);
     }
@@ -512,6 +532,7 @@ impl Worker {
                 round,
                 tick,
                 cut_off: CutOff::new(tick.due, self.options.commit_every),
+                idle: IdleTime::new(hosts.env.now()),
                 alarm: (self.options.commit_every <= LONGEST_EXACT_INTERVAL)
                     .then(|| hosts.env.spawn(hosts.env.sleep_exactly_until(tick.due))),
                 attempt: self.member.next_attempt(),
