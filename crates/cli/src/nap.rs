@@ -7,20 +7,26 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use anabranch_platform::MAIN_THREAD;
+use anabranch_platform::{LAZY_TIMERS, MAIN_THREAD};
 use tokio::runtime::Builder;
 
 const NAP: Duration = Duration::from_micros(500);
+/// A nap is itself a wake-up, and a few answers that come together are no sign that more work will follow them.
+const SHORT_WAITS_BEFORE_NAP: u32 = 6;
 
 thread_local! {
     /// When the thread last began to wait for its sockets, and when that wait ended.
     static LAST_WAIT: Cell<(Instant, Instant)> = Cell::new((Instant::now(), Instant::now()));
+    static SHORT_WAITS_IN_A_ROW: Cell<u32> = const { Cell::new(0) };
 }
 
 pub fn when_busy(runtime: &mut Builder) {
     runtime.on_thread_park(|| {
+        let has_work = LAZY_TIMERS.fire_due(Instant::now());
         let (began, ended) = LAST_WAIT.get();
-        if ended.saturating_duration_since(began) < NAP / 2 {
+        let was_short = ended.saturating_duration_since(began) < NAP / 2;
+        SHORT_WAITS_IN_A_ROW.set(if was_short { SHORT_WAITS_IN_A_ROW.get().saturating_add(1) } else { 0 });
+        if SHORT_WAITS_IN_A_ROW.get() >= SHORT_WAITS_BEFORE_NAP && !has_work {
             std::thread::sleep(NAP.saturating_sub(ended.elapsed()));
         }
         let now = Instant::now();

@@ -35,6 +35,9 @@ pub trait Platform: Send + Sync + 'static {
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.sleep_until(deadline)
     }
+    fn sleep_lazily_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep_until(deadline)
+    }
     /// When a sleep of `span` that begins now should end. See [`Env::sleep_roughly`].
     fn rough_deadline(&self, span: Duration) -> Instant {
         self.now() + span
@@ -157,6 +160,11 @@ impl Env {
     /// When [`Env::sleep_roughly`] would end.
     pub fn rough_deadline(&self, span: Duration) -> Instant {
         self.platform.rough_deadline(span.min(LONGEST_SLEEP))
+    }
+
+    /// For bulk work. It may end a quarter late, but at most 10 ms, so as to follow other work and cost no wake-up.
+    pub fn sleep_lazily(&self, span: Duration) -> BoxFuture<'static, ()> {
+        self.platform.sleep_lazily_until(self.now() + span.min(LONGEST_SLEEP))
     }
 
     /// For nodes that must act together. It shares no wake-up with other timers, and may cost one even if dropped.

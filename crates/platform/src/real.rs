@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
 use crate::helper_threads::HelperThreads;
+use crate::lazy_timers::{self, LAZY_TIMERS};
 use crate::real_datagrams::RealDatagramSocket;
 use crate::urgent_thread::{self, UrgentThread};
 use crate::wakefulness::{MAIN_THREAD, URGENT_THREAD};
@@ -113,6 +114,11 @@ impl Platform for Real {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.timers().0.enter();
         tokio::time::sleep_until(deadline.into()).boxed()
+    }
+
+    fn sleep_lazily_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        let slack = lazy_timers::slack(deadline.saturating_duration_since(self.now()));
+        LAZY_TIMERS.sleep(deadline, self.sleep_until(deadline + slack))
     }
 
     fn rough_deadline(&self, span: Duration) -> Instant {

@@ -151,7 +151,7 @@ impl Host {
             }
             if request.linger_ms > 0 && next == length {
                 let paced = burst.as_ref().map(|burst| burst.linger(self.env.now())).unwrap_or_default();
-                self.env.sleep(paced.max(Duration::from_millis(request.linger_ms.into()))).await;
+                self.env.sleep_lazily(paced.max(Duration::from_millis(request.linger_ms.into()))).await;
             }
         }
         Ok(())
@@ -164,7 +164,7 @@ impl Host {
             builder.has_commit.then(|| burst.pause(self.env.now(), end - start, length - start, chance));
         if let Some(pause) = pause.filter(|pause| *pause >= TIMER_GRAIN) {
             self.env.count("burst_spread");
-            self.env.sleep(pause).await;
+            self.env.sleep_lazily(pause).await;
         }
         if end == length {
             burst.note_caught_up();

@@ -119,7 +119,7 @@ async fn await_due_listings(container: &Container) {
         room.free_bytes as f64 >= room.total_bytes as f64 * MANIFEST_HURRIED_BELOW
     };
     while has_room() && env.now() < due {
-        env.sleep(LEAST_MANIFEST_PAUSE).await;
+        env.sleep_lazily(LEAST_MANIFEST_PAUSE).await;
     }
 }
 

@@ -140,7 +140,7 @@ pub(super) async fn tier(container: Arc<Container>) {
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
             () = env.sleep_until(look_at_index), if is_idle => {}
-            () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
+            () = env.sleep_lazily((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
         }
     }
 }
