@@ -2,6 +2,7 @@
 //!
 //! Waking a thread costs both the waker and the woken more than most requests do. So while work keeps arriving
 //! soon after the thread goes idle, it looks at its sockets only once in a nap's time. A quiet node never naps.
+//! A node takes no naps while it serves a stage that commits every few milliseconds.
 #![expect(clippy::disallowed_methods, reason = "this paces the real runtime's thread")]
 
 use std::cell::Cell;
@@ -26,7 +27,7 @@ pub fn when_busy(runtime: &mut Builder) {
         let (began, ended) = LAST_WAIT.get();
         let was_short = ended.saturating_duration_since(began) < NAP / 2;
         SHORT_WAITS_IN_A_ROW.set(if was_short { SHORT_WAITS_IN_A_ROW.get().saturating_add(1) } else { 0 });
-        if SHORT_WAITS_IN_A_ROW.get() >= SHORT_WAITS_BEFORE_NAP && !has_work {
+        if SHORT_WAITS_IN_A_ROW.get() >= SHORT_WAITS_BEFORE_NAP && !has_work && MAIN_THREAD.may_nap(ended) {
             std::thread::sleep(NAP.saturating_sub(ended.elapsed()));
         }
         let now = Instant::now();
