@@ -1,10 +1,14 @@
-.PHONY: build build-kafka check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka profile check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
 
 build:
 	cargo build --release --locked
+
+# Records the profile that guides the compiler. It takes about fifteen minutes.
+profile:
+	scripts/train-profile
 
 # As `build`, with a benchmark that can also run Kafka, which this fetches. It needs JDK 17 and Maven.
 build-kafka:
