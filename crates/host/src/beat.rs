@@ -20,7 +20,6 @@ pub(crate) struct Beat {
     longest: Duration,
     /// Until when each halving is wanted. No later one outlasts an earlier one.
     halved_until: Mutex<Vec<Instant>>,
-    /// Until when the host counts as feeding a stage to which each millisecond matters.
     hurried_until: Mutex<Instant>,
 }
 
@@ -45,9 +44,13 @@ impl Beat {
         1 << self.halved_until.lock().partition_point(|until| now < *until)
     }
 
+    /// Whether the host is feeding a stage to which each millisecond matters.
+    pub fn is_hurried(&self) -> bool {
+        self.env.now() < *self.hurried_until.lock()
+    }
+
     fn snapshot_period(&self) -> Option<u64> {
-        (self.env.now() < *self.hurried_until.lock())
-            .then(|| self.env.wall_clock().0 / COMMON_SNAPSHOTS_EVERY.as_micros() as u64)
+        self.is_hurried().then(|| self.env.wall_clock().0 / COMMON_SNAPSHOTS_EVERY.as_micros() as u64)
     }
 
     pub fn on_delivered_to_stage(&self, commit_every: Duration) {

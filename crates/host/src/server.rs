@@ -23,6 +23,7 @@ use crate::container::{BulkScheduler, ContainerContext};
 use crate::frontend::access::Access;
 use crate::frontend::datagrams::Datagrams;
 use crate::frontend::forward::Forwarder;
+use crate::frontend::reader_budget::ReaderBudget;
 use crate::frontend::relay::Relay;
 use crate::frontend::routes::RouteTable;
 use crate::frontend::tickets::Tickets;
@@ -49,6 +50,7 @@ pub(crate) struct Host {
     pub routes: RouteTable,
     pub relay: Relay,
     pub unsent: Unsent,
+    pub reader_budget: ReaderBudget,
     pub datagrams: Option<Arc<Datagrams>>,
     /// Only a secure host has them.
     pub tickets: Option<Tickets>,
@@ -136,6 +138,7 @@ async fn serve(
         peers,
         datagrams: Datagrams::open(env, &listener.address(), cluster),
         unsent: Unsent::new(settings.unsent_bytes()),
+        reader_budget: ReaderBudget::new(&rounds.beat, env.now()),
         settings,
         slots: Mutex::default(),
         routes,

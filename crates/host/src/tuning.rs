@@ -60,6 +60,8 @@ pub const LONGEST_INTERVAL_WITHOUT_NAPS: Duration = Duration::from_millis(20);
 /// A snapshot holds up every commit that meets it on any host, for 5 ms or so. Hosts that feed such stages therefore take
 /// theirs together, this often by the wall clock. Under 0.5% of commits then meet one, however many hosts there are.
 pub const COMMON_SNAPSHOTS_EVERY: Duration = Duration::from_secs(4);
+/// Beside such a stage, plain readers get this many deliveries at once. That takes about a fifth of the main thread.
+pub const PROMPT_DELIVERIES_PER_S: u32 = 25_000;
 /// The beat is not halved below this. A write to the log takes about as long, so more of them would only queue for syncs.
 pub const SHORTEST_BEAT: Duration = Duration::from_millis(1);
 /// A shortened beat outlasts the delivery that asked for it by this long, which bridges a scale or a takeover.

@@ -6,6 +6,7 @@ pub mod datagrams;
 pub mod delivery;
 pub mod delivery_pacer;
 pub mod forward;
+pub mod reader_budget;
 mod refusals;
 pub mod relay;
 pub mod relay_timer;

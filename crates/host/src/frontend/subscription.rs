@@ -152,6 +152,12 @@ impl Host {
             if request.linger_ms > 0 && next == length {
                 let paced = burst.as_ref().map(|burst| burst.linger(self.env.now())).unwrap_or_default();
                 self.env.sleep_lazily(paced.max(Duration::from_millis(request.linger_ms.into()))).await;
+            } else if request.ticks.is_none()
+                && next == length
+                && let Some(pause) = self.reader_budget.spend(self.env.now())
+            {
+                self.env.count("reader_over_budget");
+                self.env.sleep(pause).await;
             }
         }
         Ok(())

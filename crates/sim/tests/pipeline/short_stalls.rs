@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anabranch_client::WorkerOptions;
+use anabranch_client::{ReadOptions, WorkerOptions};
+use anabranch_platform::Task;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use futures::future::join_all;
@@ -33,6 +34,42 @@ fn calls_that_are_taken_in_steps_lose_no_order_and_are_not_overtaken() {
     });
 }
 
+async fn start_stage(rig: &Rig, commit_every: Duration) -> Task {
+    let options = WorkerOptions { commit_every, ..WorkerOptions::default() };
+    let mut worker = rig.stream.worker("stage", options).await.unwrap();
+    rig.world.env().spawn(async move {
+        while worker.next_batch().await.is_ok() {
+            worker.finish_batch();
+        }
+    })
+}
+
+#[test]
+fn a_dozen_readers_beside_a_quick_stage_are_served_less_often_and_get_every_event() {
+    for readers in [1, 12] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 64).await;
+            let _stage = start_stage(&rig, 10 * MILLISECOND).await;
+            let reads = (0..readers).map(async |_| {
+                let mut reader = rig.stream.reader(ReadOptions::default()).await.unwrap();
+                for _ in 0..2000 {
+                    reader.next_event().await.unwrap().unwrap();
+                }
+            });
+            let write = async {
+                let mut writer = rig.stream.writer();
+                for _ in 0..50 {
+                    rig.send(&mut writer, 0..40, 0).await.await.unwrap();
+                    world.sleep(MILLISECOND).await;
+                }
+            };
+            futures::future::join(join_all(reads), write).await;
+            assert_eq!(world.count("reader_over_budget") > 0, readers > 1, "{readers} readers");
+            assert_eq!(rig.audit().await, 2000);
+        });
+    }
+}
+
 /// Writes for twelve seconds beside a stage. Gives how many snapshots were taken in each burst, which 20 ms without any ends.
 fn snapshots_beside_a_stage(commit_every: Duration, replay_bytes: u64) -> Vec<u64> {
     let mut counts = Vec::new();
@@ -40,13 +77,7 @@ fn snapshots_beside_a_stage(commit_every: Duration, replay_bytes: u64) -> Vec<u6
         let mut tuning = Tuning::default();
         (tuning.host.log.replay_bytes, tuning.controller.log.replay_bytes) = (replay_bytes, u64::MAX);
         let rig = Rig::start(&world, tuning, 6).await;
-        let options = WorkerOptions { commit_every, ..WorkerOptions::default() };
-        let mut worker = rig.stream.worker("stage", options).await.unwrap();
-        let _stage = world.env().spawn(async move {
-            while worker.next_batch().await.is_ok() {
-                worker.finish_batch();
-            }
-        });
+        let _stage = start_stage(&rig, commit_every).await;
         let (mut writer, began) = (rig.stream.writer(), world.elapsed());
         for round in 1..=600 {
             let before = world.count("snapshot_taken");
