@@ -47,6 +47,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [pull-after-decision](pull-after-decision.md): why a commit waits for no host, which replaced the two designs above.
 - [detours](detours.md): when a client gives up waiting for a host, and how it tells a slow host from a slow cluster.
 - [short-commits](short-commits.md): spare transactions, overlapping commits and merges that are read before they are logged, with what is still missed.
+- [short-commit-stalls](short-commit-stalls.md): a trace of each step of a short commit against its floor, the stalls that set its tail, and seven designs that were left out.
 - [commit-model](commit-model.md): what models of commits, detours, scales and cuts found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
 - [request-ids](request-ids.md): making a copy of an administrative call harmless however late it arrives.

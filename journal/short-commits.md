@@ -5,7 +5,7 @@
 A fraud decision should pass three exactly-once stages in 50 ms. With commits every 10 ms, at 20,000 events a second, it took 600 ms at p99.
 Each stage waited for four log writes in series: begin, flush, decision and merge. A worker also read nothing while it committed.
 
-The aims were p99s of 5 ms for acknowledgements, 10 ms for commits and 50 ms from end to end, and 30,000 commits a second at the controller. **None of those four is met yet.**
+The aims were p99s of 5 ms for acknowledgements, 10 ms for commits and 50 ms from end to end, and 30,000 commits a second at the controller. **This first work met none of those four.**
 With commits every 100 ms the aims were 350 ms, and half the score of 10 s commits. One shortened run met both.
 
 ## What was built, and what each part gains
@@ -79,9 +79,6 @@ The benchmark also measures the hosts, which are its gateways and hold up to 800
 - **A decision beside the flush** would save about 4 ms a stage. A new leader would then have to ask hosts whether a transaction had committed, and an abort would have to fence its shadows. That gives up "a commit waits for no host".
 - **Fewer log bytes.** They are still 13 to 14 for each byte. Four streams with three copies each make 12, and only the bypass avoids that, which takes longer than these transactions do.
 
-## What comes next
+## What came next
 
-1. Repeat the trial without the sync group, three times in turn. Its 2 ms of "together" is longer than a 1.25 ms beat.
-2. Forward commits on a host's urgent thread, and send one call to a container for all of a transaction's streams.
-3. Check vouchers and rights at the gateway or on another thread, and charge a commit's orders once.
-4. Measure beside other work, and run Kafka on the same job.
+[A later trace](short-commit-stalls.md) found that naps do matter and the sync group does not. It has the present figures.
