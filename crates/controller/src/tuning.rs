@@ -119,6 +119,9 @@ pub const SHORT_TRANSACTION: Duration = Duration::from_millis(100);
 pub const DELAY_BETWEEN_ZONES: Duration = Duration::from_millis(6);
 /// Calls with such merges may go this many times as often as others. A few hosts then get one for each entry of the log.
 pub const SHORT_CALLS_PER_CALL: u32 = 2;
+/// So many entries may be on their way to the log whatever its pace, since a timer would add a millisecond or two to each
+/// short commit. A busy log server syncs one while the next waits for it, and a third would only share the second's sync.
+pub const UNPACED_ENTRIES: u64 = 2;
 
 /// How many of a segment's past lengths are kept, to tell a group's lag in seconds. They take 1 KiB.
 pub const LAG_SAMPLES: usize = 64;

@@ -4,24 +4,35 @@
 //! often that such waits would be much of its latency. A pipeline that commits every ten seconds gains nothing by a
 //! shorter wait, and would pay for it in syncs. The interval is only ever halved, so hosts that differ still write together.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
-use crate::tuning::{BEATS_PER_COMMIT, SHORT_BEAT_KEPT_FOR, SHORTEST_BEAT};
+use crate::tuning::{
+    BEATS_PER_COMMIT, COMMON_SNAPSHOTS_EVERY, LONGEST_INTERVAL_WITHOUT_NAPS, SHORT_BEAT_KEPT_FOR,
+    SHORTEST_BEAT,
+};
 
 pub(crate) struct Beat {
     env: Env,
     longest: Duration,
     /// Until when each halving is wanted. No later one outlasts an earlier one.
     halved_until: Mutex<Vec<Instant>>,
+    /// Until when the host counts as feeding a stage to which each millisecond matters.
+    hurried_until: Mutex<Instant>,
 }
 
 impl Beat {
     pub fn new(env: &Env, longest: Duration) -> Self {
         let halvings = (1..u32::BITS).take_while(|count| longest / (1 << count) >= SHORTEST_BEAT).count();
-        Self { env: env.clone(), longest, halved_until: vec![env.now(); halvings].into() }
+        Self {
+            env: env.clone(),
+            longest,
+            halved_until: vec![env.now(); halvings].into(),
+            hurried_until: env.now().into(),
+        }
     }
 
     pub fn longest(&self) -> Duration {
@@ -34,13 +45,39 @@ impl Beat {
         1 << self.halved_until.lock().partition_point(|until| now < *until)
     }
 
+    fn snapshot_period(&self) -> Option<u64> {
+        (self.env.now() < *self.hurried_until.lock())
+            .then(|| self.env.wall_clock().0 / COMMON_SNAPSHOTS_EVERY.as_micros() as u64)
+    }
+
     pub fn on_delivered_to_stage(&self, commit_every: Duration) {
         let is_too_long = |halvings: u32| self.longest / (1 << halvings) > commit_every / BEATS_PER_COMMIT;
         if is_too_long(0) {
+            if commit_every <= LONGEST_INTERVAL_WITHOUT_NAPS {
+                self.env.forgo_naps();
+                *self.hurried_until.lock() = self.env.now() + SHORT_BEAT_KEPT_FOR;
+            }
             let mut halved_until = self.halved_until.lock();
             let wanted = (0..halved_until.len() as u32).take_while(|halvings| is_too_long(*halvings)).count();
             halved_until[..wanted].fill(self.env.now() + SHORT_BEAT_KEPT_FOR);
         }
+    }
+}
+
+/// When one container may take a routine snapshot. See [`COMMON_SNAPSHOTS_EVERY`].
+pub(crate) struct SnapshotTimer {
+    beat: Arc<Beat>,
+    period: Option<u64>,
+}
+
+impl SnapshotTimer {
+    pub fn new(beat: &Arc<Beat>) -> Self {
+        Self { beat: beat.clone(), period: None }
+    }
+
+    pub fn take(&mut self) -> bool {
+        let last = std::mem::replace(&mut self.period, self.beat.snapshot_period());
+        self.period.is_none() || self.period != last
     }
 }
 

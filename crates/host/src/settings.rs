@@ -17,6 +17,8 @@ pub struct Settings {
     pub rpc_timeout: Duration,
     /// How long a container works at one batch of the controller's orders. It is sent the rest again.
     pub time_slice: Duration,
+    /// How many pieces a container merges before it lets other work in. The default takes up to a millisecond.
+    pub pieces_per_step: usize,
     /// A busy container writes to its log this often, or more often for a stage with short commits. A quiet one writes at once.
     pub gather: Duration,
     /// The same, for appends that are relayed to another host. They leave just before its container writes, if they
@@ -54,6 +56,7 @@ impl Default for Settings {
             log: LogSettings::default(),
             rpc_timeout: Duration::from_secs(1),
             time_slice: Duration::from_millis(25),
+            pieces_per_step: 512,
             gather: Duration::from_millis(10),
             relay_gather: Duration::from_millis(10),
             bulk_window_bytes: 1 << 20,

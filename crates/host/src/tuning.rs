@@ -52,6 +52,12 @@ pub const MAX_CONTROL_CALL_BYTES: usize = 4 << 20;
 
 /// A stage's commit interval should hold this many beats, since an event waits for several on its way through the stage.
 pub const BEATS_PER_COMMIT: u32 = 8;
+/// A commit passes through hosts' main threads four times, so their naps add a millisecond to it. For a stage that commits
+/// more seldom than this, that is under 5% of its latency.
+pub const LONGEST_INTERVAL_WITHOUT_NAPS: Duration = Duration::from_millis(20);
+/// A snapshot holds up every commit that meets it on any host, for 5 ms or so. Hosts that feed such stages therefore take
+/// theirs together, this often by the wall clock. Under 0.5% of commits then meet one, however many hosts there are.
+pub const COMMON_SNAPSHOTS_EVERY: Duration = Duration::from_secs(4);
 /// The beat is not halved below this. A write to the log takes about as long, so more of them would only queue for syncs.
 pub const SHORTEST_BEAT: Duration = Duration::from_millis(1);
 /// A shortened beat outlasts the delivery that asked for it by this long, which bridges a scale or a takeover.

@@ -29,6 +29,8 @@ const TRUNCATION_GAIN: u64 = 64;
 const LARGE_SNAPSHOT_SHARE: u64 = 32;
 /// The state has outgrown its snapshot if it has grown by a quarter, and by one part in this many of a server's room.
 const GROWTH_SHARE: u64 = 8;
+/// Postponing snapshots makes a takeover replay at most this many times as much.
+const MOST_POSTPONEMENT: u64 = 4;
 /// Bodies are laid in buffers of this many entries, so that small entries share an allocation.
 const ENTRIES_PER_BUFFER: usize = 4;
 
@@ -77,6 +79,7 @@ pub struct Replicated<M> {
     scratch: Vec<u8>,
     flushed_bodies: Vec<(Lsn, Bytes)>,
     snapshots: Snapshots,
+    are_snapshots_postponed: bool,
     is_halted: bool,
 }
 
@@ -145,6 +148,7 @@ impl<M: StateMachine> Replicated<M> {
             scratch: Vec::new(),
             flushed_bodies: Vec::new(),
             snapshots: Snapshots { checkpoint: log.checkpoint(), ..snapshots },
+            are_snapshots_postponed: false,
             is_halted: false,
             log,
         })
@@ -289,6 +293,11 @@ impl<M: StateMachine> Replicated<M> {
         self.flushed_bodies.drain(..)
     }
 
+    /// While this is set, a routine snapshot waits until it is several times overdue. One that servers need for room does not.
+    pub fn postpone_snapshots(&mut self, are_postponed: bool) {
+        self.are_snapshots_postponed = are_postponed;
+    }
+
     /// Takes a snapshot if one is due, and truncates what is no longer needed.
     ///
     /// Call it at the start, and then at least whenever the log makes progress. Servers may have asked during the replay.
@@ -347,6 +356,9 @@ impl<M: StateMachine> Replicated<M> {
             true => 2 * last_bytes,
             false => settings.truncate_bytes.max(TRUNCATION_GAIN * last_bytes),
         };
+        let stretch =
+            if self.are_snapshots_postponed && !is_cramped(progress.room) { MOST_POSTPONEMENT } else { 1 };
+        let (replay_bytes, logged_bytes) = (replay_bytes / stretch, logged_bytes / stretch);
         let is_long = replay_bytes > settings.replay_bytes.max(2 * last_bytes);
         // A snapshot that replaces a much smaller one gives nothing back, so it is taken before events have the room.
         let has_grown = self.growth_bytes() > (last_bytes / 4).max(progress.room.total_bytes / GROWTH_SHARE)
@@ -360,7 +372,7 @@ impl<M: StateMachine> Replicated<M> {
         self.entry_bytes.max(MIN_SNAPSHOT_PART_BYTES)
     }
 
-    fn snapshot(&mut self, space_class: SpaceClass) {
+    fn snapshot(&mut self, space_class: SpaceClass) {let xt = std::time::Instant::now();
         self.flush();
         let mut encoded = Vec::with_capacity(self.snapshots.last_bytes as usize * 5 / 4);
         self.encoder.encode_into(&self.state, &mut encoded);
@@ -372,6 +384,7 @@ impl<M: StateMachine> Replicated<M> {
         let (pending, is_reclaim) = (Some((first, last)), space_class == SpaceClass::Reclaim);
         self.snapshots = Snapshots { checkpoint, pending, is_reclaim, ..Snapshots::default() };
         self.snapshots.note_restored(encoded.len(), self.state.charged_bytes());
+anabranch_platform::xt2("Psnap", 0, xt.elapsed().as_micros() as u64); anabranch_platform::xt2("PsnapKB", 0, encoded.len() as u64);
         self.log.client().env.count("snapshot_taken");
     }
 }

@@ -94,6 +94,7 @@ impl Replicator {
                     if let Some(sample) = sample.take() {
                         sample.finish(matches!(stored, Stored::Full(_)));
                     }
+anabranch_platform::xt("l_ack", (match self.log.id { anabranch_model::LogId::Container(c) => c.0 as u64 + 1, _ => 0 }) * 1_000_000_000 + lsn.0);
                     let Stored::Durable(room) = stored else { return Ok(stored) };
                     self.log.change_window(|window| window.note_durable(self.ledger, &self.member.server, *lsn, room));
                     in_flight.pop_front();
@@ -118,6 +119,7 @@ impl Replicator {
             space_class,
             entry: entry.info,
         };
+anabranch_platform::xt("l_sent", (match self.log.id { anabranch_model::LogId::Container(c) => c.0 as u64 + 1, _ => 0 }) * 1_000_000_000 + lsn.0);
         Some(peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]))
     }
 

@@ -29,14 +29,15 @@ impl SyncGroup {
     pub fn note_arrival(&mut self, log: LogId, body_bytes: u32, now: Instant) {
         let is_first = self.began.is_none();
         self.began.get_or_insert(now);
-        if !PATIENT_BODY_BYTES.contains(&body_bytes) {
+        let together = if anabranch_platform::xon!("X_GROUP") { Duration::from_micros(450) } else { TOGETHER };
+ if !PATIENT_BODY_BYTES.contains(&body_bytes) && !(anabranch_platform::xon!("X_GROUP") && body_bytes == 0) {
             return self.awaited.clear();
         }
         self.awaited.remove(&log);
         let earlier = self.arrived.insert(log, now);
         if let Some(earlier) = earlier.filter(|earlier| is_first && now < *earlier + LONGEST_BEAT) {
-            let came_along = |at: Instant| at < earlier + TOGETHER && earlier < at + TOGETHER;
-            let missing = self.arrived.iter().filter(|(_, at)| came_along(**at) && now > **at + TOGETHER);
+            let came_along = |at: Instant| at < earlier + together && earlier < at + together;
+            let missing = self.arrived.iter().filter(|(_, at)| came_along(**at) && now > **at + together);
             self.awaited = missing.map(|(log, _)| *log).collect();
         }
     }
@@ -44,7 +45,7 @@ impl SyncGroup {
     /// How much longer the next sync should wait, unless the missing logs come first.
     pub fn rpc_timeout(&self, now: Instant) -> Option<Duration> {
         let began = self.began.filter(|_| !self.awaited.is_empty())?;
-        (began + LONGEST_WAIT).checked_duration_since(now)
+        (began + if anabranch_platform::xon!("X_GROUP") { Duration::from_micros(300) } else { LONGEST_WAIT }).checked_duration_since(now)
     }
 
     pub fn note_sync(&mut self) {

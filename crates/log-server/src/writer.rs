@@ -27,7 +27,9 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 let (taken, bytes) = (shared.env.now(), batch.buffer.len());
                 limit.earn(&shared.env, bytes).await;
                 let began = shared.env.now();
+anabranch_platform::xt2("s0", 0, bytes as u64);
                 batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
+anabranch_platform::xt2("s1", 0, (shared.env.now() - began).as_micros() as u64);
                 shared.env.metrics().time(Timing::Sync, shared.env.now() - began);
                 shared.update(|state| {
                     state.store.journal.note_pace(bytes, shared.env.now() - taken);
@@ -62,7 +64,7 @@ async fn wait_for_sync_group(shared: &Shared) {
                 shared.job_queued.notified().await;
             }
         };
-        shared.env.timeout(limit, all_come).await;
+        tokio::select! { biased; () = all_come => {} () = shared.env.sleep_exactly_until(shared.env.now() + limit) => {} }
     }
     shared.state.lock().sync_group.note_sync();
 }

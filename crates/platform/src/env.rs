@@ -28,6 +28,7 @@ pub trait Platform: Send + Sync + 'static {
     fn awake_for(&self) -> Duration {
         Duration::ZERO
     }
+    fn forgo_naps(&self) {}
     fn descriptor_limit(&self) -> Option<u64> {
         None
     }
@@ -133,6 +134,12 @@ impl Env {
     /// [says](crate::MAIN_THREAD).
     pub fn awake_for(&self) -> Duration {
         self.platform.awake_for()
+    }
+
+    /// Says that the node is serving work to which half a millisecond matters. For a while, its main thread then lets
+    /// nothing pile up to save wake-ups.
+    pub fn forgo_naps(&self) {
+        self.platform.forgo_naps();
     }
 
     /// How many sockets and files the process may have open.

@@ -19,8 +19,12 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use crate::MAIN_THREAD;
+
 /// Handing a poll over and back costs about a third of this.
 const LONG_POLL: Duration = Duration::from_micros(60);
+/// A task is away for about this much longer than its poll takes, since two threads must wake.
+const LONG_POLL_WITHOUT_NAPS: Duration = Duration::from_micros(250);
 /// Helpers are used while the tasks take more than this share of one core.
 const BUSY_SHARE: f64 = 0.7;
 /// That is measured over this long. A shorter burst is cheaper to sit out, since what is urgent has its own thread.
@@ -76,6 +80,11 @@ impl HelperThreads {
     }
 }
 
+/// Work that cannot wait for a nap cannot wait for a hand-over either.
+fn is_long(poll: Duration) -> bool {
+    poll >= LONG_POLL_WITHOUT_NAPS || (poll >= LONG_POLL && MAIN_THREAD.may_nap(Instant::now()))
+}
+
 struct Helped {
     helpers: Arc<HelperThreads>,
     place: Place,
@@ -120,8 +129,7 @@ impl Future for Helped {
             match place {
                 Place::Here(task) => {
                     noted.is_woken.store(false, SeqCst);
-                    let Some(helper) = (*usual_poll >= LONG_POLL).then(|| helpers.take_if_busy()).flatten()
-                    else {
+                    let Some(helper) = is_long(*usual_poll).then(|| helpers.take_if_busy()).flatten() else {
                         break helpers.poll_timed(task, waker);
                     };
                     let mut task = std::mem::replace(task, std::future::pending().boxed());

@@ -55,3 +55,24 @@ pub use tls_layer::{Caller, TlsLayer};
 pub use token_bucket::TokenBucket;
 pub use token_file::{TokenFile, TokenInUse};
 pub use wakefulness::MAIN_THREAD;
+
+#[macro_export]
+macro_rules! xon { ($n:literal) => {{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var($n).is_ok()); *X }} }
+pub fn xt(name: &'static str, key: u64) { xt2(name, key, 0) }
+pub fn xt2(name: &'static str, key: u64, more: u64) {
+    use std::io::Write;
+    static S: parking_lot::Mutex<Vec<(u64, &'static str, u64, u64)>> = parking_lot::Mutex::new(Vec::new());
+    static O: std::sync::Once = std::sync::Once::new();
+    if !xon!("X_TRACE") || key % 5 != 0 { return; }
+    O.call_once(|| { std::thread::spawn(|| {
+        let mut f = std::io::BufWriter::new(std::fs::File::create(format!("{}/{}", std::env::var("X_TRACE").unwrap(), std::process::id())).unwrap());
+        loop { std::thread::sleep(std::time::Duration::from_millis(500));
+            let n = Vec::with_capacity(20000); let v = std::mem::replace(&mut *S.lock(), n);
+            for (t, n, k, m) in v { writeln!(f, "{t} {n} {k} {m}").unwrap(); } f.flush().unwrap(); }
+    }); });
+    let t = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_micros() as u64;
+    S.lock().push((t, name, key, more));
+}
+
+pub struct XT(pub &'static str, pub std::time::Instant);
+impl Drop for XT { fn drop(&mut self) { let d = self.1.elapsed().as_micros() as u64; if d > 500 { xt2(self.0, 0, d) } } }

@@ -106,6 +106,10 @@ impl Platform for Real {
         MAIN_THREAD.awake_for(now).max(URGENT_THREAD.awake_for(now))
     }
 
+    fn forgo_naps(&self) {
+        MAIN_THREAD.forgo_naps(self.now());
+    }
+
     fn descriptor_limit(&self) -> Option<u64> {
         rustix::process::getrlimit(rustix::process::Resource::Nofile).current
     }

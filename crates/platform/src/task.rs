@@ -16,9 +16,13 @@ pub struct Task<T = ()> {
 
 impl<T: Send + 'static> Task<T> {
     pub(crate) fn wrap(work: impl Future<Output = T> + Send + 'static) -> (Self, BoxFuture<'static, ()>) {
+let name = std::any::type_name_of_val(&work);
         let (done, result) = oneshot::channel();
         let (run, cancel) = abortable(work.map(|output| done.send(output)));
-        (Self { result, cancel: Some(cancel) }, run.map(drop).boxed())
+        let mut run = run.map(drop).boxed();
+        if !crate::xon!("X_POLL") { return (Self { result, cancel: Some(cancel) }, run); }
+        let cpu = || std::time::Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
+        (Self { result, cancel: Some(cancel) }, std::future::poll_fn(move |cx| { let t = cpu(); let p = run.poll_unpin(cx); let d = (cpu() - t).as_micros() as u64; if d > 600 { crate::xt2(format!("P{}", name.split('<').next().unwrap().replace("::{{closure}}", "").rsplit("::").next().unwrap().replace(' ', "")).leak(), 0, d); } p }).boxed())
     }
 
     /// Lets the work run on without an owner. It must end by itself.

@@ -6,6 +6,8 @@ use parking_lot::Mutex;
 
 /// After a shorter wait, what a thread finds may have come while it worked.
 const SHORTEST_REST: Duration = Duration::from_micros(250);
+/// Work that cannot wait for a nap comes many times in this long, and a single case of it should cost little.
+const NAPS_FORGONE_FOR: Duration = Duration::from_millis(50);
 
 pub static MAIN_THREAD: Wakefulness = Wakefulness::new();
 pub(crate) static URGENT_THREAD: Wakefulness = Wakefulness::new();
@@ -15,11 +17,12 @@ pub struct Wakefulness(Mutex<State>);
 struct State {
     woke: Option<Instant>,
     waiting_since: Option<Instant>,
+    no_naps_until: Option<Instant>,
 }
 
 impl Wakefulness {
     const fn new() -> Self {
-        Self(Mutex::new(State { woke: None, waiting_since: None }))
+        Self(Mutex::new(State { woke: None, waiting_since: None, no_naps_until: None }))
     }
 
     pub fn on_wait(&self, now: Instant) {
@@ -33,6 +36,15 @@ impl Wakefulness {
         }
     }
 
+    /// See [`Env::forgo_naps`](crate::Env::forgo_naps).
+    pub fn may_nap(&self, now: Instant) -> bool {
+        self.0.lock().no_naps_until < Some(now)
+    }
+
+    pub(crate) fn forgo_naps(&self, now: Instant) {
+        self.0.lock().no_naps_until = Some(now + NAPS_FORGONE_FOR);
+    }
+
     pub(crate) fn awake_for(&self, now: Instant) -> Duration {
         let state = self.0.lock();
         let is_resting = state.waiting_since.is_some_and(|since| now >= since + SHORTEST_REST);
@@ -43,6 +55,18 @@ impl Wakefulness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_thread_forgoes_its_naps_only_for_a_while() {
+        let (thread, start) = (Wakefulness::new(), Instant::now());
+        assert!(thread.may_nap(start));
+        thread.forgo_naps(start);
+        assert_eq!(
+            [1, 49, 51].map(|ms| thread.may_nap(start + Duration::from_millis(ms))),
+            [false, false, true]
+        );
+    }
 
     #[test]
     #[expect(clippy::disallowed_methods, reason = "any instant will do")]

@@ -46,12 +46,9 @@ impl VoucherKey {
     /// Says that `holder` has `length` bytes of the shadow, which are whole events with keys in `keys`.
     pub fn vouch(self, shadow: ShadowId, holder: ContainerId, keys: KeyRange, length: Offset) -> Voucher {
         let ShadowId { txn, origin, participant, part } = shadow;
-        let mut hasher = SipHasher24::new_with_keys(self.0, self.1);
         let part = u64::from(participant.0) << 32 | u64::from(part.0);
-        for word in [txn.0, origin.0, part, holder.0.into(), keys.start(), keys.end(), length.0] {
-            hasher.write(&word.to_le_bytes());
-        }
-        Voucher(hasher.finish())
+        let words = [txn.0, origin.0, part, holder.0.into(), keys.start(), keys.end(), length.0];
+        Voucher(SipHasher24::new_with_keys(self.0, self.1).hash(words.map(u64::to_le_bytes).as_flattened()))
     }
 
     /// For one client, or with `None` for any administrator of the cluster. It hashes fewer words than a voucher does,

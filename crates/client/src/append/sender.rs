@@ -405,6 +405,7 @@ fn call(
     let timer = appends[0]
         .shadow()
         .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(max_defer_ms.into())));
+if let Some((s, _)) = appends[0].shadow() { anabranch_platform::xt("sent", s.txn.0); }
     let sent_at = hosts.env.now();
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
         let call = if max_defer_ms > 0 || route.is_watched { Peer::call_deferrable } else { Peer::call_with };

@@ -416,7 +416,7 @@ impl Reader {
         while bytes < limit.bytes.min(FULL_BATCH_BYTES)
             && events < limit.events
             && let Some(event) = verified.events.pop_front()
-        {
+        {if let Some(c) = event.commit { anabranch_platform::xt("got", c.0); }
             if self.key.as_ref().is_none_or(|key| key == event.key()) {
                 (events, bytes, self.head) = (events + 1, bytes + event.encoded().len(), Head::Left);
                 give(event);

@@ -78,6 +78,7 @@ impl Lane {
             Self { earlier: std::mem::take(&mut self.earlier), part: self.part, ..Self::new(self.segment) };
     }
 
+pub fn expected(&self) -> Offset { self.part.length + self.appends.iter().map(|it| it.len() as u64).sum::<u64>() }
     pub fn parts(&self) -> impl Iterator<Item = Part> {
         self.earlier.iter().copied().chain([self.part])
     }

@@ -192,6 +192,7 @@ impl Transaction {
             let commit = self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await?;
             return Ok((commit, None));
         };
+anabranch_platform::xt("flushed", self.id().0);
         let request = CommitAndBegin { commit: request, next };
         self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await
     }
@@ -240,6 +241,14 @@ impl Transaction {
         (self.pacing.is_short, self.pacing.longest_deferral) = (true, Duration::ZERO);
     }
 
+pub(crate) async fn ahead(&mut self, next: Begin) -> Option<Result<(CommitNumber, Option<Enlisted>)>> {
+ self.start_flush();
+ let shadows = self.gather(Shadows::expected).into_iter().collect::<Option<Vec<_>>>()?;
+ let receipt = Receipt { participant: self.who.participant, shadows, detours: vec![], advances: self.advances.clone(), obeyed: vec![] };
+ let request = CommitAndBegin { commit: Commit { txn: self.id(), receipt: Some(receipt), voucher: Voucher::default(), participants: Some(1) }, next };
+ let (hosts, probe) = (self.hosts.clone(), self.probe());
+ let (r, _) = futures::future::join(hosts.insist_promptly(&request, probe), async { let r = self.receipt().await; anabranch_platform::xt("flushed", request.commit.txn.0); r }).await;
+ Some(r) }
     pub(crate) fn expect_crowd(&mut self) {
         self.pacing.is_in_crowd = true;
     }

@@ -125,6 +125,7 @@ impl Shadows {
             .map(|(segment, part)| (segment, part.length))
     }
 
+pub fn expected(&self) -> Vec<Option<(SegmentId, Offset)>> { self.lanes.iter().map(|(s, l)| (self.queued.is_empty() && l.part.number.0 == 0).then(|| (*s, l.expected()))).collect() }
     pub fn detours(&self) -> impl Iterator<Item = Detour> {
         let later = self.parts().filter(|(_, part)| part.number > ShadowPart(0) && part.length > Offset(0));
         later.map(|(origin, it)| Detour { origin, part: it.number, holder: it.container, length: it.length })

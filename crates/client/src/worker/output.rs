@@ -114,6 +114,7 @@ impl Worker {
     /// [`Error::Aborted`], and all the input comes again. Any error but an abort is also returned by the worker's next call.
     pub async fn start_commit(&mut self) -> Result<PendingCommit> {
         let env = self.source.hosts().env.clone();
+if let Some(w) = &self.work && let Some(t) = &w.transaction { anabranch_platform::xt2("tick", t.id().0, env.now().saturating_duration_since(w.tick.due).as_micros() as u64); }
         let is_short = self.options.commit_every <= LONGEST_OVERLAPPED_INTERVAL
             && self
                 .work

@@ -106,10 +106,12 @@ impl InFlight {
 
 async fn try_once(mut request: Box<Request>) -> (Box<Request>, Outcome) {
     let Request { transaction, renewal, next } = &mut *request;
+if anabranch_platform::xon!("X_AHEAD") && let Some(n) = next.clone() && let Some(o) = Box::pin(transaction.ahead(n)).await { anabranch_platform::xt("done", transaction.id().0); return (request, o); }
     let outcome = match renewal.during(transaction.flush()).await {
         Ok(()) => transaction.commit_and_begin(next.clone()).await,
         Err(error) => Err(error),
     };
+anabranch_platform::xt("done", transaction.id().0);
     if outcome.as_ref().is_err_and(|error| error.is_refusal() && !is_lost(error)) {
         _ = Box::pin(transaction.abort()).await;
     }

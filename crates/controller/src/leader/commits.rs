@@ -132,7 +132,7 @@ impl Leader {
         let is_merging = self.state().transactions.is_merging(txn);
         // A merge proves nothing of a record that came after the decision.
         let is_certain = is_certain && !callers.iter().any(|(caller, _)| caller.has_begun_another());
-        let tell = move || {
+        let tell = move || {anabranch_platform::xt("c_out", txn.0);
             if is_merging {
                 env.count("commit_answered_before_its_merges");
             }

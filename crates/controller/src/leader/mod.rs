@@ -200,7 +200,7 @@ pub async fn lead(
             continue;
         }
         if wake_at != alarm.0 {
-            alarm = (wake_at, env.sleep_until(wake_at));
+            alarm = (wake_at, if anabranch_platform::xon!("X_GROUP") { env.sleep_exactly_until(wake_at) } else { env.sleep_until(wake_at) });
         }
         tokio::select! {
             biased;

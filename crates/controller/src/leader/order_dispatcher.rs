@@ -316,6 +316,9 @@ impl OrderDispatcher {
                         is_urgent,
                     };
                     let is_short = order_sender.departure == Some(Departure::Pipelined);
+                    if is_short {
+                        self.context.env.forgo_naps();
+                    }
                     order_sender.obey(&self.context, &self.events, request, queue.accepted(), now);
                     self.pace.spend_part(if is_short { SHORT_CALLS_PER_CALL } else { 1 }, now);
                 }

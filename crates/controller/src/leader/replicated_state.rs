@@ -16,6 +16,7 @@ use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
 use crate::state::{Change, PlacementChange, Record, State, migration};
+use crate::tuning::UNPACED_ENTRIES;
 
 impl StateMachine for State {
     const VERSION: u8 = CONTROLLER_LOG.version;
@@ -212,10 +213,10 @@ impl ReplicatedState {
             return None;
         }
         self.urgent |= places | self.lingers_until.take_if(|until| *until <= now).is_some();
-        // One entry at a time is pace enough, and a timer would add a millisecond or two to each short commit.
-        let (paced_until, is_idle) =
-            (self.pace.wait_until(now), self.durable() == self.replicated.log().next());
-        let wait = paced_until.filter(|_| self.urgent && !is_idle);
+        let (paced_until, in_flight) =
+            (self.pace.wait_until(now), self.replicated.log().next() - self.durable());
+        let wait = paced_until.filter(|_| self.urgent && in_flight >= UNPACED_ENTRIES);
+let wait = if anabranch_platform::xon!("X_GROUP") { let n = Instant::now(); let into = Duration::from_micros(((std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_micros() - 100) % 1250) as u64); (self.urgent && (into > Duration::from_micros(250) || self.flushed_at + Duration::from_micros(500) > n)).then(|| n - into + Duration::from_micros(1250)) } else { wait };
         if self.urgent && wait.is_none() {
             (self.urgent, self.lingers_until, self.flushed_at) = (false, None, now);
             self.pace.spend(paced_until.is_none().into(), now);
@@ -224,6 +225,7 @@ impl ReplicatedState {
                 // Only a container that has an owner can free room on the log servers.
                 self.replicated.barrier_at(SpaceClass::Reclaim);
             }
+anabranch_platform::xt("write", 0);
             self.replicated.flush();
         }
         wait.or(self.lingers_until)

@@ -49,7 +49,7 @@ impl Leader {
 
     /// Nothing is begun unless the commit is certain, since only its success can carry the new transaction's id.
     pub(super) fn commit_and_begin(&mut self, Inbound { request, responder, .. }: Inbound<CommitAndBegin>) {
-        let (txn, next) = (request.commit.txn, request.next);
+        let (txn, next) = (request.commit.txn, request.next);anabranch_platform::xt("c_in", txn.0);
         let earlier = self.ask_to_commit(request.commit);
         if let Some(Err(error)) = earlier {
             return self.journal.answer(responder, Err(error));

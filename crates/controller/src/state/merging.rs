@@ -53,7 +53,6 @@ impl State {
     /// Counts a merge order that is about to be queued.
     pub(super) fn expect_merge(&mut self, id: StreamId, pieces: &[Piece]) {
         let txn = pieces[0].shadow.txn;
-        self.charge_transaction(txn, PIECE_BYTES * pieces.len() as u64);
         let stream = self.streams.get(id).expect("a commit's streams exist");
         let is_new = |piece: &Piece| {
             self.streams.segment(piece.segment).is_some_and(|it| it.created == stream.latest.epoch)

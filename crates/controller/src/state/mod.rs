@@ -14,6 +14,7 @@ mod compaction;
 mod cuts;
 mod forgetting;
 mod groups;
+mod id_map;
 mod in_use;
 mod lag;
 mod merging;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::{Bill, Purpose, bytes_of};
 use super::compaction::Compacted;
 use super::forgetting::Expired;
+use super::id_map::{IdMap, in_order};
 use super::retention::Retained;
 use super::scale::Plan;
 use super::{Bounds, Change, Owner, Record, Site, State};
@@ -36,7 +37,8 @@ pub struct Streams {
     last_forgotten: SegmentId,
     names: BTreeMap<StreamName, StreamId>,
     streams: BTreeMap<StreamId, Stream>,
-    segments: BTreeMap<SegmentId, SegmentLife>,
+    #[serde(serialize_with = "in_order")]
+    segments: IdMap<SegmentId, SegmentLife>,
     deleting: BTreeMap<StreamName, Deleting>,
     /// For each deleted base, how many containers have yet to drop it.
     deleting_bases: BTreeMap<StreamId, usize>,

@@ -18,6 +18,7 @@ use anabranch_wire::calls::orders::OpenTransactions;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
+use super::id_map::{IdMap, in_order};
 use super::merging::Merging;
 use super::outcomes::{Outcome, Outcomes};
 use super::{Bounds, Change, Owner, Record, State, Uptime};
@@ -38,12 +39,14 @@ pub struct Transactions {
     deadlines: BTreeSet<(Uptime, TxnId)>,
     /// Those that can still be joined.
     rounds: BTreeMap<Round, TxnId>,
-    pub(super) merging: BTreeMap<TxnId, Merging>,
+    #[serde(serialize_with = "in_order")]
+    pub(super) merging: IdMap<TxnId, Merging>,
     outcomes: Outcomes,
     /// Of the unfinished ones.
     attempts: BTreeMap<Attempt, Enlisted>,
     /// Of the unfinished ones.
-    bills: BTreeMap<TxnId, Bill>,
+    #[serde(serialize_with = "in_order")]
+    bills: IdMap<TxnId, Bill>,
 }
 
 #[derive(Serialize, Deserialize)]

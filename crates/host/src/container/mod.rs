@@ -112,6 +112,8 @@ pub(crate) struct Container {
     pub silent_holders: Mutex<BTreeSet<ContainerId>>,
     /// An answer to orders that has been durable.
     obeyed: Mutex<Option<OrdersApplied>>,
+    /// Held by the call whose orders are being accepted.
+    order_turn: Arc<tokio::sync::Mutex<()>>,
     report_due: Arc<Notify>,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
@@ -175,6 +177,7 @@ impl Container {
             epoch,
             is_read_only,
             obeyed: Mutex::new(Some(obeyed)),
+            order_turn: Arc::default(),
             progress,
             fetches,
             makers: OwnMakers::begin(

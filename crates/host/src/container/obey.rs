@@ -12,7 +12,7 @@ use super::core::Core;
 use crate::state::{Record, State};
 
 impl Container {
-    /// The orders are accepted before this returns, so calls keep their order. The future waits for the log.
+    /// Calls keep their order, and most are accepted before this returns. The future waits for the log.
     ///
     /// An answer that has been durable once is true for good, and is given again without the log. Otherwise the
     /// controller's questions about a pull that waits for room would use up the log's reserve.
@@ -27,12 +27,50 @@ impl Container {
             .right_future()
     }
 
-    fn accept(&self, obey: ApplyOrders) -> impl Future<Output = Result<OrdersApplied>> + use<> {
-        let is_unnumbered = self.is_read_only && obey.first == ApplyOrders::UNNUMBERED;
+    /// Appends and forwarded commits wait while merges are made, so a call with very many is taken in steps.
+    fn accept(
+        self: &Arc<Self>,
+        mut obey: ApplyOrders,
+    ) -> impl Future<Output = Result<OrdersApplied>> + use<> {
         // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
         let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
-        let is_urgent = obey.is_urgent || accepted.map(|(order, _)| order).any(Order::frees_room);
-        let space_class = if is_urgent { SpaceClass::Reclaim } else { SpaceClass::Control };
+        obey.is_urgent |= accepted.map(|(order, _)| order).any(Order::frees_room);
+        let turn = self.order_turn.clone().try_lock_owned();
+        if turn.is_ok() && first_step(&obey.orders, self.settings.pieces_per_step) == obey.orders.len() {
+            return self.accept_rest(obey, true).left_future();
+        }
+        let this = self.clone();
+        let in_steps = async move {
+            let turn = match turn {
+                Ok(turn) => turn,
+                Err(_) => this.order_turn.clone().lock_owned().await,
+            };
+            let (mut rest, mut is_shown) = (std::mem::take(&mut obey.orders).into_iter(), true);
+            while let count = first_step(rest.as_slice(), this.settings.pieces_per_step)
+                && count < rest.len()
+            {
+                this.env.count("merges_made_in_steps");
+                let step =
+                    ApplyOrders { orders: rest.by_ref().take(count).collect(), logged: Vec::new(), ..obey };
+                is_shown &= this.carry_out_in_turn(&mut *this.serving()?, step);
+                obey.first.0 += count as u64;
+                tokio::task::yield_now().await;
+            }
+            let answer = this.accept_rest(ApplyOrders { orders: rest.collect(), ..obey }, is_shown);
+            drop(turn);
+            answer.await
+        };
+        in_steps.boxed().right_future()
+    }
+
+    /// `was_shown` is what [`Container::carry_out_in_turn`] told of the call's earlier steps.
+    fn accept_rest(
+        &self,
+        obey: ApplyOrders,
+        was_shown: bool,
+    ) -> impl Future<Output = Result<OrdersApplied>> + use<> {
+let _x = anabranch_platform::XT("POBEY", std::time::Instant::now());        let is_unnumbered = self.is_read_only && obey.first == ApplyOrders::UNNUMBERED;
+        let space_class = if obey.is_urgent { SpaceClass::Reclaim } else { SpaceClass::Control };
         let begun = self.serving().map(|mut core| {
             let is_shown = match (is_unnumbered, &obey.orders[..]) {
                 (true, [Order::GiveUp(pieces)]) => {
@@ -41,7 +79,7 @@ impl Container {
                 }
                 _ => self.carry_out_in_turn(&mut core, obey),
             };
-            (core.state().results(), core.barrier_with(space_class, !is_shown))
+            (core.state().results(), core.barrier_with(space_class, !(was_shown && is_shown)))
         });
         // The puller may run at once, on another thread, so it is woken only when the merges are in the state.
         self.merges_accepted.notify_one();
@@ -79,6 +117,16 @@ impl Container {
     }
 }
 
+/// How many of the orders make one step.
+fn first_step(orders: &[Order], enough_pieces: usize) -> usize {
+    let mut total = 0;
+    let fills_step = |order: &Order| {
+        total += if let Order::Merge { pieces, .. } = order { pieces.len() } else { 0 };
+        total >= enough_pieces
+    };
+    orders.iter().position(fills_step).map_or(orders.len(), |last| last + 1)
+}
+
 fn event_if_waiting(order: &Order) -> Option<&'static str> {
     match order {
         Order::Measure { .. } => Some("cut_awaited_pulls"),
@@ -89,7 +137,7 @@ fn event_if_waiting(order: &Order) -> Option<&'static str> {
 }
 
 /// Tells whether it was a merge that readers see at once.
-fn carry_out(core: &mut Core, order: Order) -> bool {
+fn carry_out(core: &mut Core, order: Order) -> bool {if let Order::Merge { commit, pieces, .. } = &order { anabranch_platform::xt("merge", pieces[0].shadow.txn.0); anabranch_platform::xt("cmerge", commit.0); }
     let mut grown: Vec<SegmentId> = match &order {
         Order::Merge { pieces, .. } => pieces.iter().map(|piece| piece.segment).collect(),
         Order::Seal { segment, .. } => vec![*segment],

@@ -49,7 +49,7 @@ impl DeliveryPacer {
         self.ends_at = None;
     }
 
-    fn until_tick(&self, now: Instant) -> Duration {
+    pub fn until_tick(&self, now: Instant) -> Duration {
         let into_interval =
             |late: Duration| Duration::from_nanos((late.as_nanos() % self.interval.as_nanos()) as u64);
         match now.checked_duration_since(self.some_tick) {

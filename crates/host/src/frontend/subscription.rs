@@ -94,6 +94,7 @@ impl Host {
             if is_salvage && container.has_nothing_more(segment, next)? {
                 return end_salvage();
             }
+if anabranch_platform::xon!("X_HOLD") && let Some(b) = &burst { container.readable_past(segment, next).await?; let left = b.until_tick(self.env.now()); if left > Duration::from_micros(4000) && left < Duration::from_micros(9300) { self.env.sleep(left - Duration::from_micros(3500)).await; } }
             let (length, successors) = container.readable_past(segment, next).await?;
             if next > length {
                 return Err(Error::Invalid(format!(

@@ -26,7 +26,7 @@ pub(crate) enum Relaying {
 
 impl Host {
     pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, mut responder }: Inbound<Write>) {
-        // The takeover buffer and the container limit what waits, and turn away only those that have their share.
+let _x = anabranch_platform::XT("PWRITE", std::time::Instant::now());        // The takeover buffer and the container limit what waits, and turn away only those that have their share.
         if request.from_relay && request.no_relay {
             responder.hold_up_no_others();
         }
@@ -36,6 +36,8 @@ impl Host {
         if request.appends.iter().any(may_follow_a_datagram) {
             self.take_datagrams();
         }
+let xk = request.appends.first().and_then(|a| a.shadow()).map_or(1, |s| s.0.txn.0); anabranch_platform::xt("w_in", xk);
+let xf = (anabranch_platform::xon!("X_AHEAD") && request.appends.first().is_some_and(|a| a.shadow().is_some_and(|s| !s.0.is_detour()))).then(|| (self.forwarder.clone(), body.len() as u64));
         let relaying = self.relaying_of(&request, &body);
         if relaying == Relaying::PassingThrough {
             body = responder.count_while_held(body);
@@ -47,6 +49,8 @@ impl Host {
         let (env, arrived, from_relay) = (self.env.clone(), self.env.now(), request.from_relay);
         let max_defer = Duration::from_millis(request.max_defer_ms.into());
         self.write(appends, relaying, max_defer, move |written| {
+anabranch_platform::xt("w_out", xk);
+if let Some((f, b)) = xf { f.tell(xk, b); }
             responder.reply(&written);
             if !from_relay {
                 record_latency(&env, &written, arrived);

@@ -57,7 +57,7 @@ pub(crate) struct LogPage {
 impl LogPage {
     /// Says where the parts of `whole` are, given the body of the page's entry.
     pub fn open(self, body: &[u8], whole: &Located) -> Result<Vec<Located>> {
-        let extents = codec::decode(&body[self.at as usize..][..self.bytes as usize])?;
+        let extents: Vec<_> = codec::decode(&body[self.at as usize..][..self.bytes as usize])?;
         let offset_of = |start| whole.offset + (start - self.start);
         Ok(locate_logged(&extents, &(self.start..self.start + whole.bytes), offset_of, whole.commit)
             .collect())

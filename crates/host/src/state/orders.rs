@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anabranch_model::{OrderNumber, SegmentId, StreamId};
 use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied};
+use rustc_hash::FxHashSet;
 
 use super::number_pages::hidden_stream;
 use super::{SegmentState, ShadowKey, State, Step};
@@ -70,7 +71,11 @@ impl State {
     }
 
     fn sweep(&mut self, open: Arc<OpenTransactions>) {
-        let ended = self.shadows.extract_if(.., |shadow, _| open.has_ended(shadow.txn));
+        // A search of the list for each shadow would take several times as long.
+        let unended = FxHashSet::from_iter(open.open.iter().copied());
+        let ended = self
+            .shadows
+            .extract_if(.., |shadow, _| !unended.contains(&shadow.txn) && open.has_ended(shadow.txn));
         ended.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
         self.detour_keys.retain(|detour, _| !open.has_ended(detour.txn));
         self.open_transactions = open;

@@ -3,7 +3,6 @@
 //! A run's extents are in the order in which they were logged. So what has been tiered is always a prefix, and
 //! tiering can name what it moved by run and length, whatever merges happened meanwhile.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,6 +10,7 @@ use anabranch_ledger::BodyPlace;
 use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::PageRef;
 use super::log_pages::{InLog, LogPage};
@@ -68,13 +68,17 @@ impl<In> Extent<In> {
     }
 }
 
+/// A short transaction's shadow has one extent in all its life. Thousands of those are tiered at once under the container's
+/// lock, so they need no allocation.
+pub(crate) type Extents<In> = SmallVec<[Extent<In>; 1]>;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Run {
     pub stream: StreamId,
     pub segment: SegmentId,
     pub length: u64,
-    pub tiered: VecDeque<Extent<ObjectNumber>>,
-    pub logged: VecDeque<Extent<InLog>>,
+    pub tiered: Extents<ObjectNumber>,
+    pub logged: Extents<InLog>,
     /// Only until it is part of a segment.
     times: TimeIndex,
 }
@@ -109,7 +113,7 @@ impl Run {
 }
 
 pub(super) fn locate_logged(
-    extents: &VecDeque<Extent<InLog>>,
+    extents: &[Extent<InLog>],
     range: &Range<u64>,
     offset_of: impl Fn(u64) -> Offset,
     commit: Option<CommitNumber>,
@@ -127,11 +131,11 @@ pub(super) fn locate_logged(
 
 /// The parts of `extents` in `range`: each one's start and length, and what it is a part of.
 fn clip<In: Copy>(
-    extents: &VecDeque<Extent<In>>,
+    extents: &[Extent<In>],
     range: &Range<u64>,
 ) -> impl Iterator<Item = (u64, u64, Extent<In>)> {
     let first = extents.partition_point(|extent| extent.end() <= range.start);
-    extents.range(first..).take_while(|extent| extent.start < range.end).map(|extent| {
+    extents[first..].iter().take_while(|extent| extent.start < range.end).map(|extent| {
         let (start, end) = (extent.start.max(range.start), extent.end().min(range.end));
         (start, end - start, *extent)
     })
@@ -197,13 +201,13 @@ impl Runs {
 
     pub(super) fn append(&mut self, id: RunId, body: BodyPlace) {
         self.change(id, |run| {
-            match run.logged.back_mut() {
+            match run.logged.last_mut() {
                 Some(last)
                     if last.within == InLog::Events(body.lsn) && last.at + last.bytes == body.offset =>
                 {
                     last.bytes += body.bytes
                 }
-                _ => run.logged.push_back(Extent {
+                _ => run.logged.push(Extent {
                     start: run.length,
                     bytes: body.bytes,
                     within: InLog::Events(body.lsn),
@@ -217,11 +221,11 @@ impl Runs {
     pub(super) fn append_tiered(&mut self, id: RunId, extent: Extent<ObjectNumber>) {
         self.change(id, |run| {
             assert!(run.logged.is_empty() && run.length == extent.start, "what is tiered is a prefix");
-            match run.tiered.back_mut() {
+            match run.tiered.last_mut() {
                 Some(last) if last.within == extent.within && last.at + last.bytes == extent.at => {
                     last.bytes += extent.bytes
                 }
-                _ => run.tiered.push_back(extent),
+                _ => run.tiered.push(extent),
             }
             run.length = extent.end();
         });
@@ -253,10 +257,10 @@ impl Runs {
                     "a run is tiered in order, by whole extents"
                 );
                 let at = at + (start - range.start) as u32;
-                run.tiered.push_back(Extent { start, bytes: (end - start) as u32, within: object, at });
+                run.tiered.push(Extent { start, bytes: (end - start) as u32, within: object, at });
                 run.logged.drain(..moved);
                 if goes_on {
-                    run.logged.push_front(Extent { start: end, bytes: (last.end() - end) as u32, ..last });
+                    run.logged.insert(0, Extent { start: end, bytes: (last.end() - end) as u32, ..last });
                 }
             }
         });
@@ -270,7 +274,7 @@ impl Runs {
         std::mem::take(&mut self.runs.get_mut(&id).expect("a merge has a run").times)
     }
 
-    pub(super) fn take_tiered(&mut self, id: RunId) -> VecDeque<Extent<ObjectNumber>> {
+    pub(super) fn take_tiered(&mut self, id: RunId) -> Extents<ObjectNumber> {
         std::mem::take(&mut self.runs.get_mut(&id).expect("a span has a run").tiered)
     }
 
@@ -283,9 +287,9 @@ impl Runs {
     }
 
     pub(super) fn cut_to(&mut self, id: RunId, length: u64) {
-        fn cut<In>(extents: &mut VecDeque<Extent<In>>, length: u64) {
+        fn cut<In>(extents: &mut Extents<In>, length: u64) {
             extents.truncate(extents.partition_point(|extent| extent.start < length));
-            if let Some(last) = extents.back_mut() {
+            if let Some(last) = extents.last_mut() {
                 last.bytes = (last.end().min(length) - last.start) as u32;
             }
         }

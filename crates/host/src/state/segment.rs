@@ -71,8 +71,15 @@ impl SegmentState {
     pub fn locate(&self, range: &Range<Offset>, runs: &Runs) -> Result<Vec<Located>> {
         self.require_retained(range.start)?;
         let mut found = Vec::new();
-        locate_in(&self.archive, range, &mut found);
-        let first = self.spans.partition_point(|span| span.start <= range.start).saturating_sub(1);
+        // A reader at the tail is spared two searches through memory that is long out of the processor's cache.
+        if self.archive.last().is_some_and(|last| range.start < last.end()) {
+            locate_in(&self.archive, range, &mut found);
+        }
+        let first = if self.spans.back().is_some_and(|last| last.start <= range.start) {
+            self.spans.len() - 1
+        } else {
+            self.spans.partition_point(|span| span.start <= range.start).saturating_sub(1)
+        };
         for span in self.spans.range(first..).take_while(|span| span.start < range.end) {
             let within = range.start.max(span.start) - span.start..range.end - span.start;
             runs.get(span.run).locate(&within, span.start, span.commit, &mut found);
@@ -102,7 +109,10 @@ impl SegmentState {
         self.add_span(run, Some(commit));
         self.times.add_run(&runs.take_times(run), runs.get(run).length, self.kept());
         self.length += runs.get(run).length;
-        self.archive_tiered(runs);
+        // Any earlier span is still in the log, and this one must wait behind it.
+        if self.spans.len() == 1 {
+            self.archive_tiered(runs);
+        }
     }
 
     fn add_span(&mut self, run: RunId, commit: Option<CommitNumber>) -> RunId {

@@ -54,14 +54,13 @@ impl State {
         let record =
             Tiered { stream, before: entries.end, object: None, runs: Vec::new(), pages: Vec::new() };
         let mut plan = Plan { record, copies: Vec::new(), event_bytes: 0, pages: Vec::new() };
-        let mut runs: Vec<_> =
-            self.runs.of_stream(stream).filter(|(_, run)| !run.logged.is_empty()).collect();
-        runs.sort_unstable_by_key(|(id, run)| (run.segment, *id));
-        for (id, run) in runs {
+        let runs = self.runs.of_stream(stream).filter(|(_, run)| !run.logged_in(entries).is_empty());
+        let mut runs = Vec::from_iter(runs.map(|(id, run)| (run.segment, id, run)));
+        runs.sort_unstable_by_key(|&(segment, id, _)| (segment, id));
+        plan.copies.reserve(runs.len());
+        plan.record.runs.reserve(runs.len());
+        for (_, id, run) in runs {
             let taken = run.logged_in(entries);
-            if taken.is_empty() {
-                continue;
-            }
             let range = run.logged[taken.start].start..run.logged[taken.end - 1].end();
             let place = |start| Offset(plan.event_bytes + (start - range.start));
             plan.copies.extend(locate_logged(&run.logged, &range, place, None));

@@ -58,7 +58,7 @@ pub(super) fn millis(rng: &mut Rng, options: &[u64]) -> Duration {
 }
 
 fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
-    anabranch_host::Settings {
+    let drawn = anabranch_host::Settings {
         containers: rng.pick(&[1, 1, 2]),
         memory_bytes: rng.pick(&[32 << 10, 256 << 10, 64 << 20]),
         log: log.clone(),
@@ -75,7 +75,10 @@ fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
         marks_for: millis(rng, &[300, 3000, 3_600_000]),
         max_writers: rng.pick(&[4, 1000]),
         ..Default::default()
-    }
+    };
+    // In half of all runs, each of a call's merges is a step of its own.
+    let pieces_per_step = if drawn.rpc_timeout.as_secs() == 0 { 1 } else { drawn.pieces_per_step };
+    anabranch_host::Settings { pieces_per_step, ..drawn }
 }
 
 fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Settings {

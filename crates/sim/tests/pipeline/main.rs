@@ -31,6 +31,7 @@ mod refusals;
 mod rig;
 mod shared_answers;
 mod short_beat;
+mod short_stalls;
 mod slow_hosts;
 mod slow_registry;
 mod slow_storage;

@@ -182,7 +182,11 @@ impl Session {
 
     pub fn add_credit(&self, id: CallId, bytes: i64) {
         if let Some(credit) = self.debts.lock().streams.get(&id) {
-            credit.send_modify(|credit| *credit = credit.map(|left| left.saturating_add(bytes)));
+            // Nobody waits for less credit, and a stream that has just spent some would wake itself.
+            credit.send_if_modified(|credit| {
+                *credit = credit.map(|left| left.saturating_add(bytes));
+                bytes > 0
+            });
         }
     }
 

@@ -35,7 +35,7 @@ use super::read::cache::Cache;
 use super::read::tails::Tails;
 use super::tiering::listings::Listings;
 use crate::Settings;
-use crate::beat::Beat;
+use crate::beat::{Beat, SnapshotTimer};
 use crate::container::append::overload::OverloadDetector;
 use crate::container::append::writers_share::WritersShare;
 use crate::container::{Pending, Slot};
@@ -69,6 +69,7 @@ pub(super) struct Core {
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
+    snapshot_timer: SnapshotTimer,
     pub listings: Listings,
 }
 
@@ -133,6 +134,7 @@ impl Core {
             driver_wakes_by: None,
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
+            snapshot_timer: SnapshotTimer::new(beat),
             listings: Listings::of_new_owner(machine.log()),
             machine,
         };
@@ -515,7 +517,7 @@ impl Core {
     }
 
     /// Sends the open batch to the log, and gives the number of calls that wait for it.
-    pub fn write(&mut self) -> usize {
+    pub fn write(&mut self) -> usize {anabranch_platform::xt("write", 0);
         self.machine.flush();
         if self.machine.log().is_full() {
             // The next batch may be opened at once, and stay open until this one has freed room.
@@ -553,6 +555,7 @@ impl Core {
         while let Some((_, oldest)) = self.later_oldest_bodies.pop_front_if(|(at, _)| *at <= durable) {
             self.oldest_body = oldest;
         }
+        self.machine.postpone_snapshots(!self.snapshot_timer.take());
         self.machine.compact_keeping(Some(self.listings.limit_truncation(self.oldest_body)));
     }
 

@@ -317,7 +317,7 @@ impl References {
             all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
         }
         for run in state.runs().all() {
-            let (Some(it), Some(first)) = (all.get_mut(&run.stream), run.tiered.front()) else { continue };
+            let (Some(it), Some(first)) = (all.get_mut(&run.stream), run.tiered.first()) else { continue };
             match run.stream {
                 DETOURS => it.of_detours.extend(run.tiered.iter().map(|extent| extent.within)),
                 _ => it.oldest = it.oldest.min(first.within),

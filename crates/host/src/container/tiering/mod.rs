@@ -176,7 +176,7 @@ fn plan_next(
     cursors: &mut BTreeMap<StreamId, Cursor>,
     object_bytes: u64,
 ) -> Option<Ingredients> {
-    let mut core = container.core.lock();
+let _x = anabranch_platform::XT("PPLAN", std::time::Instant::now());    let mut core = container.core.lock();
     let (entries, stream, _) = due(container, &core, log, cursors, object_bytes)
         .min_by_key(|(entries, _, turn)| (*turn, entries.start))?;
     let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
@@ -357,7 +357,7 @@ async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft:
 }
 
 fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duration) {
-    if tiered.has_pages() {
+let _x = anabranch_platform::XT("PREC", std::time::Instant::now());    if tiered.has_pages() {
         container.env.count("index_paged_out");
     }
     if let Some((object, _)) = tiered.object {

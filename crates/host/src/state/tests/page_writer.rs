@@ -34,7 +34,7 @@ impl State {
         let mut due = Vec::new();
         for &id in runs {
             let run = self.runs.get(id);
-            let extents = Vec::from_iter(run.logged.range(run.logged_in(&entries)));
+            let extents = Vec::from_iter(&run.logged[run.logged_in(&entries)]);
             let alike = extents.chunk_by(|a, b| kind(a.within) == kind(b.within));
             for page in alike.flat_map(|it| it.chunks(MOST_EXTENTS)).filter(|it| it.len() >= LEAST_EXTENTS) {
                 let range = page[0].start..page[page.len() - 1].end();
@@ -49,7 +49,7 @@ impl State {
     /// The record and the body for one of [`State::due_log_pages`].
     pub fn log_page(&self, run: RunId, range: Range<u64>) -> (Record, Vec<u8>) {
         let extents = self.runs.get(run);
-        let extents: Vec<Extent<InLog>> = extents.logged.range(extents.logged_at(&range)).copied().collect();
+        let extents: Vec<Extent<InLog>> = extents.logged[extents.logged_at(&range)].to_vec();
         (Record::LogPage { run, range }, codec::encode(&extents))
     }
 }
