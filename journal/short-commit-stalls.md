@@ -7,7 +7,7 @@ One whole run now gives **4.8, 12.9 and 55**, and scores 3,672. So the last two 
 
 All figures are single runs with TLS on etcd, on a quiet virtual machine of 32 cores. Unless stated, they are `instant.toml` cut to between 11 and 15 s.
 The same build's commit p99 differed by up to 3 ms between runs, and its mean sync by a fifth. A step's mean is far steadier than a run's p99, so gains are given as means where possible.
-Commit 7b20fa57 has the trace and the trials. The merge that brought it into the history, MERGE, takes none of its code.
+Commit 7b20fa57 has the trace and the trials. The merge that brought it into the history, 20e78efa, takes none of its code.
 
 ## The trace
 
