@@ -165,6 +165,11 @@ pub enum Fact {
         what: String,
         times: usize,
     },
+    /// The same, of a client of the load.
+    ClientCounted {
+        what: String,
+        times: usize,
+    },
     /// All the UDP packets that were seen on the cluster's network.
     Tapped {
         is_secure: bool,
@@ -218,8 +223,16 @@ pub enum Claimant {
 /// Which rows of docs/promises.md a comparison is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
-    /// A balance that a stage keeps in its state is the sum of the deposits so far.
+    /// T26: a balance that a stage keeps in its state is the sum of the deposits so far.
     KeyedState,
+    /// K2, K4 and K9.
+    Timers,
+    /// C1, C2 and C6 to C10.
+    Compaction,
+    /// C4.
+    TombstonesStay,
+    /// S1 and W1 to W3, for the events of a flood.
+    Floods,
     /// S11.
     LossIsReported,
     /// S15.
@@ -266,13 +279,13 @@ pub enum Rule {
     Drains,
     /// X10.
     Forgeries,
-    /// O8.
+    /// O8 and Z1.
     Placement,
     /// O12.
     StoredSize,
     /// O14 and E10.
     Signals,
-    /// A restore and a replay of the outboxes give every deposit once.
+    /// B1 to B4: a restore and a replay of the outboxes give every deposit once.
     Restores,
 }
 

@@ -43,6 +43,12 @@ pub struct Run {
     /// How many more follow those, aimed at verdicts and planned moves. By default, a third as many
     #[arg(long)]
     failover_faults: Option<usize>,
+    /// How many overloads come on top of those: floods, choked networks and shortages of CPU. By default, one for every seven faults
+    #[arg(long)]
+    overloads: Option<usize>,
+    /// Uses a lighter load, of Rust clients and no administrators, which adds timers, joins and compaction
+    #[arg(long)]
+    light: bool,
     /// How many clusters to run side by side, on consecutive seeds
     #[arg(long, default_value_t = 1)]
     clusters: u64,
@@ -72,8 +78,14 @@ impl Run {
         self.failover_faults.unwrap_or(self.faults.div_ceil(3))
     }
 
+    fn overloads(&self) -> usize {
+        self.overloads.unwrap_or(self.faults / 7)
+    }
+
     fn fault_flags(&self) -> String {
-        format!("--faults {} --failover-faults {}", self.faults, self.failover_faults())
+        let (failover, overloads) = (self.failover_faults(), self.overloads());
+        let light = if self.light { " --light" } else { "" };
+        format!("--faults {} --failover-faults {failover} --overloads {overloads}{light}", self.faults)
     }
 
     fn run_all(&self, first_seed: u64, binary: PathBuf) -> Result<bool> {
@@ -86,7 +98,7 @@ impl Run {
         if Clock::library().is_none() {
             println!("NOT TESTED: clock jumps. They need libfaketime.");
         }
-        if self.python.is_none() {
+        if self.python.is_none() && !self.light {
             println!("NOT TESTED: Python. It needs --python.");
         }
         let python = self.python.as_ref().map(|python| format!("--python={}", python.display()));
@@ -113,7 +125,7 @@ impl Run {
         if failed.is_empty() {
             println!(
                 "Passed: {} faults, with progress after every healing.",
-                (self.faults + self.failover_faults()) as u64 * self.clusters
+                (self.faults + self.failover_faults() + self.overloads()) as u64 * self.clusters
             );
         }
         Ok(failed.is_empty())
@@ -123,12 +135,9 @@ impl Run {
         let possible = |&kind: &Kind| {
             (is_isolated || !kind.needs_root()) && (kind != Kind::ClockJump || Clock::library().is_some())
         };
-        let schedule = Schedule::draw(
-            seed,
-            self.faults,
-            self.failover_faults(),
-            &Kind::VARIANTS.iter().copied().filter(possible).collect::<Vec<_>>(),
-        );
+        let kinds = Vec::from_iter(Kind::VARIANTS.iter().copied().filter(possible));
+        let mut schedule = Schedule::draw(seed, self.faults, self.failover_faults(), &kinds);
+        schedule.add_overloads(seed, self.overloads(), &kinds);
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
         println!(
             "seed {seed}: {:?}. The record and the logs stay in {} unless it passes.",
@@ -139,7 +148,11 @@ impl Run {
         let data = tempfile::tempdir_in(&evidence)?;
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
         let tap = start_tap(&cluster, seed);
-        let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, Mix::Full)?;
+        let mix = if self.light { Mix::Light } else { Mix::Full };
+        let mut load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, mix)?;
+        if self.overloads() > 0 {
+            load.add_flooders();
+        }
         let is_secure = schedule.shape.is_secure;
         let mut storm = Storm {
             label: format!("seed {seed}"),
@@ -169,7 +182,7 @@ impl Run {
         drop((cluster, data));
 
         let verdict = check::judge(&record::read(&evidence)?);
-        for aim in verdict.untested(is_secure) {
+        for aim in if self.light { verdict.untested_by_light_load() } else { verdict.untested(is_secure) } {
             println!("seed {seed}: NOT TESTED: {aim}.");
         }
         println!("seed {seed}\nfaults: {counts:?}\n{verdict}");

@@ -8,7 +8,7 @@ use anabranch_processes::wait_for;
 use anyhow::{Context, Result};
 
 use crate::chore::{Chore, Step};
-use crate::cluster::{Cluster, Disk, End, Network, Node, Tap, Weather};
+use crate::cluster::{Cluster, Disk, End, Network, Node, Tap, Weather, cores};
 use crate::load::{Load, STALLED_AFTER};
 use crate::record::Fact;
 use crate::schedule::{Fault, Harm, Kind, Schedule};
@@ -208,6 +208,15 @@ impl Storm<'_> {
                 }
                 self.network()?.cut(id, &pairs)
             }
+            Harm::Flood => {
+                self.load.flood(true);
+                Ok(())
+            }
+            Harm::Choke { ref nodes, packets_per_s } => self.network()?.choke(id, nodes, packets_per_s),
+            Harm::Starve(ref nodes) => {
+                let core = cores::any()?;
+                nodes.iter().try_for_each(|&node| all[node].confine_to(&core))
+            }
             Harm::Wipe(node) => all[node].wipe(),
             Harm::Chore(ref steps) => {
                 self.chore = Some(Chore::new(steps));
@@ -256,7 +265,15 @@ impl Storm<'_> {
                 self.stutters.remove(&id);
                 Ok(())
             }
-            Harm::Cut { .. } => self.network()?.mend(id),
+            Harm::Cut { .. } | Harm::Choke { .. } => self.network()?.mend(id),
+            Harm::Flood => {
+                self.load.flood(false);
+                Ok(())
+            }
+            Harm::Starve(ref nodes) => {
+                let cores = cores::all()?;
+                nodes.iter().try_for_each(|&node| all[node].confine_to(&cores))
+            }
             Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => all[node].revive(),
             Harm::Fill(ref nodes) => {
                 nodes.iter().try_for_each(|&node| disk(&all[node]).unfill())?;
@@ -286,7 +303,11 @@ impl Storm<'_> {
             Harm::Freeze(nodes) => format!("freeze {}", list(nodes)),
             Harm::Stutter(nodes, rhythm) => format!("{}, {rhythm:?}", list(nodes)),
             Harm::StutterLeader(rhythm) => format!("{rhythm:?}"),
-            Harm::Fill(nodes) => list(nodes),
+            Harm::Fill(nodes) | Harm::Starve(nodes) => list(nodes),
+            Harm::Flood => "by further clients".into(),
+            Harm::Choke { nodes, packets_per_s } => {
+                format!("{packets_per_s} packets a second for {}", list(nodes))
+            }
             Harm::Cut { from, to, .. } => format!("from {} to {}", side(from), side(to)),
             Harm::Damage { node, while_running: true, .. } => format!("{}, running", name(node)),
             Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => name(node).into(),

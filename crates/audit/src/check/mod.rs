@@ -128,6 +128,25 @@ impl Verdict {
                 ]
                 .map(|(what, how)| (what, how.into())),
             );
+        self.missed(aims)
+    }
+
+    /// The same, for the light load.
+    pub fn untested_by_light_load(&self) -> Vec<String> {
+        let aims = [
+            ("writes", "unknown"),
+            ("answers compared", "KeyedState"),
+            ("answers compared", "Timers"),
+            ("answers compared", "Compaction"),
+            ("clients counted at least", "client_entered_base"),
+            ("clients counted at least", "state_restored"),
+            ("clients counted at least", "overlapped_commit_failed"),
+            ("clients counted at least", "lone_write_overdue"),
+        ];
+        self.missed(aims.into_iter().map(|(what, how)| (what, how.into())))
+    }
+
+    fn missed(&self, aims: impl Iterator<Item = (&'static str, String)>) -> Vec<String> {
         let is_missed =
             |(what, how): &(_, String)| self.tally.get(what).is_none_or(|it| !it.contains_key(how));
         aims.filter(is_missed).map(|(what, how)| format!("{what}: {how}")).collect()
@@ -164,6 +183,7 @@ impl Verdict {
                 self.count("looks", if *throttled { "throttled" } else { "free" }, 1)
             }
             Fact::Occurred { what, times } => self.count("nodes counted at least", what, *times),
+            Fact::ClientCounted { what, times } => self.count("clients counted at least", what, *times),
             Fact::Saw { events, .. } => self.count("reads", "events", events.len()),
             Fact::Glimpsed { events, .. } => self.count("reads", "events in Python", events.len()),
             Fact::Tried { guise, deed, answer, .. } => {

@@ -1,6 +1,7 @@
 //! A cluster of real processes on three etcd members, started only as `anabranch --help` describes.
 
 mod clock;
+pub mod cores;
 mod datagrams;
 mod disk;
 mod guests;

@@ -91,6 +91,21 @@ impl Network {
         run(format_args!("nft {script}"))
     }
 
+    /// Drops what each node sends and gets beyond so many packets a second, as a machine with a full queue does.
+    pub fn choke(&self, id: usize, nodes: &[usize], packets_per_s: u32) -> Result<()> {
+        let mut script = table(id);
+        for node in nodes {
+            script += &format!(
+                " add chain ip cut{id} queue{node} ; \
+                 add rule ip cut{id} queue{node} limit rate over {packets_per_s}/second burst 50 packets drop ;"
+            );
+            for way in ["on_forward iifname", "on_forward oifname", "on_input iifname", "on_output oifname"] {
+                script += &format!(" add rule ip cut{id} {way} node{node} jump queue{node} ;");
+            }
+        }
+        run(format_args!("nft {script}"))
+    }
+
     /// Answers one TCP packet in 200 with a reset, and drops it. So only its sender knows at first.
     pub fn reset_connections(&self, id: usize) -> Result<()> {
         let rule = "tcp flags ack numgen random mod 200 < 1 reject with tcp reset";

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::process::ExitStatus;
+use std::process::{Command, ExitStatus};
 
-use anabranch_processes::Process;
+use anabranch_processes::{Process, wait_for};
 use anyhow::Result;
 
 use super::clock::Clock;
@@ -84,6 +84,17 @@ impl Node {
         Ok(())
     }
 
+    /// Lasts until its process ends.
+    pub fn confine_to(&mut self, cores: &str) -> Result<()> {
+        let mut taskset = Command::new("taskset");
+        taskset.args(["--all-tasks", "--cpu-list", "--pid", cores, &self.process.id().to_string()]);
+        // It fails if a thread ends meanwhile.
+        wait_for("a node's cores to be set", || {
+            let has_ended = self.state == State::Dead || self.process.ended()?.is_some();
+            Ok((has_ended || taskset.output()?.status.success()).then_some(()))
+        })
+    }
+
     pub fn revive(&mut self) -> Result<()> {
         match std::mem::replace(&mut self.state, State::Running) {
             State::Dead => self.restart().map(drop),
@@ -123,9 +134,6 @@ pub fn last_words(log: &str) -> String {
 #[cfg(test)]
 mod tests {
     use std::fs::File;
-    use std::process::Command;
-
-    use anabranch_processes::wait_for;
 
     use super::*;
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anabranch_client::{
     Address, Client, Credentials, Grant, Principal, Result, Right, Secret, Settings, Stream, TxnId,
 };
-use anabranch_platform::Env;
+use anabranch_platform::{Env, Metrics};
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -70,6 +70,8 @@ pub struct Shared {
     pub expired: Mutex<[bool; LIMITS.len()]>,
     /// Long-term objects are hidden or damaged, so a reader may be refused.
     pub objects_are_away: AtomicBool,
+    /// How many floods the storm is calling for.
+    pub floods: AtomicU32,
     /// Tokens that every host has turned away.
     pub revoked: Mutex<Vec<Secret>>,
     pub access: Access,
@@ -81,6 +83,8 @@ pub struct Shared {
     rng: Mutex<Rng>,
     authors: AtomicU32,
     pulses: Mutex<BTreeMap<String, Pulse>>,
+    /// Of the clients whose counts are still to be recorded.
+    metrics: Mutex<Vec<Arc<Metrics>>>,
 }
 
 #[derive(Default)]
@@ -120,6 +124,8 @@ impl Shared {
             followed,
             expired,
             objects_are_away: AtomicBool::new(false),
+            floods: AtomicU32::new(0),
+            metrics: Mutex::default(),
             revoked,
             access,
             tokens,
@@ -182,7 +188,17 @@ impl Shared {
             call_deadline: deadline,
             ..Settings::default()
         };
+        self.record_counts();
+        self.metrics.lock().push(env.metrics().clone());
         Client::connect_with(&env, hosts, settings).await
+    }
+
+    /// Records the uncommon paths of the clients that have ended.
+    pub fn record_counts(&self) {
+        let ended = Vec::from_iter(self.metrics.lock().extract_if(.., |it| Arc::strong_count(it) == 1));
+        for (what, times) in ended.iter().flat_map(|it| it.counts()) {
+            self.recorder.add(Fact::ClientCounted { what: what.into(), times: times as usize });
+        }
     }
 
     pub async fn administrator(&self) -> Result<Client> {

@@ -7,6 +7,7 @@ mod api;
 mod applications;
 mod bank;
 mod contracts;
+mod flood;
 mod http;
 mod intruders;
 mod late;
@@ -69,6 +70,8 @@ pub enum Mix {
     Crowded,
     /// The core, and applications that cancel calls, go on after errors, or act on what they are told.
     Applications,
+    /// The core without its busy writer, and with keyed state, timers, a compacted table and brisk terminals.
+    Light,
     /// The core, with HTTP, Python, retention, other clients and administrators.
     Full,
 }
@@ -125,7 +128,9 @@ impl Load {
             consumers.add(Temper::Patient, readers::CutReader);
             return Ok(Self { mix, shared, producers, consumers });
         }
-        producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Payments, pace: Pace::Busy });
+        if mix != Mix::Light {
+            producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Payments, pace: Pace::Busy });
+        }
         producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Transfers, pace: Pace::Bursts });
         consumers.add(Temper::Patient, scales::Scaler);
         if mix == Mix::Full {
@@ -143,9 +148,17 @@ impl Load {
         if mix == Mix::Applications {
             load.add_applications();
         }
-        if matches!(mix, Mix::Applications | Mix::Full) {
+        if matches!(mix, Mix::Applications | Mix::Light | Mix::Full) {
             load.producers.add(Temper::Patient, applications::Accountant::default());
             Temper::ALL.into_iter().for_each(|temper| load.producers.add(temper, applications::Bookkeeper));
+        }
+        if mix == Mix::Light {
+            load.producers.add(Temper::Patient, applications::Table::default());
+            load.producers.add(Temper::Patient, applications::Clerk::default());
+            for temper in Temper::ALL {
+                load.producers.add(temper, applications::Joiner);
+                load.producers.add(temper, writers::Tills(Topic::Payments));
+            }
         }
         if mix != Mix::Full {
             load.add_terminals();
@@ -275,6 +288,19 @@ impl Load {
         read_whole(&self.shared, LAST_LOOK)
     }
 
+    /// Adds the clients that [`Self::flood`] sets going.
+    pub fn add_flooders(&mut self) {
+        (0..flood::FLOODERS).for_each(|number| self.producers.add(Temper::Patient, flood::Flooder(number)));
+    }
+
+    /// Begins or ends a flood. Floods may overlap.
+    pub fn flood(&self, begins: bool) {
+        match begins {
+            true => self.shared.floods.fetch_add(1, Ordering::Relaxed),
+            false => self.shared.floods.fetch_sub(1, Ordering::Relaxed),
+        };
+    }
+
     /// From now on, the load drains a host now and then. It never does unless it is told that it may.
     pub fn allow_drains(&self) {
         self.shared.drains.allow(true);
@@ -344,6 +370,7 @@ fn read_whole(shared: &Shared, limit: Duration) -> Result<()> {
     if let Err(error) = finish_within(limit, "read every stream", readers::read_whole(shared)) {
         shared.recorder.add(Fact::Stalled { what: format!("{error:#}") });
     }
+    shared.record_counts();
     shared.recorder.flush()
 }
 

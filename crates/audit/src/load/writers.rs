@@ -15,6 +15,8 @@ const MOST_IN_FLIGHT: usize = 500;
 pub enum Pace {
     /// So light that its events go as datagrams. Now and then it rests for longer than some clusters keep its mark.
     Terminal(u8),
+    /// Runs of events a few milliseconds apart. Each goes alone, before the last one has been answered.
+    Brisk,
     Easy,
     /// So steady that hosts read its socket on their beat.
     Busy,
@@ -27,6 +29,8 @@ impl Pace {
         let (one_in, ms) = match self {
             Self::Terminal(_) if life.one_in(60) => (1, 3000..6000),
             Self::Terminal(_) => (1, 10..200),
+            Self::Brisk if life.one_in(12) => (1, 100..600),
+            Self::Brisk => (1, 1..6),
             Self::Easy => (4, 1..80),
             Self::Busy => (1, 1..2),
             Self::Bursts => (20, 1000..4000),
@@ -55,6 +59,25 @@ impl Actor for Anonymous {
             writer.write(id.key().bytes(), id.payload()).await
         })
         .await
+    }
+}
+
+/// Brisk terminals that share one client, so that a scale or a move finds several datagrams of each on their way.
+pub struct Tills(pub Topic);
+
+impl Actor for Tills {
+    fn name(&self) -> String {
+        format!("tills on {:?}", self.0)
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let tills = [(); 3].map(|()| {
+            let (rng, mut till) = (life.rng.fork(), Anonymous { topic: self.0, pace: Pace::Brisk });
+            let mut life = life.clone();
+            life.rng = rng;
+            async move { till.live(&mut life).await }
+        });
+        futures::future::try_join_all(tills).await.map(drop)
     }
 }
 

@@ -14,6 +14,7 @@ mod restores;
 mod rig;
 mod security;
 mod storage;
+mod zones;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::env;
@@ -95,6 +96,7 @@ enum Scenario {
     LateLogServer,
     OtherBuild,
     ExposedNodes,
+    LostZones,
 }
 
 use Scenario::*;
@@ -139,6 +141,7 @@ impl Scenario {
             WideCommits | ManyWriters => (3, 3, Setup::Budget(256)),
             SmallAppends => (1, 3, Setup::Budget(256)),
             LateLogServer => (3, 3, Setup::LateLogServer),
+            LostZones => (6, 6, Setup::Zones),
             LostMachines => (3, 6, Setup::SharedMachines),
             ChangingLeaders => (3, 3, Setup::BelievesRestarted),
             LateAppends => (3, 3, Setup::ShortMemory),
@@ -169,6 +172,7 @@ impl Scenario {
             Contracts => Mix::Contracts,
             LongOutage | WideCommits => Mix::Crowded,
             Applications => Mix::Applications,
+            LostZones => Mix::Light,
             _ => Mix::Core,
         }
     }
@@ -232,6 +236,7 @@ impl Scenario {
             LateLogServer => lasting::late_log_server(rig),
             OtherBuild => builds::other(rig, other_build.context("give --other-build")?),
             ExposedNodes => builds::exposed(rig),
+            LostZones => zones::lost(rig),
         }
     }
 }

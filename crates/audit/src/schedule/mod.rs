@@ -53,6 +53,10 @@ pub enum Kind {
     HostCutFromHosts,
     MoveLosesOwner,
     MoveLosesSuccessor,
+    Flood,
+    ChokedMachine,
+    ChokedCluster,
+    StarvedOfCpu,
 }
 
 use Kind::*;
@@ -61,15 +65,24 @@ impl Kind {
     pub fn needs_root(self) -> bool {
         matches!(self, Partition | OneWayPartition | CutOffZone | FullDisk)
             || matches!(self, HostCutFromLogServers | HostCutFromStorage | HostCutFromHosts)
+            || matches!(self, ChokedMachine | ChokedCluster)
     }
 
     /// Whether it aims at verdicts and planned moves. Those need the rest of the cluster to be fairly well.
     pub fn aims_at_failover(self) -> bool {
-        self >= StutteringHost
+        self >= StutteringHost && !self.is_overload()
+    }
+
+    /// These come on top of a round's other faults.
+    fn is_overload(self) -> bool {
+        self >= Flood
     }
 
     pub fn count(aims_at_failover: bool) -> usize {
-        Self::VARIANTS.iter().filter(|kind| kind.aims_at_failover() == aims_at_failover).count()
+        Self::VARIANTS
+            .iter()
+            .filter(|kind| !kind.is_overload() && kind.aims_at_failover() == aims_at_failover)
+            .count()
     }
 }
 
@@ -107,6 +120,15 @@ pub enum Harm {
     Chore(Vec<Step>),
     /// Long-term storage fails at first, or the logs would soon have no need of what is wiped.
     DiskChore(Vec<Step>),
+    /// Further clients offer all that they can.
+    Flood,
+    /// Each node sends and gets only so many packets a second, and the rest are dropped.
+    Choke {
+        nodes: Vec<usize>,
+        packets_per_s: u32,
+    },
+    /// They share one core.
+    Starve(Vec<usize>),
 }
 
 impl Harm {
@@ -146,7 +168,8 @@ impl Schedule {
         let shape = Shape::draw(&mut rng);
         let mut draw = Draw { rng, shape, frail: Vec::new() };
         draw.frail = draw.some(Role::LogServer, shape.copies / 2);
-        let (failover, others): (Vec<_>, Vec<_>) = kinds.iter().partition(|kind| kind.aims_at_failover());
+        let (failover, others): (Vec<_>, Vec<_>) =
+            kinds.iter().filter(|kind| !kind.is_overload()).partition(|kind| kind.aims_at_failover());
         let (mut rounds, mut weathers, mut resets) = (Vec::new(), Vec::new(), Vec::new());
         for (faults, kinds, most_at_once) in [(faults, others, 3), (failover_faults, failover, 2)] {
             let drawn = draw.rounds(faults, &kinds, most_at_once);
@@ -155,6 +178,16 @@ impl Schedule {
             rounds.extend(drawn);
         }
         Self { shape, frail: draw.frail, rounds, weathers, resets }
+    }
+
+    /// Adds each to a round at random. The other faults stay as they are.
+    pub fn add_overloads(&mut self, seed: u64, count: usize, kinds: &[Kind]) {
+        let mut draw = Draw { rng: Rng::with_seed(!seed), shape: self.shape, frail: self.frail.clone() };
+        for &kind in kinds.iter().filter(|kind| kind.is_overload()).cycle().take(count) {
+            if let Some(round) = draw.rng.choice(&mut self.rounds) {
+                round.push(draw.fault(kind));
+            }
+        }
     }
 }
 
@@ -191,7 +224,7 @@ impl Draw {
             (FailingStorage | SlowStorage | FullDisk | DrainLogServer | RemoveLogServer, 0..5)
             | (ReplaceEveryDisk, _)
             | (_, 0) => self.rng.u64(8000..=20_000),
-            _ if kind.aims_at_failover() => self.rng.u64(4000..12_000),
+            _ if kind.aims_at_failover() || kind.is_overload() => self.rng.u64(4000..12_000),
             (_, 1..3) => self.rng.u64(0..1000),
             _ => self.rng.u64(1000..5000),
         };
@@ -254,6 +287,12 @@ impl Draw {
             HostCutFromStorage => self.cut_host_from(Role::FileStore),
             HostCutFromHosts => self.cut_host_from(Role::Host),
             MoveLosesOwner | MoveLosesSuccessor => Harm::Chore(self.interrupt_moves(kind == MoveLosesOwner)),
+            Flood => Harm::Flood,
+            ChokedMachine => Harm::Choke { nodes: self.machine(), packets_per_s: self.rng.u32(50..1000) },
+            ChokedCluster => {
+                Harm::Choke { nodes: self.nodes(|_, _| true), packets_per_s: self.rng.u32(200..2000) }
+            }
+            StarvedOfCpu => Harm::Starve(self.nodes(|_, _| true)),
         }
     }
 
@@ -330,7 +369,11 @@ mod tests {
 
     #[test]
     fn a_seed_decides_the_faults_and_a_deck_has_every_kind() {
-        let draw = |seed| Schedule::draw(seed, Kind::count(false), Kind::count(true), Kind::VARIANTS).rounds;
+        let draw = |seed| {
+            let mut schedule = Schedule::draw(seed, Kind::count(false), Kind::count(true), Kind::VARIANTS);
+            schedule.add_overloads(seed, 4, Kind::VARIANTS);
+            schedule.rounds
+        };
         assert_eq!(draw(1), draw(1));
         assert_ne!(draw(1), draw(2));
         assert_eq!(

@@ -15,7 +15,7 @@ use crate::record::{Fact, Rule};
 pub const ACCOUNTS: u32 = 200;
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
-fn name(life: &Life, stream: &str) -> String {
+pub fn name(life: &Life, stream: &str) -> String {
     format!("{}-{stream}", life.shared.prefix)
 }
 
@@ -137,7 +137,7 @@ impl Accountant {
     }
 }
 
-async fn read_on(
+pub async fn read_on(
     stream: &Stream,
     at: &mut Option<Position>,
     until: &Position,

@@ -3,9 +3,11 @@
 
 mod balances;
 mod jobs;
+mod joins;
 mod names;
 mod numbers;
 mod scripts;
+mod tables;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -13,11 +15,13 @@ use std::ops::RangeInclusive;
 
 use anabranch_client::{Error, ErrorKind, Position, ReadOptions, Result, Start, Stream, StreamSettings};
 
-pub use self::balances::{ACCOUNTS, Accountant, Bookkeeper, number};
+pub use self::balances::{ACCOUNTS, Accountant, Bookkeeper, number, read_on};
 pub use self::jobs::{Job, Language};
+pub use self::joins::{Clerk, Joiner};
 pub use self::names::Namesakes;
 pub use self::numbers::Renumberer;
 pub use self::scripts::Script;
+pub use self::tables::Table;
 pub use self::workers::Interrupted;
 use super::actor::{Life, Temper};
 use crate::record::{Claim, Claimant, Fact};
