@@ -22,6 +22,9 @@ pub const LONGEST_BELIEF: Duration = LONGEST_SHORTAGE_GRACE;
 /// An overloaded node that has served nothing for this long is replaced after all. Its clients have long backed off by
 /// then, so it probably has a fault as well.
 pub const LONGEST_OUTAGE_BY_OVERLOAD: Duration = Duration::from_secs(30);
+/// An overload keeps a container from returning to its preferred host for no longer than this. Bursts are over by then,
+/// and meanwhile its stand-in has twice the load.
+pub const LONGEST_RETURN_DELAY: Duration = Duration::from_secs(30);
 /// Stray datagrams must not keep the thread.
 pub const BEACONS_PER_TURN: usize = 256;
 

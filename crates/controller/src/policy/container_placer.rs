@@ -56,6 +56,8 @@ pub struct ContainerPlacer {
     contacts: BTreeMap<NodeName, Contact>,
     outages: BTreeMap<ContainerId, Outage>,
     stays: BTreeMap<ContainerId, Stay>,
+    /// When an overload first kept each container from going home, and its owner's epoch then.
+    delayed_returns: BTreeMap<ContainerId, (OwnerEpoch, Instant)>,
 }
 
 /// What is known of a host beyond its record in the registry.
@@ -144,6 +146,7 @@ impl ContainerPlacer {
             contacts,
             outages,
             stays: BTreeMap::new(),
+            delayed_returns: BTreeMap::new(),
         }
     }
 
@@ -372,10 +375,11 @@ impl ContainerPlacer {
         let is_wanted = |host: &NodeName| self.contacts.get(host).is_some_and(|it| !it.record.draining);
         let seats = placement.seats.iter().filter_map(|(&container, seat)| {
             let is_away = seat.host != seat.preferred_host && is_wanted(&seat.preferred_host);
-            let why_not = placement
-                .verdict_on(&seat.preferred_host)
-                .map(|it| format!(", which is sick: {it}"))
-                .unwrap_or_default();
+            let why_not = match placement.verdict_on(&seat.preferred_host) {
+                Some(verdict) => format!(", which is sick: {verdict}"),
+                None if self.is_overloaded(&seat.preferred_host) => ", which is overloaded".into(),
+                None => String::new(),
+            };
             let homecoming = is_away
                 .then(|| format!("container {container} to return to {}{why_not}", seat.preferred_host));
             self.pending_takeover(container, seat)

@@ -15,7 +15,7 @@ use anabranch_wire::calls::orders::Phase;
 use super::{Contact, ContainerPlacer, Plan};
 use crate::policy::SegmentPlacer;
 use crate::state::{ContainerAssignment, Placement};
-use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
+use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, LONGEST_RETURN_DELAY};
 
 /// A takeover that is stuck on a second host too is probably no better off on a third. It is given this many times as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
@@ -97,6 +97,7 @@ impl ContainerPlacer {
         let is_stuck = !matches!(phase, Some(Phase::Lost(_))) && self.is_stuck(container, now);
         let untried =
             if is_stuck { self.next_in_turn(container, seat, placement, spread, now) } else { None };
+        let is_return_delayed = self.is_return_delayed(container, seat, placement, now);
         let other = || self.replacement(container, seat, placement, spread, now, |_| true);
         let is_fit = |host: &NodeName| is_fit(placement, host);
         let (has_owner_failed, is_overdue) =
@@ -173,7 +174,7 @@ impl ContainerPlacer {
                     && may_leave
                     && !self.lacks_storage(&seat.preferred_host)
                     && is_fit(&seat.preferred_host)
-                    && !self.is_overloaded(&seat.preferred_host)
+                    && !is_return_delayed
                     && self.has_settled(&seat.preferred_host, now)
                     && !self.contacts[&seat.preferred_host].lacks_registry =>
             {
@@ -182,6 +183,25 @@ impl ContainerPlacer {
             _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
             _ => None,
         }
+    }
+
+    /// A container waits for its home's overload to pass, but not for ever, or a busy cluster would never be whole.
+    fn is_return_delayed(
+        &mut self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        placement: &Placement,
+        now: Instant,
+    ) -> bool {
+        let home = &seat.preferred_host;
+        if seat.host == *home || !self.is_overloaded(home) || !is_fit(placement, home) {
+            return false;
+        }
+        let (epoch, since) = self.delayed_returns.entry(container).or_insert((seat.epoch, now));
+        if *epoch != seat.epoch {
+            (*epoch, *since) = (seat.epoch, now);
+        }
+        now < *since + LONGEST_RETURN_DELAY
     }
 
     /// A takeover that waits for proof of where the log ends would wait on any host that reaches no more of the log's

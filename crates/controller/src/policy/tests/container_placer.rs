@@ -126,6 +126,22 @@ fn dead_hosts_container_moves_and_returns_once_it_has_stayed_up() {
 }
 
 #[test]
+fn an_overloaded_home_delays_a_return_only_for_a_while_and_the_wait_says_so() {
+    let mut hosts = Hosts::new();
+    hosts.condemn("a");
+    assert_eq!(hosts.after(0), [(0, name("b"), 2)]);
+    hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
+    hosts.report("a", &[]);
+    hosts.placer.overloaded.insert(Component::Host(name("a")));
+    assert_eq!((hosts.after(0), hosts.after(29), hosts.successor()), (vec![], vec![], None));
+    assert_eq!(hosts.placer.pending(&hosts.placement)[0], "container 0 to return to a, which is overloaded");
+
+    assert_eq!((hosts.after(1), hosts.successor()), (vec![], Some(name("a"))));
+    hosts.report_ready("a", &[], &[0]);
+    assert_eq!(hosts.after(0), [(0, name("a"), 3)]);
+}
+
+#[test]
 fn stand_in_is_neither_slow_nor_beside_the_leader() {
     for (leader, b_takes_ms, stand_in) in [("elsewhere", 11, "b"), ("elsewhere", 30, "c"), ("b", 11, "c")] {
         let mut hosts = Hosts::led_from(leader);
