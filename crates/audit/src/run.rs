@@ -163,6 +163,9 @@ impl Run {
             tap: tap.as_ref(),
         };
         let counts = storm.run(&schedule)?;
+        if self.light {
+            storm.restart_owners()?;
+        }
         // A copy may rightly be stored at any time, so none may come once the stages are catching up.
         if let Some(seen) = tap.map(Tap::stop).transpose()? {
             load.recorder().add(Fact::Tapped { is_secure, seen });

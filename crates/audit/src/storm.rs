@@ -8,7 +8,7 @@ use anabranch_processes::wait_for;
 use anyhow::{Context, Result};
 
 use crate::chore::{Chore, Step};
-use crate::cluster::{Cluster, Disk, End, Network, Node, Tap, Weather, cores};
+use crate::cluster::{Cluster, Disk, End, Network, Node, Role, Tap, Weather, cores};
 use crate::load::{Load, STALLED_AFTER};
 use crate::record::Fact;
 use crate::schedule::{Fault, Harm, Kind, Schedule};
@@ -56,6 +56,17 @@ impl Storm<'_> {
             self.finishes_chore()?;
         }
         Ok(counts)
+    }
+
+    /// What an owner has in memory could hide a loss from the final read.
+    pub fn restart_owners(&mut self) -> Result<()> {
+        let nodes = &self.cluster.nodes;
+        let is_owner = |node: &usize| matches!(nodes[*node].role, Role::Host | Role::Controller);
+        let kill = Harm::Kill((0..nodes.len()).filter(is_owner).collect());
+        self.say(self.describe(&kill));
+        self.inflict(0, &kill)?;
+        self.heal(0, &kill)?;
+        self.progresses().map(drop)
     }
 
     /// The load drains hosts only in rounds that have no operator, so that each flag has one master.
