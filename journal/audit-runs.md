@@ -1,6 +1,6 @@
 # The audit's earlier runs
 
-These came before [the latest check of the promises](../docs/promises-checked.md).
+These came before [the check of release 0.1.0](promises-checked.md).
 All ran on one machine of 32 cores. Up to 274dc29 they had the `dev` profile, and other work kept the load at 20 to 310. Every run is here, failed ones included, but for some that were made while 18 of the scenarios were being written, whose record was lost.
 A storm's events are those in its final read. A scenario's are those that its load wrote, and its faults are its harmful steps, such as each kill.
 

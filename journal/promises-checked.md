@@ -1,10 +1,10 @@
-# The promises, checked
+# The check of release 0.1.0
 
-This is the outcome of an independent check of [every promise](promises.md), by someone who wrote none of the servers or clients.
+This is the outcome of an independent check of [every promise](../docs/promises.md), by someone who wrote none of the servers or clients.
 [The audit](../crates/audit/README.md) runs every node as its own process, records what clients send and get back while nodes fail under load, and judges the record.
 
 **On release 0.1.0 it made 236 runs, with 2,835 faults (1,924 with security) and 79,017,541 events.** No event was lost, repeated or reordered.
-[Two runs failed](#the-runs-that-failed), and one of those was judged only for progress. It has not been repeated since, and [the changelog](../CHANGELOG.md) says which of the bugs named here are fixed.
+[Two runs failed](#the-runs-that-failed), and one of those was judged only for progress. [A later check](independent-check.md) follows it, and [the changelog](../CHANGELOG.md) says which of the bugs named here are fixed.
 
 ## Repeating it
 
@@ -20,20 +20,20 @@ A storm prints its verdict at its end, and each scenario prints a line that begi
 
 *Held* means that [the runs on the final code](#the-runs) put it to the test and did not break it. Most scenarios ran only once or twice, so a rare failure could be missed.
 A row is also called broken if the README lists an open bug against it, whether or not a run met that bug.
-*Not checked* means by this check: most of those rows have tests of their own, which [the guarantees](guarantees.md) name.
+*Not checked* means by this check: most of those rows have tests of their own, which [the guarantees](../docs/guarantees.md) name.
 
 | rows | outcome |
 | --- | --- |
-| P1, P2, P10 | **Broken by open bugs, which no run on the final code met:** [bug 142](../journal/bugs/142-stages-with-a-slow-registry.md) with a slow registry, [bug 149](../journal/bugs/149-new-server-waits-for-two-lost-ones.md) after log servers are lost, [bug 151](../journal/bugs/151-request-ids-use-up-the-reserve.md) after an outage of storage, and bug 67, below. Every client went on within two minutes of each healing. |
-| S15, and S1 after a restore | **Broken: what remains of [bug 73](../journal/bugs/73-no-witness.md),** which no scenario has. They held in the four scenarios with a stale registry. None of those has the cases of [bug 139](../journal/bugs/139-deposed-owner-after-a-restore.md) either, so only the simulator has tested its fixes. |
+| P1, P2, P10 | **Broken by open bugs, which no run on the final code met:** [bug 142](bugs/142-stages-with-a-slow-registry.md) with a slow registry, [bug 149](bugs/149-new-server-waits-for-two-lost-ones.md) after log servers are lost, [bug 151](bugs/151-request-ids-use-up-the-reserve.md) after an outage of storage, and bug 67, below. Every client went on within two minutes of each healing. |
+| S15, and S1 after a restore | **Broken: what remains of [bug 73](bugs/73-no-witness.md),** which no scenario has. They held in the four scenarios with a stale registry. None of those has the cases of [bug 139](bugs/139-deposed-owner-after-a-restore.md) either, so only the simulator has tested its fixes. |
 | S14 | It held with shared storage, and beside restored and running copies. |
-| P3 | **Broken: what remains of [bug 127](../journal/bugs/127-relay-overdraft.md),** which no scenario has. It held in `small-appends`, and in `no-controller` [until the log was full](#the-runs-that-failed). The row does not say so, but without the registry no room comes free. |
+| P3 | **Broken: what remains of [bug 127](bugs/127-relay-overdraft.md),** which no scenario has. It held in `small-appends`, and in `no-controller` [until the log was full](#the-runs-that-failed). The row does not say so, but without the registry no room comes free. |
 | O11 | It held for a deleted stream. |
-| P15, P16 | **Broken when many links fail at once, by [bug 67](../journal/bugs/67-slow-failovers.md).** The audit does not time them. |
-| P24 | **Broken for streams without a retention: [bug 65](../journal/bugs/65-old-segments.md).** No run was long enough to aim at it. |
-| T25 | **Broken in part: [bug 12](../journal/bugs/12-commit-without-a-failed-write.md).** It held with `txn commit --writes`, which the help's example uses. Without that flag, a write that never reached the cluster is not missed. |
-| P18, X18 | [These runs](#the-runs-that-failed) met [bug 100](../journal/bugs/100-busy-node-found-sick.md), which has been fixed since. No flood stopped the controller or made an event repeat. |
-| X17 | **Broken without security: what remains of [bug 150](../journal/bugs/150-no-deletion-without-security.md).** No scenario aims at this row. |
+| P15, P16 | **Broken when many links fail at once, by [bug 67](bugs/67-slow-failovers.md).** The audit does not time them. |
+| P24 | **Broken for streams without a retention: [bug 65](bugs/65-old-segments.md).** No run was long enough to aim at it. |
+| T25 | **Broken in part: [bug 12](bugs/12-commit-without-a-failed-write.md).** It held with `txn commit --writes`, which the help's example uses. Without that flag, a write that never reached the cluster is not missed. |
+| P18, X18 | [These runs](#the-runs-that-failed) met [bug 100](bugs/100-busy-node-found-sick.md), which has been fixed since. No flood stopped the controller or made an event repeat. |
+| X17 | **Broken without security: what remains of [bug 150](bugs/150-no-deletion-without-security.md).** No scenario aims at this row. |
 | T2, T15 | Held in this form: once anyone has read one event of a transaction, every later cut has all of it, and a reader at the tail gets the rest; and nothing appears of a transaction that any interface has called timed out or aborted. The rows' literal form is not met, by design. |
 | F1 to F7, F9 to F11 | Held, with three copies and with five, with up to twelve hosts, and on moto's S3. Power cuts included etcd's disks. Failing syncs were those of log servers and storage only. |
 | S1 to S11, S13, S16 | Held. S16 was run with a build of 52adcb5, whose protocol and stored formats differ. |
@@ -54,7 +54,7 @@ A row is also called broken if the README lists an open bug against it, whether 
 
 All had a release build of e1037eb3, with every node as its own process, on 18 cores of a machine whose other 14 were busy. Other tests shared two of the 18 for part of the time. Several clusters ran at once: up to four storms, and scenarios beside them.
 The audit was that commit's too, so it did not yet [let an overdue administrator drop its deadlines](../crates/audit/README.md).
-Storms and `applications` had Python's clients. `other-build` had a `dev` build of 52adcb5. [The journal](../journal/audit-runs.md) has the runs on earlier code, and those which show that the rules can fail.
+Storms and `applications` had Python's clients. `other-build` had a `dev` build of 52adcb5. [The journal](audit-runs.md) has the runs on earlier code, and those which show that the rules can fail.
 
 All 59 scenarios ran, and the 52 that can run both with security and without it did so. Those with many faults for their cost ran again on fresh seeds, and a number in brackets says how often.
 The 15 storms had 594 of the faults. A storm's events are those in its final read. A scenario's are those that its load wrote, without its own requests, and its faults are its harmful steps, such as each kill.
@@ -90,11 +90,11 @@ Scenarios had seeds from 55379 up, unless another is named. Every run is here, f
 | `accepted-stale-registry` (4), `applications`, `changing-leaders`, `commands`, `commit-without-hosts` (3), `contracts`, `damaged-disk-and-pause`, `drains`, `empty-disk-and-pause`, `empty-file-store`, `empty-folders`, `exposed-nodes`, `failed-writers`, `failing-disks`, `five-copies` (4), `frozen-standbys`, `host-cannot-write-registry`, `host-without-registry`, `large-event`, `last-hosts-apart`, `late-appends`, `late-log-server`, `leader-cannot-write-registry`, `leader-without-registry`, `long-outage`, `lost-host`, `lost-log-server`, `lost-machines` (4), `lost-piece`, `lost-relay`, `lowered-budget`, `many-hosts`, `many-writers`, `moved-disks` (4), `no-controller` (2), `old-disk-and-pause`, `old-storage`, `other-build`, `power-cuts`, `restored-copy`, `restored-registry`, `running-copy`, `s3`, `shared-storage`, `short-reads`, `slow-registry`, `small-appends`, `stale-registry`, `stale-takeover` (4), `stranger`, `total-power-cuts`, `unmounted-storage`, `unwitnessed-stale-registry` (3), `used-numbers`, `wide-commits` (3) | off | 692 | 14,950,622 | Passed |
 
 No healing in a storm took over 48 s. Seeds 7051 and 8215 are those that had failed on earlier code.
-[Progress is promised](guarantees.md#not-promised) only while snapshots take under a quarter of the budget. An earlier run of seed 7051 had reached a fifth by its end, so a much longer storm would probably stall.
+[Progress is promised](../docs/guarantees.md#not-promised) only while snapshots take under a quarter of the budget. An earlier run of seed 7051 had reached a fifth by its end, so a much longer storm would probably stall.
 
 ### The runs that failed
 
-**`hostile-client`, seed 55381, met [bug 100](../journal/bugs/100-busy-node-found-sick.md).** Fourteen seconds into the flood of reads from a made-up position, the leader found a host sick: "its answers took 7ms, where 597.7µs is usual".
+**`hostile-client`, seed 55381, met [bug 100](bugs/100-busy-node-found-sick.md).** Fourteen seconds into the flood of reads from a made-up position, the leader found a host sick: "its answers took 7ms, where 597.7µs is usual".
 Its container moved, and came back 20 s later. Every other rule held. Three storms ran beside it, and 10 to 13% of the cores were idle.
 With 56% or more idle, that seed and another passed. That fits the bug's need of a busy machine, and does not make up for the failure.
 
@@ -111,7 +111,7 @@ The first run shared 14 cores with other tests, at a load of 100 to 200. The sec
 
 | workload | machine | events verified | outcome |
 | --- | --- | --- | --- |
-| `commit-crash-scale` | overloaded | 221,362 of 3,596,721 | **Failed.** It did not drain, and reported violations that are very probably [the benchmark's own bug 152](../journal/bugs/152-benchmark-blames-a-late-commit.md) |
+| `commit-crash-scale` | overloaded | 221,362 of 3,596,721 | **Failed.** It did not drain, and reported violations that are very probably [the benchmark's own bug 152](bugs/152-benchmark-blames-a-late-commit.md) |
 | `paused-owner` | overloaded | all 2,099,766 | No violation. It missed three limits, with a stall of 19 s |
 | `slow-storage` | overloaded | all 2,746,612 | No violation. It missed three limits, with a stall of 3.8 s |
 | `commit-crash-scale` | nearly idle | all 3,596,721 | No violation. **It missed one limit:** acknowledgements took 60 ms at p99, where 20 are allowed. At 52adcb5 it met them all, on 32 cores. The cause was not traced |
