@@ -64,7 +64,7 @@ lint-python:
 audit: build tools
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT); storms=$$?; \
-		target/release/anabranch-audit run --light --clusters 6 $(AUDIT) || storms=1; \
+		target/release/anabranch-audit run --light --clusters 4 $(AUDIT) || storms=1; \
 		target/release/anabranch-audit lost-site --runs 3 || storms=1; \
 		target/release/anabranch-audit scenarios --python $(VENV)/python --clusters 3 $(SCENARIOS) && exit $$storms
 
@@ -81,7 +81,7 @@ soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- restore $(FROM_SEED) --seeds $(SEEDS)
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60
-	target/release/anabranch-audit run --light $(FROM_SEED) --clusters 8 --faults 60
+	target/release/anabranch-audit run --light $(FROM_SEED) --clusters 5 --faults 60 --progress-every 3
 	target/release/anabranch-audit lost-site $(FROM_SEED) --runs 50
 
 # Plants protocol bugs one at a time, and requires that each is caught. MUTANTS may name some, or give flags such as

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::env;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -49,6 +50,12 @@ pub struct Run {
     /// Uses a lighter load, of Rust clients and no administrators, which adds timers, joins and compaction
     #[arg(long)]
     light: bool,
+    /// Makes most writers and transactions about so many times slower, for a machine that is short of CPU
+    #[arg(long, default_value = "1")]
+    slowdown: NonZeroU64,
+    /// Requires progress only after so many rounds, so that faults also strike while the cluster recovers
+    #[arg(long, default_value = "1")]
+    progress_every: NonZeroUsize,
     /// How many clusters to run side by side, on consecutive seeds
     #[arg(long, default_value_t = 1)]
     clusters: u64,
@@ -85,7 +92,10 @@ impl Run {
     fn fault_flags(&self) -> String {
         let (failover, overloads) = (self.failover_faults(), self.overloads());
         let light = if self.light { " --light" } else { "" };
-        format!("--faults {} --failover-faults {failover} --overloads {overloads}{light}", self.faults)
+        format!(
+            "--faults {} --failover-faults {failover} --overloads {overloads} --slowdown {} --progress-every {}{light}",
+            self.faults, self.slowdown, self.progress_every
+        )
     }
 
     fn run_all(&self, first_seed: u64, binary: PathBuf) -> Result<bool> {
@@ -124,7 +134,7 @@ impl Run {
         }
         if failed.is_empty() {
             println!(
-                "Passed: {} faults, with progress after every healing.",
+                "Passed: {} faults, with progress whenever it was required.",
                 (self.faults + self.failover_faults() + self.overloads()) as u64 * self.clusters
             );
         }
@@ -138,6 +148,7 @@ impl Run {
         let kinds = Vec::from_iter(Kind::VARIANTS.iter().copied().filter(possible));
         let mut schedule = Schedule::draw(seed, self.faults, self.failover_faults(), &kinds);
         schedule.add_overloads(seed, self.overloads(), &kinds);
+        schedule.progress_every = self.progress_every.get();
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
         println!(
             "seed {seed}: {:?}. The record and the logs stay in {} unless it passes.",
@@ -150,6 +161,7 @@ impl Run {
         let tap = start_tap(&cluster, seed);
         let mix = if self.light { Mix::Light } else { Mix::Full };
         let mut load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, mix)?;
+        load.slow_down(self.slowdown.get());
         if self.overloads() > 0 {
             load.add_flooders();
         }

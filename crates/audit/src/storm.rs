@@ -1,4 +1,4 @@
-//! Carries out a schedule on a cluster under load, and requires progress after every round.
+//! Carries out a schedule on a cluster under load, and requires progress between its rounds.
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -34,8 +34,9 @@ impl Storm<'_> {
     /// Stops early if progress does. Tells how many faults of each kind ran.
     pub fn run(&mut self, schedule: &Schedule) -> Result<BTreeMap<Kind, usize>> {
         let mut counts = BTreeMap::new();
-        let mut rounds = schedule.rounds.iter().enumerate();
-        while self.progresses()?
+        let mut rounds = schedule.rounds.iter().enumerate().peekable();
+        while (rounds.peek().is_some_and(|(number, _)| number % schedule.progress_every > 0)
+            || self.progresses()?)
             && let Some((number, round)) = rounds.next()
         {
             if number % COPY_EVERY_ROUNDS == 0 {

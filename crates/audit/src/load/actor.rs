@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -70,6 +70,8 @@ pub struct Shared {
     pub expired: Mutex<[bool; LIMITS.len()]>,
     /// Long-term objects are hidden or damaged, so a reader may be refused.
     pub objects_are_away: AtomicBool,
+    /// Easy writers and transactions go about this many times slower than they could.
+    pub slowdown: AtomicU64,
     /// How many floods the storm is calling for.
     pub floods: AtomicU32,
     /// Tokens that every host has turned away.
@@ -124,6 +126,7 @@ impl Shared {
             followed,
             expired,
             objects_are_away: AtomicBool::new(false),
+            slowdown: AtomicU64::new(1),
             floods: AtomicU32::new(0),
             metrics: Mutex::default(),
             revoked,
@@ -314,6 +317,10 @@ impl Life {
         pulse.began = pulse.began.max(began);
         pulse.is_overdue = false;
         pulse.errors.clear();
+    }
+
+    pub fn slowdown(&self) -> u64 {
+        self.shared.slowdown.load(Ordering::Relaxed)
     }
 
     pub fn one_in(&mut self, times: u32) -> bool {

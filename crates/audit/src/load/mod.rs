@@ -288,6 +288,10 @@ impl Load {
         read_whole(&self.shared, LAST_LOOK)
     }
 
+    pub fn slow_down(&self, times: u64) {
+        self.shared.slowdown.store(times, Ordering::Relaxed);
+    }
+
     /// Adds the clients that [`Self::flood`] sets going.
     pub fn add_flooders(&mut self) {
         (0..flood::FLOODERS).for_each(|number| self.producers.add(Temper::Patient, flood::Flooder(number)));

@@ -34,6 +34,9 @@ impl Actor for Transactor {
         use Ending::*;
         let partner = life.shared.connect(life.temper).await?;
         loop {
+            if life.slowdown() > 1 {
+                life.pause(0..100 * life.slowdown()).await;
+            }
             let endings =
                 [Commit, Commit, Commit, Commit, Commit, Commit, Abort, Race, Race, Late, Withhold, Walk];
             let ending = endings[life.rng.usize(..endings.len())];

@@ -31,7 +31,7 @@ impl Pace {
             Self::Terminal(_) => (1, 10..200),
             Self::Brisk if life.one_in(12) => (1, 100..600),
             Self::Brisk => (1, 1..6),
-            Self::Easy => (4, 1..80),
+            Self::Easy => (4, 1..80 * life.slowdown()),
             Self::Busy => (1, 1..2),
             Self::Bursts => (20, 1000..4000),
         };

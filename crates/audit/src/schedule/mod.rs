@@ -159,6 +159,8 @@ pub struct Schedule {
     pub weathers: Vec<Weather>,
     /// For each round, whether connections are reset throughout it.
     pub resets: Vec<bool>,
+    /// Progress is required after so many rounds. Those in between strike a cluster that is still recovering.
+    pub progress_every: usize,
 }
 
 impl Schedule {
@@ -177,7 +179,7 @@ impl Schedule {
             resets.extend(drawn.iter().map(|_| draw.rng.u8(..3) == 0));
             rounds.extend(drawn);
         }
-        Self { shape, frail: draw.frail, rounds, weathers, resets }
+        Self { shape, frail: draw.frail, rounds, weathers, resets, progress_every: 1 }
     }
 
     /// Adds each to a round at random. The other faults stay as they are.
