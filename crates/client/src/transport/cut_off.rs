@@ -1,7 +1,7 @@
-//! Leaves a gateway that says that it is cut off from the other hosts.
+//! Looks elsewhere when a host says that it is cut off from the others.
 //!
-//! A whole zone may be cut off, so the next host may be no better. The client therefore asks one host after another, and
-//! stays with the first that is not cut off. Its answer also brings the routes that the zone has not heard of.
+//! A whole zone may be cut off, so the next host may be no better. The client therefore asks one host after another, until
+//! one is not cut off. Its answer brings the routes that the zone has not heard of, and it replaces a gateway that is cut off.
 //!
 //! The client's retries at that gateway have usually spent its budget by now. So these dials do not wait for the budget,
 //! and have a limit of their own. They go on only while hosts answer promptly, which a congested cluster's do not.
@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use anabranch_model::Address;
+use anabranch_wire::rpc::Peer;
 
 use super::routing::pick;
 use super::{Hosts, State};
@@ -17,46 +18,60 @@ use crate::tuning::{CUT_OFF_DIAL_INTERVAL, HOSTS_ASKED_WHEN_CUT_OFF, SLOW_PING};
 impl Hosts {
     pub(super) fn on_cut_off(self: &Arc<Self>, state: &mut State, host: &Address) {
         let now = self.env.now();
-        if state.routing.is_gateway(host) && now >= state.next_cut_off_dial_at {
+        if state.relies_on(host) && now >= state.next_cut_off_dial_at {
             state.next_cut_off_dial_at = now + CUT_OFF_DIAL_INTERVAL;
-            self.spawn(self.clone().find_gateway(host.clone()));
+            self.spawn(self.clone().look_beyond(host.clone()));
         }
     }
 
-    async fn find_gateway(self: Arc<Self>, cut_off: Address) {
-        let mut asked = vec![cut_off.clone()];
-        loop {
-            let peer = {
-                let State { routing, health, peers, .. } = &*self.state.lock();
-                let (others, dice) =
-                    (routing.hosts().filter(|host| !asked.contains(host)), self.env.random());
-                let sound = pick(others.clone().filter(|host| !health.has_failed(host)), dice);
-                let Some(host) = sound.or_else(|| pick(others, dice)) else { return };
-                peers.get(&host).cloned().unwrap_or_else(|| self.peer(&host))
-            };
+    async fn look_beyond(self: Arc<Self>, cut_off: Address) {
+        let (mut asked, mut answered) = (vec![cut_off.clone()], None);
+        let mut next = self.next_to_ask(&self.state.lock(), &asked);
+        while let Some(peer) = next {
             let (host, sent) = (peer.address().clone(), self.env.now());
-            let Some(reply) = self.refresh_routes(&peer, self.routes_request()).await else { return };
+            let reply = self.refresh_routes(&peer, self.routes_request()).await;
             let (state, now) = (&mut *self.state.lock(), self.env.now());
-            if !state.routing.is_gateway(&cut_off) {
-                return;
+            asked.push(host.clone());
+            next = self.next_to_ask(state, &asked);
+            let reply = reply.filter(|_| state.routing.lists(&host));
+            let is_sound = reply.as_ref().is_some_and(|it| !it.is_cut_off);
+            if reply.is_some() {
+                answered = Some(peer);
             }
-            // One that is cut off too may still own the container that the client needs.
-            let most = HOSTS_ASKED_WHEN_CUT_OFF.min(state.routing.hosts().count().saturating_sub(1));
-            if !reply.is_cut_off || asked.len() >= most {
+            let is_last = is_sound || next.is_none() || now >= sent + SLOW_PING;
+            // One that is cut off too may yet own the container that the client needs.
+            if let Some(peer) = answered.take_if(|_| is_last && state.routing.is_gateway(&cut_off)) {
                 self.env.count("client_left_home");
-                state.routing.leave_erring_gateway(host.clone(), now);
-                state.peers.entry(host).or_insert(peer);
+                state.routing.leave_erring_gateway(peer.address().clone(), now);
+                state.peers.entry(peer.address().clone()).or_insert(peer);
                 state.close(&cut_off);
-                if !reply.is_cut_off {
+                if is_sound {
                     self.on_reconnected(state);
                 }
-                return;
             }
-            if now >= sent + SLOW_PING {
+            if is_last || !state.relies_on(&cut_off) {
                 return;
             }
             state.next_cut_off_dial_at += CUT_OFF_DIAL_INTERVAL;
-            asked.push(host);
         }
+    }
+
+    /// Hosts that the routes leave out come in turn with the others, since all that they list may be cut off together.
+    fn next_to_ask(&self, State { routing, health, peers, .. }: &State, asked: &[Address]) -> Option<Peer> {
+        let (known, dice) = (routing.known_addresses(), self.env.random());
+        let others =
+            known.into_iter().filter(|host| asked.len() <= HOSTS_ASKED_WHEN_CUT_OFF && !asked.contains(host));
+        let rank =
+            |host: &Address| (routing.lists(host) == asked.len().is_multiple_of(2), health.has_failed(host));
+        let others = Vec::from_iter(others);
+        let best = others.iter().map(|host| rank(host)).min()?;
+        let host = pick(others.into_iter().filter(|host| rank(host) == best), dice)?;
+        Some(peers.get(&host).cloned().unwrap_or_else(|| self.peer(&host)))
+    }
+}
+
+impl State {
+    fn relies_on(&self, host: &Address) -> bool {
+        self.routing.lists(host) || self.routing.is_gateway(host)
     }
 }

@@ -234,6 +234,7 @@ impl Hosts {
         let not_owner = Error::NotOwner(container);
         let is_disowned =
             written.outcomes.iter().any(|it| matches!(it, Outcome::Failed(error) if *error == not_owner));
+        let is_cut_off = matches!(written.outcomes.first(), Some(Outcome::Failed(Error::CutOff)));
         for outcome in
             written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, is_named, round_trip))
         {
@@ -245,7 +246,7 @@ impl Hosts {
             // Anything else may be a refusal, which only a connection can tell for certain.
             needs_connection |= !matches!(
                 outcome,
-                Outcome::Failed(Error::NotOwner(_) | Error::Throttled | Error::NoRoom { .. })
+                Outcome::Failed(Error::NotOwner(_) | Error::CutOff | Error::Throttled | Error::NoRoom { .. })
             );
             (*outcome, has_failed) = (Outcome::Failed(Error::Interrupted(message)), true);
         }
@@ -265,6 +266,9 @@ impl Hosts {
             state.last_served = Some((container, now));
         }
         let is_misrouted = has_failed && state.routing.owner(container) == Some(owner);
+        if is_cut_off && is_misrouted && !state.is_served_elsewhere(owner, now) {
+            self.on_cut_off(&mut state, owner);
+        }
         drop(state);
         // The routes may be right, and the datagrams be going to an IP address that has changed hands.
         if is_misrouted && is_disowned && self.search_if_stuck(owner, &not_owner) {

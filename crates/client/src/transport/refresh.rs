@@ -43,9 +43,10 @@ impl Hosts {
                 }
                 drop(state);
                 reply.routes.iter().for_each(|routes| self.learn(routes));
-                self.state.lock().adopt_if_without_gateway(peer);
+                let state = &mut *self.state.lock();
+                state.adopt_if_without_gateway(peer);
                 if reply.is_cut_off {
-                    self.on_cut_off(&mut self.state.lock(), peer.address());
+                    self.on_cut_off(state, peer.address());
                 }
                 Some(reply)
             }

@@ -23,11 +23,11 @@ fn a_client_that_has_never_heard_from_a_throttled_container_makes_no_detour() {
                 flood.flush().await.unwrap();
             }
         };
-        world.env().timeout(20 * SECOND, fill).await;
+        world.env().timeout(40 * SECOND, fill).await;
 
         let detours = world.count("shadow_detoured");
         for key in 0_u32..500 {
-            thin.write(&thin_stream, key.to_le_bytes(), [0; 2000]).await.unwrap();
+            thin.write(&thin_stream, key.to_le_bytes(), [0; 6000]).await.unwrap();
         }
         let began = world.elapsed();
         world.env().timeout(3 * SECOND, thin.flush()).await;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, Error, Result};
+use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{GetRoutes, LONGEST_WATCH, RouteRefresh, SHORTEST_WATCH, WatchRoutes};
 use anabranch_wire::calls::orders::Assign;
@@ -18,7 +18,7 @@ use anabranch_wire::rpc::{Inbound, Peer};
 use tokio::sync::watch;
 
 use crate::server::Host;
-use crate::tuning::PLANNED_NEWS_SPREAD;
+use crate::tuning::{NEWS_OF_A_MOVE_WITHIN, PLANNED_NEWS_SPREAD};
 
 /// It has a lock of its own, since writes are answered while the host's assignments are locked.
 #[derive(Clone, Default)]
@@ -34,8 +34,20 @@ struct Table {
     changed_in: BTreeMap<Address, u64>,
     /// The latest version that clients could not have heard of from a former owner.
     unplanned: u64,
+    are_most_hosts_silent: bool,
+    /// An assignment that gives this host a container which another has long since taken over.
+    disproved: Option<u64>,
+}
+
+impl Table {
     /// See [`RouteRefresh::is_cut_off`].
-    is_cut_off: bool,
+    fn is_cut_off(&self) -> bool {
+        self.are_most_hosts_silent || self.is_disproved()
+    }
+
+    fn is_disproved(&self) -> bool {
+        self.disproved == Some(self.assigned)
+    }
 }
 
 impl RouteTable {
@@ -90,11 +102,27 @@ impl RouteTable {
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.0.borrow().is_cut_off
+        self.0.borrow().is_cut_off()
+    }
+
+    pub fn is_disproved(&self) -> bool {
+        self.0.borrow().is_disproved()
+    }
+
+    /// For a container of the host at `own` that another has taken over. If no news of that follows, this host has lost
+    /// the leader, and so may all the hosts that it can reach.
+    pub async fn on_fenced(&self, env: &Env, own: &Address, container: ContainerId) {
+        env.sleep(NEWS_OF_A_MOVE_WITHIN).await;
+        self.0.send_if_modified(|table| {
+            let is_stale = table.map.hosts().get(own).is_some_and(|it| it.containers.contains(&container));
+            is_stale && table.disproved.replace(table.assigned) != table.disproved
+        });
     }
 
     pub fn set_cut_off(&self, is_cut_off: bool) {
-        self.0.send_if_modified(|table| std::mem::replace(&mut table.is_cut_off, is_cut_off) != is_cut_off);
+        self.0.send_if_modified(|table| {
+            std::mem::replace(&mut table.are_most_hosts_silent, is_cut_off) != is_cut_off
+        });
     }
 
     /// Fetches another host's routes, if their `version` is later than any that the leader has sent here.
@@ -168,7 +196,7 @@ impl Host {
             // A watch is of no use here then. It is held for a while all the same, since it may come straight back.
             let until_cut_off = async {
                 let held_until = self.env.now() + self.settings.rpc_timeout;
-                drop(self.routes.0.subscribe().wait_for(|table| table.is_cut_off).await);
+                drop(self.routes.0.subscribe().wait_for(Table::is_cut_off).await);
                 self.env.sleep_until(held_until).await;
             };
             tokio::select! {
@@ -185,8 +213,6 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
-    use anabranch_model::ContainerId;
-
     use super::*;
 
     fn routes(version: u64, hosts: &[(&str, &[u32])]) -> Routes {

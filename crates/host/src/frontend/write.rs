@@ -87,7 +87,9 @@ impl Host {
                 _ if append.source == Source::Unchecked => pending.slot.fail(unchecked()),
                 Ok(container) => container.submit(pending, max_defer),
                 Err(error) => match self.await_takeover(pending) {
-                    Some(pending) if relaying == Relaying::Forbidden => pending.slot.fail(error),
+                    Some(pending) if relaying == Relaying::Forbidden => {
+                        pending.slot.fail(if self.routes.is_disproved() { Error::CutOff } else { error })
+                    }
                     Some(pending) => self.relay_append(pending, relaying),
                     None => {}
                 },

@@ -270,8 +270,12 @@ impl Host {
                 Phase::TakingOver(Some(format!("an operator: {error}")))
             }
         };
+        let is_lost = matches!(phase, Phase::Lost(by) if by > epoch);
         self.set_tenant(id, epoch, Tenant::Absent(phase));
         self.empty_takeover_buffer(id, epoch);
+        if is_lost {
+            self.routes.on_fenced(&self.env, self.logs.address(), id).await;
+        }
     }
 
     /// A takeover that is slow for want of a link can be made elsewhere. One that is slow for any other reason cannot.

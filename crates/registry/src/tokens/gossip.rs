@@ -131,7 +131,7 @@ impl Gossip {
     pub(super) async fn run(&self) -> Infallible {
         // A host that does not answer must not hold up the exchanges with the others.
         let turns = stream::unfold(self.env.random() as u32 as usize, async |turn| {
-            self.env.sleep(EXCHANGE_INTERVAL).await;
+            self.env.sleep_roughly(EXCHANGE_INTERVAL).await;
             Some((turn, turn + 1))
         });
         tokio::select! {

@@ -504,7 +504,7 @@ pub struct RouteRefresh {
     pub routes: Option<Routes>,
     /// The store's time when the call arrived.
     pub stamp: Timestamp,
-    /// Most of the hosts that this one probes are silent, so there may be later routes than it has.
+    /// There may be later routes than it has. Most of the hosts that it probes are silent, or it has been fenced without news.
     pub is_cut_off: bool,
 }
 

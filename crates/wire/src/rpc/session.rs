@@ -279,7 +279,7 @@ impl Session {
 
     /// Fills silences while the caller may be waiting. An idle connection has no timer.
     pub async fn send_heartbeats(&self, env: &Env, interval: Duration) -> Infallible {
-        let mut silent_intervals = 0;
+        let (mut silent_intervals, mut last_heard) = (0, None);
         loop {
             if !self.may_be_awaited() {
                 // All that was heard has been answered.
@@ -287,8 +287,11 @@ impl Session {
             }
             if self.debts.lock().calls == 0 {
                 self.heard.notified().await;
-                // A call that was answered at once, as a probe is, needs no timer.
-                if !self.may_be_awaited() {
+                // A lone call that is answered at once, as an idle node's probe is, needs no timer. While calls keep
+                // coming the timer is cheaper than being woken by each, which would also undo the reader's yielding.
+                let is_lone =
+                    last_heard.replace(env.now()).is_some_and(|at| env.now() >= at + interval * 3 / 2);
+                if is_lone && !self.may_be_awaited() {
                     self.wrote.store(false, Relaxed);
                     continue;
                 }
