@@ -100,6 +100,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
 - [following-moves](following-moves.md): how clients hear of a move within a round trip, and one health tracker in place of six kinds of suspicion.
 - [client-budget](client-budget.md): one budget for all that a client sends beyond first tries, and what the squeeze still shows.
+- [headroom](headroom.md): every packet that crosses a choked machine, the bursts that the cluster made itself, detours under overload, and idle cost.
 - [eighty-machines](eighty-machines.md): why Fenwick's evening first missed its limits at full size, and each step from there.
 - [eighty-secure-hosts](eighty-secure-hosts.md): the same size with TLS, after the collapse.
 - [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.

@@ -4,8 +4,13 @@
 
 | open case | what happens | cause |
 | --- | --- | --- |
-| A machine is choked for 4 s, where the limits are 5,000 packets a second with a controller and 2,500 without | From 5 s afterwards the p99 of writes is 29 to 43 ms, and 218 ms in one seed of six, where 25 ms is allowed | Not traced. It is alike whichever machine was choked, so it is probably steady queueing of bursts, and no after-effect |
-| The same with 3,500 and 2,500 | The p99 is 32 to 410 ms | The first three machines hold every log, and were overloaded before the choke |
+| A machine is choked for 4 s, where the limits are 5,000 packets a second with a controller and 2,500 without | From 5 s afterwards the p99 of writes is 28 to 53 ms, and 119 ms in one seed of six, where 25 ms is allowed | In that seed the backlog is still draining. The rest is probably the uploads that are described below |
+| The same with 3,500 and 2,500 | The p99 is 36 to 176 ms | The same. The first three machines hold every log, and the leader's is 80% full in the steady state |
+
+One seed of the second case was traced packet by packet. An ordinary machine sends 1,740 packets a second, of which 410 answer terminals, 520 go to log servers, and 470 to other hosts, mostly as probes.
+Each host also uploads an object of a few hundred packets now and then, which keeps 10 to 25 ms in its queue for some tenths of a second. That is no after-effect of the choke, and alone exceeds the limit.
+
+Closing this needs uploads that yield to writers, and cheaper probes. Padding only one probe in four would save a tenth of the packets, but would find a lossy link later. Neither has been built.
 
 | mended case | cause | rule now |
 | --- | --- | --- |

@@ -2,21 +2,21 @@
 
 **Open in part.** No event is lost or repeated, and the trouble does not outlast the load.
 
-`make squeeze` fails. The leader's machine needs 5,200 to 7,100 of its 8,000 packets a second, in plus out, where the mean is 4,000. It needed 7,100 to 7,800 in [earlier runs](../client-budget.md).
-These are all the runs since clients have been [told of late hosts](../slow-hosts.md) and merges have been batched, each on eight cores.
+`make squeeze` passes with no choke, and with a choke of an ordinary machine. With a choke of the leader's it passed one run of six. Latency was normal 2 to 14 s afterwards, where 5 s is allowed.
+That machine needs 6,200 to 6,900 of its 8,000 packets a second when the choke begins, in plus out. [The counts](../headroom.md) show that it must need about 5,000.
 
-| choke | outcome |
+The slow runs are those in which the leader keeps the lead through the choke. It is then deposed 4 to 9 s after the choke, when that is no longer of use, and the change adds to the backlog.
+Why no standby takes over sooner in those runs is not traced. etcd's leader may be on the same machine, or the leader may count as overloaded.
+
+These have not been tried. The savings are estimates, in packets a second.
+
+| change | saves |
 | --- | --- |
-| none, two runs | Nothing moved. One failed with an ack p99 of 154 ms, and one passed with 46 ms. Other programs left the cores no idle time for all of the first, and a third of the second |
-| machine 5 | Normal 1 s after the choke. But when its container went home 17 s later, one second had an ack p99 of 158 ms and a commit p99 of 584 |
-| the leader's, two runs | Normal 14 s and 11 s after the choke, where 5 s is allowed |
-
-In the second of the last two, etcd had no leader until the choke had ended, probably because its own was on that machine. The lead and the container then moved 3 and 5 s after the choke, when that was no longer of use.
-Watches were the largest part of the clients' extra traffic, at up to 4,000 a second.
-
-A call that waits for a leader costs 3.4 messages a second, where the aim is under 3. Two are its renewals, and most of the rest are dials to other gateways.
-
-Only answers to datagrams tell of delays. So a writer of one segment that has turned to its connection before it heard stays there while the host is late. In the simulator 6 of 100 did.
+| Confirm the lead with a quorum and not with every log server, and let a read wait for the next entry while the log is busy | 350 |
+| Let the merges and the beginnings of a worker's young transactions linger by its interval, and not by their age | 400 |
+| Probe by datagram, which needs no bare acknowledgement | 230 |
+| Do not depose a leader, or act on an old verdict, while the machine's delay is falling | the late change of leader |
+| Let a choked leader give no verdict on log servers. In one run it found two sound ones silent | a dozen rolls |
 
 These cases are mended in the simulator:
 
@@ -28,3 +28,5 @@ These cases are mended in the simulator:
 | catching up after 50 s without any host, at 80 hosts | under 12 s | 13 to 16 s | 11.4 s | a prompt answer after several timeouts ends all pauses |
 | the same at 10 hosts, which took 2.5 s before clients had a budget | | 7 to 10 s | 5.1 s | the same |
 | a quiet reader notices that its own link is lost | | 8 s | under 5 s | a missed heartbeat draws a ping |
+| messages a second of a call that waits for a leader | under 3 | 3.4 | 2.3 | hedges and renewals grow rarer with the outage's age |
+| writers to a late host that stay on connections | none | 6 of 100 | under 100 of 2,100 writes | a relayed write that is late counts as news of a delay |

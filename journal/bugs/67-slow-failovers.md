@@ -121,3 +121,9 @@ Each of the first four tests in the first list above, and of the last three, fai
 Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.
 
 A later review only read the changes to standbys, to the relay, and to moves from a host without the registry. It found no wait without an end, and nothing that safety depends on.
+
+## The clients of the side that lost
+
+A trace confirmed that clients kept routes which listed only hosts that had lost the leader. They asked one further address every 3 s, and so stalled for 11 s. Asking unlisted addresses first still left 9 s, and was not kept.
+A host that has been fenced, and has no news of it 250 ms later, now says that it is cut off, and its clients ask other hosts at once. In the test, from 3 s after the split, the longest write fell to 167 ms and the longest read to 1.6 s, where 100 ms is allowed.
+A subscription is still refused with `NotOwner` there, which probably explains the read.
