@@ -44,18 +44,20 @@ No one kind is large. The log does not catch up in many packets, as had been gue
 | A try that failed just after the client had reconnected paused for up to 10 s | Trouble is no older than the last reconnection | Catching up after 50 s without any of 80 hosts fell from 12.8 to 9.7 s |
 | A call that waits for a leader cost 3.4 messages a second | Hedges wait an eighth of the call's age, and a gateway holds a call for up to 900 ms in a long outage | 3.2 with the first, and 2.3 with both |
 
+At first every move between two listed hosts counted as planned. Clients of an owner that had lost its quorum then heard 450 ms late, so only a move to a host without containers does.
+
 Pacing in every connection, by the time that its calls take, was not built. A long poll would have passed for a queue, and delayed the next commit.
 
 ## Runs of the squeeze
 
-These are all the runs of the final code, on eight cores of a virtual machine whose host took away up to 1.8 of its cores. No run reported a wrong or missing event.
+These are all the runs with those changes, but for the last rule on planned moves, on eight cores of a virtual machine whose host took away up to 1.8 of its cores. No run reported a wrong or missing event.
 
 | choke | seconds from its end to the first whose p99 stayed under 50 ms |
 | --- | --- |
 | none | both runs passed |
 | machine 5 | 0, 0 and 0 |
 | the leader's, where a standby took over during the choke | 2, 6 and 7. In the last of those, the backlog had gone after 3 s, and one later second had 63 ms as the container went home |
-| the leader's, where it kept the lead | 6, 9 and 14. In the last of those, the backlog had gone after 8 s |
+| the leader's, where it kept the lead | 6, 10 and 14. In the last of those, the backlog had gone after 8 s |
 
 [Bug 176](bugs/176-slow-recovery-near-the-packet-limit.md) says what to try next.
 
@@ -74,7 +76,7 @@ The price is that a commit waits for a container that is behind, where it had go
 
 ## Overload
 
-`scripts/bench-overload` gave the servers two cores, with TLS, etcd and data in memory. Each cell is one run of one factor, while other work ran on the same virtual machine. No log changed hands, and the logs took 3.5 to 4.0 bytes for each byte.
+`scripts/bench-overload` gave the servers two cores, with TLS, etcd and data in memory. Each cell is one run of one factor, of either of two builds an hour apart, while other work ran on the same virtual machine. No log changed hands, and the logs took 3.5 to 4.0 bytes for each byte.
 
 | events a second at the far end, when offered | 1 time | 2 times | 3 times | 4 times | 10 times |
 | --- | --- | --- | --- | --- | --- |

@@ -181,10 +181,18 @@ impl RouteTable {
 }
 
 /// Whether every container that has moved has a former owner that is still up, and sends its own clients on.
+///
+/// It must also have gone to a host that had none, as one that returns has. Any other move may end an outage of the
+/// container, whose clients have long watches by then.
 fn is_planned(before: &Routes, after: &Routes) -> bool {
     let containers = |routes: &Routes| routes.hosts.iter().map(|(_, owned)| owned.len()).sum::<usize>();
     let hosts = BTreeSet::from_iter(after.hosts.iter().map(|(host, _)| host));
+    let former = BTreeMap::from_iter(before.hosts.iter().map(|(host, owned)| (host, owned)));
+    let has_a_further_one = |(host, owned): &(Address, Vec<ContainerId>)| {
+        former.get(host).is_some_and(|had| !had.is_empty() && owned.iter().any(|it| !had.contains(it)))
+    };
     containers(before) == containers(after)
+        && !after.hosts.iter().any(has_a_further_one)
         && before.hosts.iter().all(|(host, _)| hosts.contains(host))
         && before.boots.iter().all(|boot| after.boots.contains(boot))
 }
