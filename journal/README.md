@@ -88,6 +88,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
 - [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.
+- [flat-profile](flat-profile.md): what stands between the score and its roofline, the log's extra bytes, and what binds at four times the load.
+- [guided-build](guided-build.md): profile-guided optimisation, and why the profile is checked in.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.
 - [zones](zones.md): how copies and observers spread over zones, and what a zone's loss costs.
 - [packing](packing.md): putting a thin load on few machines, which gained 1.4 times and was not kept; and sparing the controllers' machines.

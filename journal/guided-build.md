@@ -1,0 +1,35 @@
+# A profile-guided build
+
+## The problem
+
+Half of the servers' CPU is user code with [no hot function](flat-profile.md). It runs in short bursts after a sleep, so its size and layout matter more than its instructions do. A compiler that knows which paths are taken can pack those together.
+
+## The gain
+
+Both runs are paired: some hosts and log servers of one cluster ran the guided program. The figures are mean CPU seconds of each process, in user code and then in the kernel.
+
+| | hosts | log servers |
+| --- | --- | --- |
+| 30 s of `ten-hosts.toml` on a quiet machine, an ordinary release | 5.35; 5.90 | 1.39; 2.20 |
+| the same run, guided by a profile of an earlier commit | 4.48; 5.76 | 1.04; 2.26 |
+| four such hosts on a busy machine, without link-time optimisation | 6.36; 7.08 | 1.70; 3.06 |
+| the same run, guided by a profile of the same commit | 4.86; 7.12 | 1.22; 3.32 |
+
+So a host saves 9% and a log server 8%. Log servers' loads are uneven, since three also hold the controller's log. That profile was trained on cuts of `pipeline.toml` and of the four hosts, so it had seen the shape that it was measured on.
+The guided build also has one codegen unit for each crate, whose part was not separated. [Fat link-time optimisation with one unit](gather-time.md) had gained nothing.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Train in every `make build` | It is never stale. But it builds twice, runs clusters, and needs the `llvm-profdata` of rustc's own version |
+| **Check the profile in** | Kept. It is about 1 MB, and `make profile` records it again |
+
+A stale profile costs only speed. LLVM ignores the counts of a function whose name or shape has changed, and compiles it as usual. Two things would have changed every name at once:
+
+- Cargo mixes a crate's features and dependencies into its symbols. `scripts/pgo/rustc-wrapper` replaces that with the crate's name and version.
+- Symbols also depend on the compiler's release. So the profile is named for one, and any other gets an ordinary build.
+
+The training has no HTTP, S3 or command-line traffic. So nothing is optimised for size merely because it seldom ran. The runs above were made before those two flags were added.
+
+A guided build of the `anabranch` command alone took 25 minutes of CPU on a busy machine, where an ordinary one of the command and the benchmark, without link-time optimisation, took 26.
