@@ -1,10 +1,10 @@
-.PHONY: build build-kafka profile check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka profile check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
 
 build:
-	cargo build --release --locked
+	scripts/guided-build
 
 # Records the profile that guides the compiler. It takes about fifteen minutes.
 profile:
@@ -14,7 +14,7 @@ profile:
 build-kafka:
 	rm -rf target/kafka
 	mvn -B -q -f crates/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"
-	cargo build --release --locked --features anabranch-bench/kafka
+	scripts/guided-build --features anabranch-bench/kafka
 
 # What users install, in target/dist: an archive of the programs, and a Python wheel.
 dist: build
@@ -121,6 +121,11 @@ squeeze: build
 bench-overload: build
 	@scripts/require etcd
 	scripts/bench-overload $(BENCH)
+
+# What one host carries with 1, 2, 4 and 8 cores. It needs 24 more, five minutes, and 25 GB under TMPDIR. BENCH may give flags.
+bench-ceiling: build
+	@scripts/require etcd
+	scripts/bench-ceiling $(BENCH)
 
 # How soon five partial failures of the network heal. It fails over 3 s, or 10 s for storage. It needs root.
 bench-partial:

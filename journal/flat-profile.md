@@ -35,7 +35,7 @@ Outside the cipher and `memmove`, no function of a host's has over 1 µs in the 
 
 - A log server on a thin load spends about 250 µs in user code for each sync. Decrypting, checking and copying its 120 KB should take 25. The likely cause is that the caches are cold after each sleep, but this machine has no counters that could show it.
 - At about half the load, ten hosts used two thirds of the CPU, and their log servers as much as before.
-- The 30 s of the drain have no terminal events, and take about a quarter of the CPU of `ten-hosts.toml`.
+- The 30 s of the drain have no terminal events, and take about a fifth of the CPU of `ten-hosts.toml`.
 
 So 3 times needs fewer busy hosts. [Packing](packing.md) gives that, and is not safe to start with.
 

@@ -23,12 +23,14 @@ The guided build also has one codegen unit for each crate, whose part was not se
 | option | verdict |
 | --- | --- |
 | Train in every `make build` | It is never stale. But it builds twice, runs clusters, and needs the `llvm-profdata` of rustc's own version |
-| **Check the profile in** | Kept. It is about 1 MB, and `make profile` records it again |
+| **Check the profile in** | Kept. It is 1.7 MB, and `make profile` records it again |
 
 A stale profile costs only speed. LLVM ignores the counts of a function whose name or shape has changed, and compiles it as usual. Two things would have changed every name at once:
 
 - Cargo mixes a crate's features and dependencies into its symbols. `scripts/pgo/rustc-wrapper` replaces that with the crate's name and version.
 - Symbols also depend on the compiler's release. So the profile is named for one, and any other gets an ordinary build.
+
+The profile that is checked in was trained on `ten-hosts.toml`, `instant.toml` and `balances.toml` at a quarter of their loads, and on plain writes. It covers the client library and the benchmark too. `pipeline.toml` is left out, for measuring.
 
 The training has no HTTP, S3 or command-line traffic. So nothing is optimised for size merely because it seldom ran. The runs above were made before those two flags were added.
 
