@@ -1,4 +1,4 @@
-.PHONY: build build-kafka profile check demo dist test test-real test-simulated test-python audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-kafka profile check demo dist test test-real test-simulated test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -58,6 +58,13 @@ lint-python:
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
 	$(VENV)/ruff check --no-cache --line-length 110 crates/audit
 	cd target && $(VENV)/stubtest anabranch._native
+
+# Runs the runbook's rolling upgrade, roll back, upgrade and finalising under the audit's load, from this build to the example
+# in formats/example. It fails if anything is lost, or if a write waits over 250 ms. It needs root, and a quiet machine.
+test-upgrade: build
+	@scripts/require etcd curl ip nft
+	scripts/build-next-release --release
+	target/release/anabranch-audit scenarios rolling-upgrade --clusters 1 --next-build target/next-release/anabranch
 
 # Breaks real clusters under load, and judges what their clients saw: first at random, and then by script, whatever came of
 # that. AUDIT may give flags for the first, such as --seed 7, and SCENARIOS may name some of the second.

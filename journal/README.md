@@ -111,6 +111,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [formats](formats.md): making a test fail when a format changes without its version.
 - [migration](migration.md): opening what release 0.1.0 stored, through its frozen schemas.
 - [versioned-formats](versioned-formats.md): a design for rolling upgrades, with rollback.
+- [rolling-upgrades](rolling-upgrades.md): building that design, and upgrading between two real builds under load.
+- [renewing-credentials](renewing-credentials.md): replacing tokens and certificates without a restart, and the access log.
 
 ## Checking it
 

@@ -1,6 +1,6 @@
 # Versioned formats, for rolling upgrades
 
-This is a design. The last section says which parts exist.
+This is the design as it was first written. [rolling-upgrades](rolling-upgrades.md) says what was built, and where that differs.
 
 **The problem.** A payments team cannot stop 40,000 terminals to upgrade, but every check of a version demands equality. Nodes and clients one release apart must work together,
 and an operator must be able to go back until they say that they will not. Events, entries, objects and the commit path will all change again before the next release, so a change must stay cheap.
@@ -99,17 +99,3 @@ The hello also carries the caller's release, so that `status` can count old clie
 The mutants' runner already builds a copy of the tree with edits, and a test checks that those still fit. The edits here freeze the unreleased schemas and raise the level. They add a field to `Write` and to a reply,
 rename a field of a snapshot, convert a record, and add a gated record that a client can cause. The audit takes both programs. Under its load, with old clients throughout, it rolls to the new build, back, forward again, and finalises.
 It requires that nothing is lost and no write waits over 250 ms, that the gated call is refused before and works after, and that an old node is then refused and changes nothing. Each roll must follow a snapshot by the other build.
-
-## What exists
-
-Built: frozen schemas and their hashes, reading by name, logs with entries of two versions, the snapshot that retires old entries, recorded replays, typed denials on connections, and flags in events.
-
-To build, in this order. The first two must be in 0.2.0, or 0.3.0 cannot roll from it. The rest is needed first by 0.3.0, and by the test.
-
-1. The hello's range and release, `TooOld` and `TooNew`, and the client's second try.
-2. The level in the cluster's record, and every node's registration before it reads that.
-3. Writing at the old level, `Feature`, and `--finalise`.
-4. Rewriting calls and replies.
-5. The test with two builds.
-
-None of it touches a change made before 0.2.0, which still costs `make formats` and at most one rule.

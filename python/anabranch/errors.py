@@ -22,7 +22,7 @@ class AbortedError(RefusedError):
 
 
 class DeniedError(RefusedError):
-    """The token is missing, unknown or revoked, or lacks the right."""
+    """The token is missing, unknown, revoked or expired, or lacks the right."""
 
 
 class ForkedError(RefusedError):

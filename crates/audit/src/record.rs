@@ -239,6 +239,8 @@ pub enum Rule {
     SalvageKeepsTheBackup,
     /// S16.
     BuildsRefuseEachOther,
+    /// U2 to U4.
+    RollingUpgrades,
     /// W18.
     FailedWritersStop,
     /// X1.
@@ -439,6 +441,13 @@ impl Recorder {
     pub fn compare<T: Debug>(&self, rule: Rule, what: &str, expected: T, found: T) {
         let [expected, found] = [expected, found].map(|value| format!("{value:?}"));
         self.add(Fact::Compared { rule, what: what.into(), expected, found });
+    }
+
+    /// Whoever would add to the record waits meanwhile, so that no line is read in part.
+    pub fn read_so_far(&self, folder: &Path) -> Result<Vec<Fact>> {
+        let mut file = self.file.lock();
+        file.flush()?;
+        read(folder)
     }
 
     pub fn flush(&self) -> Result<()> {

@@ -7,18 +7,20 @@ use std::time::Duration;
 use anabranch_client::{Client, Credentials, Settings};
 use anabranch_model::{Address, Error};
 use anabranch_platform::Env;
+use anabranch_registry::Registry;
 use anabranch_tls::{CA_FILE, NodeCerts, TOKEN_VARIABLE};
 use anyhow::{Result, bail};
 use clap::Args;
 use futures::future::select_ok;
 use tokio::runtime::Builder;
 
-use crate::output::Output;
+use crate::output::{Output, note};
 use crate::units;
 
 /// Where `anabranch up` puts its first hosts. The ports just above 7400 are other roles' in a deployment.
 pub const DEFAULT_HOSTS: &str = "localhost:7400,localhost:7410,localhost:7420";
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 #[command(next_help_heading = "Common options")]
@@ -135,6 +137,17 @@ impl ClientArgs {
 
         let advice = "Start a cluster with `anabranch up`, or name other hosts with --connect";
         Err(Error::Unavailable(format!("no host answers at {addresses}: {reason}. {advice}")).into())
+    }
+}
+
+/// For a command that has gone straight to the registry, and has succeeded. No failure here may hide that.
+pub async fn record_command(env: &Env, registry: &Registry, request: &str) {
+    let name = ["SUDO_USER", "USER"].into_iter().find_map(|variable| std::env::var(variable).ok());
+    let name = name.unwrap_or_else(|| format!("uid {}", rustix::process::getuid().as_raw()));
+    let machine = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let user = format!("{name}@{}", machine.trim());
+    if env.timeout(RECORD_TIMEOUT, registry.record_command(request, &user)).await != Some(Ok(())) {
+        note("the command has succeeded, but may be missing from the access log");
     }
 }
 

@@ -181,7 +181,7 @@ fn rpc_server(host: &Arc<Host>, cluster: ClusterId) -> Server {
         .with_membership(host.logs.membership())
         .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
     let connections = server.connection_counter();
-    crate::frontend::releases::serve(server, &host.env, &host.context.registry, host.logs.registration())
+    crate::frontend::releases::serve(server, host)
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve(move |call| for_health.take_health_call(call))

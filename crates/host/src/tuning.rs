@@ -360,7 +360,8 @@ pub const LEAST_TIMED_BYTES: u64 = 256 << 10;
 pub const SWEEP_PAUSE_PER_RUN: Duration = Duration::from_micros(10);
 
 /// A host that is down must not hold up `anabranch status` for long. Its clients are then left out.
-pub const CLIENTS_COUNTED_WITHIN: Duration = Duration::from_secs(1);
+pub const CLIENTS_COUNTED_WITHIN: Duration = Duration::from_millis(600);
+
 // Backups.
 
 /// A reply to a backup ends at this size. It is read in steps, so it holds up no other reader.

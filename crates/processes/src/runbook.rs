@@ -9,10 +9,14 @@ use anyhow::{Context, Result, ensure};
 const RUNBOOK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/runbook.md");
 
 /// No other machine is reached. Each `ssh` is printed instead, and waits for a line that says it has been done.
+/// A node is given the name that it has in tests, and a command that fails ends the script even in the middle of a list.
 const PRELUDE: &str = r#"
 exec 3>&1 4<&0 </dev/null
 ssh() { echo "ssh $*" >&3; read -r <&4; }
-anabranch() { "$PROGRAM" "$@"; }
+anabranch() {
+    if [[ $1 = node && $4 = m[0-9] ]]; then set -- "$1" "$2" "$3" "$3-$((${4#m} - 1))"; fi
+    "$PROGRAM" "$@" || exit
+}
 "#;
 
 /// The blocks of shell commands in one section of the runbook.

@@ -5,6 +5,7 @@
 mod backend;
 mod boots;
 mod continuity;
+mod direct_commands;
 pub mod embedded;
 mod etcd;
 #[cfg(test)]
@@ -13,6 +14,7 @@ pub mod first_start;
 mod fork_guard;
 mod health;
 mod incarnations;
+mod kinds;
 mod levels;
 mod location;
 mod marks;

@@ -12,46 +12,41 @@ use anabranch_schema::{Changes, Migration};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
-use crate::quotas::QuotaRecord;
-use crate::records::*;
-use crate::tokens::TokenRecord;
+use crate::kinds::{KindVisitor, visit_kinds};
 
 /// Newest first. A record may never be written again, so the rules for every release stay.
 static RELEASES: &[(u8, &LazyLock<Migration>)] = &[(6, &RELEASED)];
 
 static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
-    Changes::since(include_str!("../../../formats/released/registry-6.schema"))
-        .reads::<Cluster>("Cluster")
-        .reads::<Badge>("Badge")
-        .reads::<StorageClaim>("StorageClaim")
+    changes_since(include_str!("../../../formats/released/registry-6.schema"))
         .added("StorageClaim", "acceptance")
         .ignores("StorageSpares")
-        .reads::<StorageVerdict>("StorageVerdict")
         .added("StorageVerdict", "has_foreign")
-        .reads::<ObjectManifest>("ObjectManifest")
         .added("ObjectManifest", "foreign_makers")
         .added("ObjectManifest", "position")
-        .reads::<LogServerRecord>("LogServerRecord")
         .added("LogServerRecord", "zone")
-        .reads::<JournalMark>("JournalMark")
-        .reads::<LostDisk>("LostDisk")
-        .reads::<WriteProbe>("WriteProbe")
-        .reads::<Heartbeat>("Heartbeat")
-        .reads::<Salvage>("Salvage")
-        .reads::<Boots>("Boots")
-        .reads::<HostRecord>("HostRecord")
         .added("HostRecord", "zone")
-        .reads::<LogRecord>("LogRecord")
         .added("LogRecord", "leaders")
-        .reads::<TokenRecord>("TokenRecord")
         .added("TokenDescription", "expires")
-        .reads::<QuotaRecord>("QuotaRecord")
         .reads::<ReleasedReceipt>("StorageReceipt")
         .added("Cluster", "founding")
         .added("Cluster", "level")
         .added("Cluster", "raising_to")
         .build()
 });
+
+/// Reads each of the release's records as the kind that now has its folder.
+fn changes_since(released: &str) -> Changes {
+    let mut changes = Changes::since(released);
+    visit_kinds(&mut changes);
+    changes
+}
+
+impl KindVisitor for Changes {
+    fn add<R: Record>(&mut self) {
+        self.find_sample(R::FOLDER).into_iter().for_each(|folder| self.reads_item::<R>(folder + 1));
+    }
+}
 
 /// Only an upgrade reads it.
 #[derive(Serialize, Deserialize)]
@@ -87,5 +82,5 @@ pub(crate) fn encode<R: Record>(level: &ClusterLevel, record: &R) -> Result<Vec<
 
 #[test]
 fn formats_of_the_last_release_can_be_read() {
-    LazyLock::force(&RELEASED);
+    RELEASES.iter().for_each(|(_, released)| _ = LazyLock::force(released));
 }

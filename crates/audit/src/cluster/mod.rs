@@ -269,6 +269,20 @@ impl Cluster {
         Ok(self.as_operator(words).output()?)
     }
 
+    /// A shell for some of the runbook's commands, in which `anabranch` is `program`.
+    pub fn shell(&self, program: &Path, script: &str) -> Command {
+        let hosts: Vec<_> = self.addresses_of(Role::Host).map(|[address, _]| address.as_str()).collect();
+        let mut shell = anabranch_processes::runbook::shell(program, script);
+        shell.env("ANABRANCH_WAIT", "120s").envs(self.certs.iter().map(|certs| ("ANABRANCH_CERTS", certs)));
+        shell.env("ANABRANCH_CONNECT", hosts.join(",")).env("ANABRANCH_REGISTRY", self.registry());
+        shell
+    }
+
+    /// The folder that has the record and the logs.
+    pub fn evidence(&self) -> &Path {
+        &self.logs
+    }
+
     /// Where a node listens, and where it serves HTTP.
     pub fn addresses(&self, node: usize) -> &[String; 2] {
         &self.addresses[node]
@@ -282,8 +296,12 @@ impl Cluster {
     }
 
     fn registry_flag(&self) -> String {
+        format!("--registry={}", self.registry())
+    }
+
+    fn registry(&self) -> String {
         let members: Vec<_> = self.addresses_of(Role::Etcd).map(|[address, _]| address.as_str()).collect();
-        format!("--registry=etcd://{}", members.join(","))
+        format!("etcd://{}", members.join(","))
     }
 
     fn as_operator(&self, words: &[&str]) -> Command {

@@ -263,6 +263,11 @@ impl Load {
         Ok(())
     }
 
+    /// A call that is held back makes its client wait for a timeout, which would hide the waits that the store causes.
+    pub fn stop_late_copies(&self) {
+        self.shared.redelivery.stop();
+    }
+
     pub fn recorder(&self) -> &Recorder {
         &self.shared.recorder
     }

@@ -14,6 +14,7 @@ mod restores;
 mod rig;
 mod security;
 mod storage;
+mod upgrade;
 mod zones;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -95,6 +96,7 @@ enum Scenario {
     LargeEvent,
     LateLogServer,
     OtherBuild,
+    RollingUpgrade,
     ExposedNodes,
     LostZones,
 }
@@ -139,6 +141,7 @@ impl Scenario {
             // Enough for the largest event. Its journal's files are still small enough for the usual budget.
             LoweredBudget => (3, 3, Setup::Budget(64)),
             WideCommits | ManyWriters => (3, 3, Setup::Budget(256)),
+            RollingUpgrade => (4, 4, Setup::Budget(256)),
             SmallAppends => (1, 3, Setup::Budget(256)),
             LateLogServer => (3, 3, Setup::LateLogServer),
             LostZones => (6, 6, Setup::Zones),
@@ -177,7 +180,7 @@ impl Scenario {
         }
     }
 
-    fn play(self, rig: &mut Rig, other_build: Option<&Path>) -> Result<()> {
+    fn play(self, rig: &mut Rig, flags: &Scenarios) -> Result<()> {
         match self {
             OldDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Old),
             EmptyDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Empty),
@@ -234,7 +237,8 @@ impl Scenario {
             SmallAppends => crowds::small_appends(rig),
             LargeEvent => crowds::large_event(rig),
             LateLogServer => lasting::late_log_server(rig),
-            OtherBuild => builds::other(rig, other_build.context("give --other-build")?),
+            OtherBuild => builds::other(rig, flags.other_build.as_ref().context("give --other-build")?),
+            RollingUpgrade => upgrade::rolling(rig, flags.next_build.as_ref().context("give --next-build")?),
             ExposedNodes => builds::exposed(rig),
             LostZones => zones::lost(rig),
         }
@@ -269,6 +273,9 @@ pub struct Scenarios {
     /// An `anabranch` program whose protocol and formats all differ, for the scenario `other-build`
     #[arg(long)]
     other_build: Option<PathBuf>,
+    /// The program that `scripts/build-next-release` makes, for the scenario `rolling-upgrade`
+    #[arg(long)]
+    next_build: Option<PathBuf>,
     /// Set on the process that runs one scenario, in namespaces of its own.
     #[arg(long, hide = true)]
     isolated: bool,
@@ -314,6 +321,10 @@ impl Scenarios {
             println!("NOT TESTED: builds that do not match. It needs --other-build.");
             waiting.retain(|&(scenario, _)| scenario != OtherBuild);
         }
+        if self.next_build.is_none() && chosen.contains(&RollingUpgrade) {
+            println!("NOT TESTED: a rolling upgrade. `make test-upgrade` runs it.");
+            waiting.retain(|&(scenario, _)| scenario != RollingUpgrade);
+        }
         let (total, program) = (waiting.len(), env::current_exe()?);
         let (mut running, mut failed) = (Vec::<(Scenario, String, Process)>::new(), Vec::new());
         while !waiting.is_empty() || !running.is_empty() {
@@ -325,6 +336,7 @@ impl Scenarios {
                 command.args(words.split(' ')).arg("--isolated").arg("--binary").arg(binary);
                 command.args(self.python.iter().map(|python| format!("--python={}", python.display())));
                 command.args(self.other_build.iter().map(|it| format!("--other-build={}", it.display())));
+                command.args(self.next_build.iter().map(|it| format!("--next-build={}", it.display())));
                 running.push((scenario, words, Process::start(command)?));
             }
             thread::sleep(Duration::from_millis(100));
@@ -362,7 +374,7 @@ impl Scenarios {
         };
         let _context = probe::RUNTIME.enter();
         let mut rig = Rig::new(storm, seed);
-        let played = rig.progress().and_then(|()| scenario.play(&mut rig, self.other_build.as_deref()));
+        let played = rig.progress().and_then(|()| scenario.play(&mut rig, self));
         let faults = rig.faults;
         match played {
             Ok(()) => load.finish()?,

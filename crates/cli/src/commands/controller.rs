@@ -81,6 +81,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
         let registry = settings.registry.connect(&env).for_node(ServerRole::Controller, &node.name);
+        let _access_log = env.spawn(registry.clone().log_direct_commands());
         let lookout = Lookout::new(&env, registry.clone());
         settings
             .node

@@ -12,7 +12,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 
-use crate::connection::ClientArgs;
+use crate::connection::{ClientArgs, record_command};
 use crate::exit::require_confirmed;
 use crate::node::RegistryArgs;
 use crate::output::{joined, note};
@@ -145,7 +145,9 @@ pub fn run(settings: &Settings) -> Result<()> {
 
 fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -> Result<()> {
     args.run_as_node(async |env, output| {
-        let logs = anabranch_ledger::declare_lost(env, &registry.connect(env), server).await?;
+        let registry = registry.connect(env);
+        let logs = anabranch_ledger::declare_lost(env, &registry, server).await?;
+        record_command(env, &registry, &format!("node declare-lost {server}")).await;
         let logs = Vec::from_iter(logs.iter().map(ToString::to_string));
         let named = if logs.is_empty() { "none".into() } else { joined(&logs, ", ") };
         let text = format!("{server} is declared lost, and may start on an empty folder. Logs that go on without it: {named}.");
@@ -162,6 +164,9 @@ fn claim_storage(args: &ClientArgs, options: &ClaimArgs) -> Result<()> {
         }
         let claim = StorageClaim::make_with(&registry, options.strict).await?;
         DeletionClaim::make(&registry, options.skip_challenge).await?;
+        let ClaimArgs { strict, skip_challenge, accept_foreign, .. } = options;
+        let flags = format!("strict: {strict:?}, skip_challenge: {skip_challenge}, accept_foreign: {accept_foreign}");
+        record_command(env, &registry, &format!("node claim-storage ({flags})")).await;
         let machines = Vec::from_iter(BTreeSet::from_iter(claim.homes.into_iter().map(|it| it.machine)));
         let text = format!(
             "The storage is claimed for the cluster with log servers on {}. Held objects go within a minute, unless another cluster objects.",

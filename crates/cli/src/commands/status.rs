@@ -14,14 +14,15 @@ use anyhow::Result;
 use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
 
-const RELEASES_TIMEOUT: Duration = Duration::from_secs(5);
+/// From when the rest has come, which is worth having without the releases.
+const RELEASES_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(client: &ClientArgs) -> Result<()> {
     let shown = client.run(async |env, client, output| {
-        // The rest is worth having without the releases.
-        let releases =
-            async { Ok(env.timeout(RELEASES_TIMEOUT, client.releases()).await.and_then(Result::ok)) };
-        let (status, releases) = futures::try_join!(client.checked_status(), releases)?;
+        let asker = client.clone();
+        let releases = env.spawn(async move { asker.releases().await });
+        let status = client.checked_status().await?;
+        let releases = env.timeout(RELEASES_TIMEOUT, releases).await.and_then(Result::ok);
         let (leader, open) = (&status.leader, status.open_transactions);
         let why = status
             .verdict_on_predecessor
@@ -42,8 +43,8 @@ pub fn run(client: &ClientArgs) -> Result<()> {
             joined(
                 [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)]
                     .into_iter()
-                    .chain(zones(&status))
-                    .chain(releases.as_ref().map(super::releases::text)),
+                    .chain(releases.as_ref().map(super::releases::text))
+                    .chain(zones(&status)),
                 "\n\n",
             ),
         )

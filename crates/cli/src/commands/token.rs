@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
-use crate::connection::ClientArgs;
+use crate::connection::{ClientArgs, record_command};
 use crate::exit::require_confirmed;
 use crate::node::RegistryArgs;
 use crate::output::{joined, time};
@@ -112,7 +112,9 @@ pub fn run(settings: &Settings) -> Result<()> {
 
 fn revoke_all(args: &ClientArgs, registry: &RegistryArgs) -> Result<()> {
     args.run_as_node(async |env, output| {
-        let count = Tokens::revoke_all(&registry.connect(env)).await?;
+        let registry = registry.connect(env);
+        let count = Tokens::revoke_all(&registry).await?;
+        record_command(env, &registry, "token revoke-all").await;
         let text = format!("revoked {count} tokens. No host that starts from now on honours them.");
         output.confirm(&json!({ "revoked": count }), text)
     })

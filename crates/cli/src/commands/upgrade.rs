@@ -20,7 +20,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::runtime::Builder;
 
-use crate::connection::ClientArgs;
+use crate::connection::{ClientArgs, record_command};
 use crate::node::RegistryArgs;
 use crate::output::{Output, joined, note};
 use crate::units;
@@ -60,7 +60,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run_as_node(async |env, output| {
         let registry = settings.registry.connect(env);
         let Some(long_term) = settings.long_term.as_ref().filter(|_| !settings.finalise) else {
-            return finalise(&registry, &settings.forget, output).await;
+            return finalise(env, &registry, &settings.forget, output).await;
         };
         let cluster = match FoundCluster::in_registry(&registry).await? {
             FoundCluster::Released(cluster) => *cluster,
@@ -77,7 +77,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     })
 }
 
-async fn finalise(registry: &Registry, gone: &[NodeName], output: Output) -> Result<()> {
+async fn finalise(env: &Env, registry: &Registry, gone: &[NodeName], output: Output) -> Result<()> {
     // A program that cannot run in the cluster must change nothing.
     registry.find_cluster().await?;
     let (_, mut nodes) = registry.builds().await?;
@@ -89,6 +89,7 @@ async fn finalise(registry: &Registry, gone: &[NodeName], output: Output) -> Res
     let release = ReleaseNumber::THIS.to_string();
     match registry.finalise().await? {
         Finalised::Now => {
+            record_command(env, registry, &format!("upgrade --finalise (release {release})")).await;
             let text = format!("Finalised the upgrade to release {release}.");
             output.confirm(&json!({ "state": "finalised", "release": release }), text)
         }

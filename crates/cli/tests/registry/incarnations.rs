@@ -57,3 +57,14 @@ async fn an_incarnation_of_etcd_outlasts_its_leader() {
     };
     Deployment::etcd().within_reason(test).await;
 }
+
+/// A log server that has not run since the upgrade never writes its mark again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn etcd_has_incarnations_while_it_holds_a_journal_mark_of_an_earlier_release() {
+    let test = async |deployment: &mut Deployment| {
+        let (backend, mark_of_release_0_1) = (deployment.connect(), vec![6, 1, 2, 3, 4]);
+        backend.swap("journal-marks/gone", None, Some(mark_of_release_0_1.into())).await.unwrap();
+        learn(deployment, &Registry::new(&deployment.env, backend), 1).await;
+    };
+    Deployment::etcd().within_reason(test).await;
+}

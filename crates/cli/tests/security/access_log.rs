@@ -131,3 +131,27 @@ fn a_flood_of_denials_takes_few_lines_is_counted_exactly_and_hides_no_other_call
         Ok(())
     })
 }
+
+#[test]
+fn a_command_that_goes_straight_to_the_registry_is_logged_once_and_its_users_name_stays_text() -> Result<()> {
+    Rig::secure(async |rig| {
+        let mut shell = rig.shell("anabranch node claim-storage; anabranch token revoke-all");
+        runbook::run(shell.env("SUDO_USER", "ann\n\" request=\"forged"), |_, _| {
+            bail!("it needs no other machine")
+        })?;
+        let log = rig.cluster.node(Role::Controller, 0).log.clone();
+        let log = wait_for("the line", || {
+            Ok(Some(fs::read_to_string(&log)?).filter(|it| it.contains("revoke-all")))
+        })?;
+        let lines = Vec::from_iter(log.lines().filter(|line| line.contains("forged")));
+        assert_eq!(lines.len(), 2, "{log}");
+        for (line, request) in lines.iter().zip(["\"node claim-storage", "\"token revoke-all\""]) {
+            assert!(
+                line.contains(r#"done at the registry user="ann\n\" request=\"forged@"#)
+                    && line.contains(request),
+                "{line}"
+            );
+        }
+        Ok(())
+    })
+}

@@ -11,21 +11,30 @@ use anabranch_wire::rpc::{ClientReleases, OwnRegistration, PeerSettings, Peers, 
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use super::routes::RouteTable;
+use crate::server::Host;
 use crate::tuning::CLIENTS_COUNTED_WITHIN;
 
 struct Census {
     env: Env,
     registry: Registry,
     own: OwnRegistration,
+    routes: RouteTable,
     /// One count runs at a time, and the next answers all who have asked meanwhile.
     turn: tokio::sync::Mutex<()>,
     waiting: Mutex<Vec<Responder<GetReleases>>>,
 }
 
-pub(crate) fn serve(server: Server, env: &Env, registry: &Registry, own: &OwnRegistration) -> Server {
-    let (clients, (turn, waiting)) = (server.client_releases(), Default::default());
-    let census =
-        Arc::new(Census { env: env.clone(), registry: registry.clone(), own: own.clone(), turn, waiting });
+pub(crate) fn serve(server: Server, host: &Host) -> Server {
+    let census = Arc::new(Census {
+        env: host.env.clone(),
+        registry: host.context.registry.clone(),
+        own: host.logs.registration().clone(),
+        routes: host.routes.clone(),
+        turn: Default::default(),
+        waiting: Mutex::default(),
+    });
+    let clients = server.client_releases();
     server.serve(move |call| match call {
         ReleasesCall::CountClients(call) => call.responder.reply(&clients.list()),
         ReleasesCall::GetReleases(call) => {
@@ -51,10 +60,14 @@ impl Census {
             futures::try_join!(self.registry.builds(), self.registry.list::<HostRecord>())?;
         let settings = PeerSettings { cluster: None, rpc_timeout: CLIENTS_COUNTED_WITHIN };
         let peers = Peers::of_node(&self.env, settings, &self.own);
-        let hosts = Vec::from_iter(hosts.entries.into_iter().map(|(_, it)| it.value));
+        let listed = self.routes.get(&self.env).unwrap_or_default().hosts;
+        let is_listed = |host: &HostRecord| listed.iter().any(|(address, _)| *address == host.address);
+        let (hosts, away): (Vec<_>, Vec<_>) =
+            hosts.entries.into_iter().map(|(_, it)| it.value).partition(is_listed);
         let calls =
             hosts.iter().map(|it| peers.node(&it.name, &it.address).expect_boot(it.boot).call(&CountClients));
-        let (sum, mut unanswered) = (ClientReleases::default(), Vec::new());
+        let (sum, mut unanswered) =
+            (ClientReleases::default(), Vec::from_iter(away.into_iter().map(|it| it.name)));
         for (host, answer) in hosts.iter().zip(join_all(calls).await) {
             match answer {
                 Ok(clients) => clients.into_iter().for_each(|it| sum.add(it)),

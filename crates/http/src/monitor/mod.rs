@@ -17,6 +17,7 @@ use crate::page::Lookout;
 use exposition::Exposition;
 
 const READY: Metric = Metric::new("ready", "1 if the node can do its job, as /readyz says");
+const BUILD_INFO: Metric = Metric::new("build_info", "Always 1. Its label is the release that the node runs");
 const REGISTRY_REQUESTS: Metric = Metric::new(
     "registry_requests_total",
     "Requests sent to the registry, with retries, keep-alives and new watches",
@@ -119,6 +120,7 @@ async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
     let mut exposition = Exposition::default();
     exposition.extend([
         READY.is(health_report.obstacles.is_empty()),
+        BUILD_INFO.is(true).of("release", env.level().build.release),
         REGISTRY_REQUESTS.is(env.metrics().registry_requests()),
     ]);
     exposition.extend(health_report.readings);

@@ -71,7 +71,7 @@ fn start_next(world: &World, cluster: &Cluster) -> (Env, LogClient) {
     let (env, address) = (world.node("next").env().as_build(NEXT), world.node("next").address(1));
     let node = Node { name: "next".parse().unwrap(), machine: "next".parse().unwrap(), address, zone: None };
     let settings = LogSettings { entry_bytes: 4 << 10, replay_bytes: 64 << 10, ..LogSettings::default() };
-    let registry = Location::Embedded(world.node("registry").address(1)).connect(&env);
+    let registry = Location::Embedded(world.node("registry").address(7400)).connect(&env);
     (env.clone(), LogClient::new(&env, &registry, cluster.id, node, settings))
 }
 

@@ -369,7 +369,8 @@ impl Server {
             session.answering.translator.get_or_init(|| previous);
         }
         let client = || guest.map(|guest| guest.principal.client.clone());
-        let _counted = (!is_node).then(|| self.client_releases.count(hello.release, client()));
+        let is_client = !is_node || !hello.is_from_node;
+        let _counted = is_client.then(|| self.client_releases.count(hello.release, client()));
         let is_newer = hello.version > self.protocol.version;
         let time = (!is_node).then(|| self.slices.share(&self.env, guest.map(|guest| guest.id.client)));
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);

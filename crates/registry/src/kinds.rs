@@ -1,0 +1,41 @@
+//! The one list of the kinds of record, from which their schema and their migrations are made.
+
+use crate::Record;
+use crate::first_start::{HostAnswer, LogServerAnswer, RollCall, Waiting};
+use crate::records::*;
+use crate::tokens::TokenRecord;
+
+pub(crate) trait KindVisitor {
+    fn add<R: Record>(&mut self);
+}
+
+pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
+    kinds.add::<Cluster>();
+    kinds.add::<Badge>();
+    kinds.add::<StorageClaim>();
+    kinds.add::<StorageVerdict>();
+    kinds.add::<ObjectManifest>();
+    kinds.add::<LogServerRecord>();
+    kinds.add::<JournalMark>();
+    kinds.add::<crate::MarkTotal>();
+    kinds.add::<LostDisk>();
+    kinds.add::<WriteProbe>();
+    kinds.add::<Heartbeat>();
+    kinds.add::<Salvage>();
+    kinds.add::<Boots>();
+    kinds.add::<HostRecord>();
+    kinds.add::<ControllerRecord>();
+    kinds.add::<LogRecord>();
+    kinds.add::<TokenRecord>();
+    kinds.add::<ContinuityNonce>();
+    kinds.add::<DeletionClaim>();
+    kinds.add::<crate::fork_guard::SessionNonce>();
+    kinds.add::<crate::levels::BuildRecord>();
+    kinds.add::<crate::direct_commands::DirectCommands>();
+    kinds.add::<RollCall>();
+    kinds.add::<crate::Restoration>();
+    kinds.add::<crate::RestoreNonce>();
+    kinds.add::<Waiting<LogServerAnswer>>();
+    kinds.add::<Waiting<HostAnswer>>();
+    kinds.add::<crate::quotas::QuotaRecord>();
+}
