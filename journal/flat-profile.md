@@ -96,5 +96,7 @@ The beat stays at 10 ms. One of 8 ms would make a quarter more calls to log serv
 ## Four times the pipeline's load
 
 It fails, and not only for the disk. With the data in memory on the quiet machine, a run of 25 s had an ack p50 of 607 ms. Each host used 1.7 cores and woke 6,000 times a second.
-After 15 s the three stages' uncommitted output, up to 1.6 GB for each host, no longer fit the cache's 1.1 GB. The file store then went from 0.7 cores to 2.6, since hosts read it back.
+After 15 s the three stages' uncommitted output, up to 1.6 GB for each host, no longer fit the cache's 1.1 GB. Both sizes are by arithmetic. The file store then went from 0.7 cores to 2.6, probably because hosts read that output back.
 A host and its log server peaked at 2,478 MB of the 4,000 allowed. On the disk the same run had not ended after 100 s.
+
+Which of a host's threads fills first was not measured. `make bench-ceiling` shows that, with one host's rate on 1, 2, 4 and 8 cores. It has run only at a light load, to check the script.

@@ -31,6 +31,7 @@ A stale profile costs only speed. LLVM ignores the counts of a function whose na
 - Symbols also depend on the compiler's release. So the profile is named for one, and any other gets an ordinary build.
 
 The profile that is checked in was trained on `ten-hosts.toml`, `instant.toml` and `balances.toml` at a quarter of their loads, and on plain writes. It covers the client library and the benchmark too. `pipeline.toml` is left out, for measuring.
+**The gain with this profile has not been measured,** on servers or on clients.
 
 The training has no HTTP, S3 or command-line traffic. So nothing is optimised for size merely because it seldom ran. The runs above were made before those two flags were added.
 
