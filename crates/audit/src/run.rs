@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::env;
+use std::fs::File;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use anabranch_processes::Process;
 use anyhow::{Context, Result};
@@ -156,6 +158,8 @@ impl Run {
             evidence.display()
         );
 
+        let log = Arc::new(File::create(evidence.join("clients.log"))?);
+        tracing_subscriber::fmt().with_writer(log).with_ansi(false).with_thread_names(true).init();
         let data = tempfile::tempdir_in(&evidence)?;
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
         let tap = start_tap(&cluster, seed);

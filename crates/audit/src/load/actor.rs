@@ -319,6 +319,12 @@ impl Life {
         pulse.errors.clear();
     }
 
+    /// Is shown in place of its last error, if it makes no progress.
+    pub fn awaits(&self, what: String) {
+        self.shared.pulses.lock().get_mut(&*self.name).expect("every actor has a pulse").last_error =
+            Some(what);
+    }
+
     pub fn slowdown(&self) -> u64 {
         self.shared.slowdown.load(Ordering::Relaxed)
     }
@@ -373,7 +379,8 @@ pub fn start<A: Actor>(
     let mut rng = shared.rng.lock().fork();
     let picker =
         if A::IS_ADMINISTRATOR { Picker::new(&shared.redelivery, rng.fork()) } else { shared.picker.clone() };
-    thread::spawn(move || {
+    let thread = thread::Builder::new().name(name.clone());
+    let lives = move || {
         loop {
             // Now and then a life is long, so that even a slow machine gets something done in one.
             let lifespan = Duration::from_millis(rng.u64(200..4000) * if rng.u8(..8) == 0 { 4 } else { 1 });
@@ -409,5 +416,6 @@ pub fn start<A: Actor>(
                 thread::sleep(Duration::from_millis(100));
             }
         }
-    })
+    };
+    thread.spawn(lives).expect("there is room for a thread")
 }

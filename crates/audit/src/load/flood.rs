@@ -1,5 +1,6 @@
 //! Clients that rest until a storm calls for a flood. They then write and ask for cuts as fast as the cluster lets them.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
@@ -18,6 +19,9 @@ const MOST_EVENTS: usize = 200;
 
 type Lanes = BTreeMap<(Author, Key), Vec<u32>>;
 
+/// How many of each kind are under way.
+type Calls = RefCell<BTreeMap<&'static str, i32>>;
+
 pub struct Flooder(pub u8);
 
 impl Actor for Flooder {
@@ -32,7 +36,9 @@ impl Actor for Flooder {
         }
         let stream =
             open(life, &format!("{}-flood-{}", life.shared.prefix, life.shared.new_author().0)).await?;
-        let writers = join_all((0..WRITERS).map(|_| write(life, &stream))).await;
+        let (life, calls) = (&*life, RefCell::default());
+        let writers = join_all((0..WRITERS).map(|_| write(life, &stream, &calls))).await;
+        life.awaits("the read".into());
         let mut stored = Lanes::new();
         let keep = |event: &StoredEvent| {
             if let Some((id, key)) = life.recognize(event.key(), event.payload()) {
@@ -57,8 +63,19 @@ fn is_flooding(life: &Life) -> bool {
     life.shared.floods.load(Ordering::Relaxed) > 0
 }
 
+async fn counted<T>(life: &Life, calls: &Calls, kind: &'static str, call: impl Future<Output = T>) -> T {
+    let add = |change| {
+        *calls.borrow_mut().entry(kind).or_default() += change;
+        life.awaits(format!("{:?}", calls.borrow()));
+    };
+    add(1);
+    let answer = call.await;
+    add(-1);
+    answer
+}
+
 /// Gives what it wrote, and whether all of that was acknowledged.
-async fn write(life: &Life, stream: &Stream) -> (Lanes, bool) {
+async fn write(life: &Life, stream: &Stream, calls: &Calls) -> (Lanes, bool) {
     let (mut writer, mut given) = (stream.writer(), Lanes::new());
     let ids = EventId::first_of(life.shared.new_author()).onwards().take(MOST_EVENTS);
     let written = async {
@@ -66,12 +83,12 @@ async fn write(life: &Life, stream: &Stream) -> (Lanes, bool) {
             given.entry((id.author, id.key())).or_default().push(id.number);
             writer.write(id.key().bytes(), id.payload()).await?;
             match fastrand::u8(..100) {
-                0 => drop(stream.tail().await?),
-                1..10 => writer.flush().await?,
+                0 => drop(counted(life, calls, "cuts", stream.tail()).await?),
+                1..10 => counted(life, calls, "flushes", writer.flush()).await?,
                 _ => {}
             }
         }
-        writer.flush().await
+        counted(life, calls, "flushes", writer.flush()).await
     };
     let is_flushed = written.await.is_ok();
     (given, is_flushed)
