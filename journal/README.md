@@ -85,6 +85,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [logs-per-host](logs-per-host.md): one log a host, or several.
 - [host-threads](host-threads.md): how a host uses more cores without more wake-ups, and what that did to its memory.
 - [terminals-path](terminals-path.md): a beat that follows the stages, datagrams in batches, and why clients are still costly.
+- [lone-writes](lone-writes.md): a write without a task, following a scale in one round trip, a send grid that gained nothing, and HTTP pages made ahead.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
 - [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.
