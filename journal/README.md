@@ -17,6 +17,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [registry](registry.md): etcd and the embedded registry, and what they cost.
 - [quiet-registry](quiet-registry.md): sessions and watches in place of polling, and a witness with no clock.
 - [init](init.md): why an operator creates a cluster, and how the controller knows which containers have begun.
+- [rebuild](rebuild.md): how a lost registry is made anew, what that cannot notice, and how far it has been tested.
 - [continuity](continuity.md): how a cluster knows that it has kept running, without storing that or polling the registry.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 - [health](health.md): finding slow and partly cut-off nodes from several observers, and moving their load without a stall.

@@ -15,6 +15,7 @@ mod election;
 mod fingerprint;
 mod leader;
 mod policy;
+pub mod rebuild;
 mod seed;
 mod settings;
 mod state;

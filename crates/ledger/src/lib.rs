@@ -25,6 +25,7 @@ mod preload;
 mod ranges;
 mod reach;
 mod read;
+pub mod rebuild;
 mod recovery_timer;
 mod rediscover;
 mod repair;

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::time::Duration;
 
 use anabranch_platform::Timing;
 
@@ -10,8 +9,7 @@ use crate::folder::Manifests;
 use crate::journal::Job;
 use crate::rate_limit::RateLimit;
 use crate::server::Shared;
-
-const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
+use crate::tuning::FULL_DISK_RETRY;
 
 /// One job at a time, each durable before the next. The first failure is final.
 pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<Infallible> {

@@ -31,4 +31,5 @@ pub const SCENARIOS: &[Scenario] = &[
     pipeline::COPIES,
     pipeline::STATEFUL,
     pipeline::RESTORE,
+    pipeline::REBUILD,
 ];

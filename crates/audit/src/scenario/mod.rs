@@ -10,6 +10,7 @@ mod hostile;
 mod identity;
 mod lasting;
 mod probe;
+mod rebuilds;
 mod restores;
 mod rig;
 mod security;
@@ -81,6 +82,7 @@ enum Scenario {
     MovedDisks,
     LostMachines,
     RestoredRegistry,
+    LostRegistry,
     Tampering,
     TotalPowerCuts,
     FiveCopies,
@@ -221,6 +223,7 @@ impl Scenario {
             MovedDisks => disks::moved_disks(rig),
             LostMachines => disks::lost_machines(rig),
             RestoredRegistry => restores::exact(rig),
+            LostRegistry => rebuilds::lost_registry(rig),
             Tampering => security::tampering(rig),
             Doors => security::doors(rig),
             Revocation => security::revocation(rig),

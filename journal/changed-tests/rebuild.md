@@ -1,0 +1,7 @@
+# Tests that changed with `anabranch rebuild`
+
+| test | change |
+| --- | --- |
+| The log server's simulated rig | It calls `await_registry` before it starts a server, as the program does |
+| The simulator's supervisors | Once the registry has been replaced, a log server may refuse it. Once the old one has returned, a host may find the storage newer |
+| The `restore` storm | In a third of the runs that have lost no disk, the last site's registry is destroyed and rebuilt |

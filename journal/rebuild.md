@@ -1,0 +1,32 @@
+# Rebuilding a lost registry
+
+[The runbook](../docs/runbook.md#rebuilding-a-lost-registry) has the procedure, and [rebuild](../crates/rebuild/src/lib.rs) has the steps.
+
+## Decisions
+
+- **Every log server must answer, or be named as lost.** A log may have moved to any two of them. So each keeps a roster of the others, and a new one joins only once its witnesses have stored it.
+- **Logs are replayed before anything is changed.** Only their states show which entries and objects they still need, and whether the containers' orders are the controller's.
+- **No owner is fenced.** A log server shows its disk only after a restart, and a ledger is bound to its members' boots.
+- **Each disk stores the registry's generation.** Marks alone cannot tell the registries apart, since a rebuild skips marks. The storm found a running controller that took a half-made registry for its own, so the fork guard compares generations too.
+- **Log servers keep a copy of the tokens' hashes and the quotas.** Otherwise every client of a secure cluster would need a new token.
+
+## Limits
+
+- Disks that lack only their last few seconds go unnoticed. So do disks that have all gone back together, if nothing has been tiered since.
+- Hosts' drains and a strict claim on the storage are lost.
+- The first host to return may be given every container, and they then go home one by one.
+- A log that cannot be replayed is refused even with `--accept-loss`.
+
+## Runs
+
+| run | result |
+| --- | --- |
+| The `rebuild` storm, seeds 0 to 79 | 76 passed. The other four found the fault in the fork guard, and pass with its fix. The 76 have not been run since |
+| The `restore` storm, seeds 0 to 29 | 29 passed. Seed 21 **fails in some runs**, with `no progress towards a backup`, so some chance escapes the seed. The cause is unknown |
+| The runbook's commands on real etcd, with and without security | Both tests passed |
+| The audit's `lost-registry`, seed 1, without security, at a load average of up to 200 | **Failed** after two rebuilds. Every host was overloaded, a container did not return home, and so `node wait` did not end. That looks like bug 300, whose fix the build lacked. The stages were left unfinished |
+| The same, with security | All five rebuilds finished, and the clients went on. It timed out before the record was judged |
+| The same without security, on eight quiet cores, for 90 s | Three rebuilds finished. It was stopped before the record was judged |
+| Seeds 1 and 2, both ways, at a load average of over 200 | **All four failed** before their first rebuild |
+
+So the audit has yet to give a clean verdict on a rebuild. A run needs about 150 s on a quiet machine.
