@@ -37,7 +37,7 @@ No one kind is large. The log does not catch up in many packets, as had been gue
 | --- | --- | --- |
 | All hosts checked their links in the same order and at the same pace, so 79 called one host at once | Each starts at a random place | Among 80 simulated hosts with no fault, a queue of 40 ms went round the cluster. The p99 fell from 60 to 17 ms |
 | A container's return made two changes of routes. Each had 1,800 watches answered and renewed in 100 ms, and the takeover took 110 to 150 ms | Long watches hear of a planned move over 800 ms, and are renewed 150 ms apart | The p99 in the second of the return fell from 171 ms to 23 to 29, together with the other changes |
-| A takeover surveyed all 80 log servers, and its next steps waited behind their answers | It asks the nearest nine first | The simulated takeover had taken 220 ms. Connecting to all beforehand (d4bf2eac, removed in 9cb0873b) gave 147 ms and a p99 of 87 ms. The four tests of chokes now pass, though their draws have shifted |
+| A takeover surveyed all 80 log servers, and its next steps waited behind their answers | It asks the nearest nine first | The simulated takeover had taken 220 ms. Connecting to all beforehand (d4bf2eac, removed in 9cb0873b) gave 147 ms and a p99 of 87 ms. The four tests of chokes then passed, but by their draws: on later commits the choke of an owner's machine fails at 80 hosts, with a p99 of 172 ms in the sixth second. The likely cause is that `await_witness` still surveys every server |
 | Every worker closed its connection to a host with a verdict, and later opened another | An idle one is kept | By count, ten packets and a handshake for each worker |
 | A log sent 100 entries a second to each server, however full the queue | Small entries share packets while answers queue | 10 to 16 sends a second at a delay of 200 ms, in a unit test |
 | A handshake and the first call shared one timeout | A slow handshake counts as an answer | Not measured |
@@ -70,9 +70,14 @@ On 80 machines with slow storage, each host took 405 detours a second. A contain
 | Remember throttling for longer | A worker calls each container once in 10 s, so it would always learn too late |
 | Ask the host before each detour | That adds a round trip to every detour from a frozen host |
 | Let the holder refuse | The events have then crossed the network twice already |
-| **The host says so, as the append arrives** | Built. It is a heartbeat with the call's id, and is sent only if the append waits for the throttle, for an object or behind pulls |
+| **The host says so, as the append arrives** | Built. It is a heartbeat with the call's id, and is sent only if the append waits while the throttle limits the container |
 
-The price is that a commit waits for a container that is behind, where it had gone round it. If that host then freezes, the commit waits for the failover. This has run only in the simulator.
+The price is that a commit waits for a throttled container, where it had gone round it. If that host then freezes, the commit waits for the failover.
+
+At first the notice was also sent for an append that waited for an object or behind pulls. **That was a regression on 80 machines.** One host lost 0.7 of a core for 8 s, got no detours and held up every commit: the stall was 6.2 s, and commits took 775 ms at p99.
+With detours, two such hosts had cost 0.6 s and 191 ms. So the notice is now for the throttle alone, a form that has not run on real machines.
+
+**Slow storage is not cured.** With the wider notice and storage at a fifth for 30 s, the stages ran at 45% of their rate. They ran at only 55% for the 35 s afterwards, until the load ended.
 
 ## Overload
 

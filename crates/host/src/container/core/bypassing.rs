@@ -69,8 +69,8 @@ impl Core {
         self.overload.is_behind() && !self.bypass.is_storage_stalled && !self.throttle.is_stopped()
     }
 
-    /// Whether a transaction's append, which has just come and is in a hurry, waits for capacity that its detour would
-    /// need too: for an object, for the throttle, or behind the pulls of earlier detours.
+    /// Whether a transaction's append, which has just come and is in a hurry, waits under a throttle that its detour
+    /// would meet too. A host that is only behind lets its senders go round it, or it would hold up every wide commit.
     pub fn has_backpressure_for(&self, append: &Append) -> bool {
         let is_held = match (append.source, self.state().segment(append.segment)) {
             (Source::Shadow { txn, participant, .. }, Ok(segment)) => {
@@ -79,7 +79,7 @@ impl Core {
             _ => false,
         };
         let is_queued = self.admission.next(Class::Bulk).is_some();
-        is_held || (is_queued && (self.throttle.is_limiting() || self.admission.has_pulls()))
+        self.throttle.is_limiting() && (is_held || is_queued)
     }
 
     /// Whether a stream's transactions make an object in a moment, however little each of them has, as those of
