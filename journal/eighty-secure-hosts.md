@@ -144,3 +144,7 @@ Acknowledgements are four times as often late while several workers flush, so sp
 On one of them the terminals took 0.31 of a core, the workers 0.17 and the tunnel 0.86.
 
 The next question: with a cheaper write, and with slow clients' datagrams leaving together, do the slowest client machines have room? The run changes the grid every four seconds, so that each setting meets the same machines.
+
+They had. At the peak 1.3% of acknowledgements took over 50 ms, and 3 to 8% on the six worst machines. The grid gained nothing. For 25 s after each scale or relief, 1.5% of writes met a sealed segment, and about half of those were late.
+
+The next question: now that such a write costs one more round trip, does the evening pass three times running, as released?
