@@ -148,3 +148,15 @@ The next question: with a cheaper write, and with slow clients' datagrams leavin
 They had. At the peak 1.3% of acknowledgements took over 50 ms, and 3 to 8% on the six worst machines. The grid gained nothing. For 25 s after each scale or relief, 1.5% of writes met a sealed segment, and about half of those were late.
 
 The next question: now that such a write costs one more round trip, does the evening pass three times running, as released?
+
+It did not. These machines were noisier: a bare round trip had a p99 of 29 ms, where the last set had 20. The build was 0c1cb2ef, with link-time optimisation and no profile. Each row is the only run.
+
+| workload | verified | ack p50, p99 | commit p99 | end to end p99 | longest stall | takeovers | log bytes for each byte |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `fenwick-wide` | all 37.2 million | 16 ms, **72 ms** | **775 ms** | 30.3 s | **6.2 s** | 6, all due to the faults | 4.85 |
+| `fenwick-shapes` | all 38.0 million | 19 ms, **168 ms** | **5.2 s** | **48 s** | **12.6 s** | 1 | 7.7 |
+
+- **Forbidding detours from a container that is behind was a wrong guess.** One host lost 0.7 of a core for 8 s, and commits stalled in just those seconds.
+- **Stages do not catch up after slow storage.** They ran at about 45% of the load during the outage and 55% for the 35 s after it, until the load ended. The logs stayed within budget, at 1,644 of 4,000 MB. The cause is not traced.
+- **The ack p99 alternates with a period of 2 s,** between about 45 and 70 ms in calm times. Something that the whole cluster does together every 2 s probably decides the miss. It may be the store, the benchmark, its sampling script or the machines. This is the first thing to trace.
+- Hosts that were spared early stayed spared while others became slow, so the limit on relief was reached by 75 s.

@@ -23,3 +23,12 @@ These were judged only by reading.
 A sink resolves `Start::Tail` anew in each process. If its first process dies before the database has any row, the next starts at a later tail, and skips what was written between. A stage's start is fixed when its group is made. This was read, and not run.
 
 The simulator has one thread, so it cannot show a race between a host's threads. Only the container's driver, orders, tails and fetches were read for that. Datagrams, tiering, the log's replicators, the compactor and the Python half of the bindings were not read.
+
+## Lone writes and stepped merges
+
+A later independent reading of lone writes, stepped merges, postponed snapshots and two entries in flight found no lost, repeated or reordered event. These findings are open, and have no tests:
+
+- The simulator's supervisors accept `MustRestart` in every run, so a guard against forks that stops a healthy node would go unnoticed.
+- A writer's refresh can adopt an older layout than its sender has, which costs round trips.
+- A repeated deletion's urgency is worked out before its call has its turn, so it can wait on a full log.
+- A call with orders joins the queue only when it is first polled, so a later one can overtake it, and orders are then sent again.

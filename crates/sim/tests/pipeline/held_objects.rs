@@ -30,10 +30,13 @@ fn all_but_storage(rig: &Rig) -> Vec<Arc<Process>> {
 
 async fn have_a_break(rig: &Rig, do_hosts_survive: bool) {
     let mut processes = all_but_storage(rig);
-    processes.retain(|it| !(do_hosts_survive && it.node.name().starts_with("host")));
+    // A host restarts itself if the registry restarts along with the log servers.
+    let is_spared = |name: &str| name.starts_with("host") || name == "registry";
+    processes.retain(|it| !(do_hosts_survive && is_spared(it.node.name())));
     processes.iter().for_each(|it| it.lose_power());
     processes.iter().for_each(|it| it.start());
     rig.world.sleep(10 * SECOND).await;
+    assert!(!do_hosts_survive || rig.world.count("container_moved") == 0, "the owner has not survived");
 }
 
 fn stored_bytes(rig: &Rig) -> u64 {
