@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::Client;
+use anabranch_host::backup::BackupObject;
 use anabranch_model::{Error, Result, Timestamp};
 use anabranch_platform::{Env, HealthReport, Metric};
 use parking_lot::Mutex;
@@ -60,15 +61,18 @@ pub async fn follow(
         standing.lock().newest = newest.time;
     }
     let mut run = Run::start(&connect.await?, target, Kind::Standby, progress).await?;
-    let mut pruning = None;
+    let (mut pruning, missing) = (None, Arc::new(Mutex::new(Vec::new())));
     loop {
+        run.copy_again(&std::mem::take(&mut *missing.lock()))?;
         let next = env.now() + following.interval;
         match run.back_up().await {
             Ok(saved) => {
                 standing.lock().note(&saved);
                 on_saved(&saved);
                 saved.delete_superseded(target).await?;
-                pruning.get_or_insert_with(|| env.spawn(keep_pruning(target.clone(), following.keep_for)));
+                pruning.get_or_insert_with(|| {
+                    env.spawn(keep_pruning(target.clone(), following.keep_for, missing.clone()))
+                });
             }
             Err(error) if run.can_go_on() && may_pass(&error) => {
                 tracing::warn!(%error, "the standby is falling behind")
@@ -84,12 +88,14 @@ fn may_pass(error: &Error) -> bool {
     !error.is_refusal() || matches!(error, Error::Damaged(_) | Error::Unreadable(_))
 }
 
-async fn keep_pruning(target: Target, younger_than: Duration) {
+/// Its listings also show what is `missing`. The standby would otherwise build on that for ever.
+async fn keep_pruning(target: Target, younger_than: Duration, missing: Arc<Mutex<Vec<BackupObject>>>) {
     loop {
         let started = target.env.now();
         let keep = Keep { newest: 1, younger_than, all_single: true };
-        if let Err(error) = prune(&target, keep, &Progress::default()).await {
-            tracing::warn!(%error, "the standby cannot prune");
+        match prune(&target, keep, &Progress::default()).await {
+            Ok(pruned) => *missing.lock() = pruned.missing,
+            Err(error) => tracing::warn!(%error, "the standby cannot prune"),
         }
         // So a long history keeps it busy for only a tenth of the time.
         target.env.sleep(STANDBY_PRUNE_INTERVAL.max((target.env.now() - started) * 9)).await;

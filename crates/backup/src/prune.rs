@@ -9,6 +9,7 @@ use std::time::Duration;
 use anabranch_controller::Catalog;
 use anabranch_host::backup::{BackupObject, visible_stream};
 use anabranch_model::{Error, Result};
+use anabranch_storage::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::contents::{ATTACHMENTS, Attachment, Contents, IndexName, Kind, run_file};
@@ -16,6 +17,7 @@ use crate::index::Backup;
 use crate::progress::Progress;
 use crate::target::Target;
 use crate::tuning::{CONCURRENT_FILES, DELETIONS_PER_CALL, POSSIBLE_BASES, STANDBY_NEWEST, STANDBY_SPACING};
+use crate::verify::missing_from;
 
 /// A backup stays if any of these says so. The newest always stays.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,11 +28,13 @@ pub struct Keep {
     pub all_single: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Pruned {
     pub deleted_backups: usize,
     pub kept_backups: usize,
     pub deleted_bytes: u64,
+    /// What the newest backup needs, and the listing lacked.
+    pub missing: Vec<BackupObject>,
 }
 
 pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<Pruned> {
@@ -48,7 +52,9 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
     target.delete(&Vec::from_iter(go.iter().map(IndexName::to_string))).await?;
 
     progress.begin("listing the objects", 0);
-    let garbage = find_garbage(target, &contents, &newest, &kept).await?;
+    let objects = target.list(&newest.folder()).await?;
+    let missing = missing_from(&objects, &newest);
+    let garbage = find_garbage((objects, target.list(ATTACHMENTS).await?), &contents, &newest, &kept)?;
     let deleted_bytes = garbage.iter().map(|(_, bytes)| bytes).sum();
     progress.begin("deleting", deleted_bytes);
     for batch in garbage.chunks(DELETIONS_PER_CALL) {
@@ -60,6 +66,7 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
         deleted_backups: go.iter().filter(|it| it.kind != Kind::Progress).count(),
         kept_backups: kept.iter().filter(|it| it.name.kind != Kind::Progress).count(),
         deleted_bytes,
+        missing,
     })
 }
 
@@ -89,14 +96,13 @@ fn sort_out(
 }
 
 /// Names, with their sizes.
-async fn find_garbage(
-    target: &Target,
+fn find_garbage(
+    (objects, attachments): (Listing, Listing),
     contents: &Contents,
     newest: &Backup,
     kept: &[Backup],
 ) -> Result<Vec<(String, u64)>> {
     let (folder, run, at_cut) = (newest.folder(), newest.name.run, newest.at_cut()?);
-    let (objects, attachments) = futures::try_join!(target.list(&folder), target.list(ATTACHMENTS))?;
     let (living, last_stream) = Catalog::decode(&at_cut.cut)?.streams();
     let is_older = |object: &BackupObject| match newest.index.copies.get(&(object.container, object.stream)) {
         _ if object.uploader != run => object.uploader < run,

@@ -9,14 +9,14 @@ use std::time::Instant;
 
 use anabranch_client::Client;
 use anabranch_controller::Catalog;
-use anabranch_host::backup::{Uploader, Wanted, cluster_folder, visible_stream};
+use anabranch_host::backup::{BackupObject, Uploader, Wanted, cluster_folder, visible_stream};
 use anabranch_model::{Checksum, ClusterId, Error, Result, Timestamp};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_wire::calls::backup::{Access, GetAccess};
 use anabranch_wire::calls::control::{BackupCut, CatalogSegment, HoldForBackup, TakeBackupCut};
 use futures::future::try_join_all;
 
-use crate::contents::{Attachment, Contents, IndexName, Kind, containers_file, run_file};
+use crate::contents::{Attachment, Contents, FOLDER, IndexName, Kind, containers_file, run_file};
 use crate::copy::{AllWanted, Copier, missing_bytes};
 use crate::index::{AtCut, Backup, Index, encode};
 use crate::progress::Progress;
@@ -85,20 +85,15 @@ impl Run {
 
         let base = newest_index(client, target, &contents).await?;
         let is_first = base.is_none();
-        let index = match base {
-            Some(mut base) => {
+        let (missing, index) = match base {
+            Some(base) => {
                 let missing =
                     verify::find_missing(target, &base, (kind == Kind::Standby).then_some(LISTING_BUDGET));
-                for object in missing.await?.unwrap_or_default() {
-                    tracing::warn!(%object, "an object of the last backup is missing or cut short, and is copied again");
-                    let copy = base.index.copies.get_mut(&(object.container, object.stream));
-                    copy.expect("it has named the object").trim_to(&BTreeMap::new())?;
-                }
-                Index { at_cut: None, ..base.index }
+                (missing.await?.unwrap_or_default(), Index { at_cut: None, ..base.index })
             }
             None => {
                 let heir = ClusterId(env.secret().max(1));
-                Index { source: client.cluster(), heir, copies: BTreeMap::new(), at_cut: None }
+                (Vec::new(), Index { source: client.cluster(), heir, copies: BTreeMap::new(), at_cut: None })
             }
         };
         let mut run = Self {
@@ -120,11 +115,26 @@ impl Run {
             kind,
             index,
         };
+        run.copy_again(&missing)?;
         // Objects in a folder that no index names could never be pruned.
         if is_first {
             run.save_progress().await?;
         }
         Ok(run)
+    }
+
+    /// Has the next backup do without these objects, and without any attachment, which may have gone the same way.
+    pub(crate) fn copy_again(&mut self, missing: &[BackupObject]) -> Result<()> {
+        let Some(first) = missing.first() else { return Ok(()) };
+        tracing::warn!(%first, count = missing.len(), "objects of the last backup are missing or cut short, and are copied again");
+        self.feeds.begin_again();
+        self.access = None;
+        for object in missing {
+            if let Some(copy) = self.index.copies.get_mut(&(object.container, object.stream)) {
+                copy.trim_to(&BTreeMap::new())?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether a backup may be tried again after this one's error.
@@ -289,13 +299,21 @@ impl Run {
         let name = IndexName { run, number: self.number, kind, time };
         self.is_broken = true;
         target.write_file(&name.to_string(), index).await?;
-        let contents = target.contents().await?;
+        let listing = target.list(FOLDER).await?;
+        let contents = Contents::of(listing.keys());
         if let Err(error) = require_newest(&contents, run) {
-            // Since the later run began, a prune may have taken this one's objects for abandoned.
-            if contents.promoters.is_empty() {
+            // Since the later run began, a prune may have taken this one's objects for abandoned. Saved progress stays, since
+            // it may be all that names the folder.
+            if contents.promoters.is_empty() && kind != Kind::Progress {
                 target.delete(&[name.to_string()]).await?;
             }
             return Err(error);
+        }
+        if !listing.contains_key(&run_file(run)) {
+            target.delete(&[name.to_string()]).await?;
+            return Err(Error::Unavailable(
+                "the location has lost this backup's files, as if it had been emptied or unmounted".into(),
+            ));
         }
         self.is_broken = false;
         Ok((name, prune::superseded_by(name, &contents).iter().map(IndexName::to_string).collect()))
@@ -309,7 +327,7 @@ fn next_attachment(run: Uploader, next: &mut u64) -> Attachment {
 
 fn require_newest(contents: &Contents, run: Uploader) -> Result<()> {
     contents.require_unpromoted()?;
-    match contents.runs.last() == Some(&run) {
+    match contents.runs.last() <= Some(&run) {
         true => Ok(()),
         false => Err(Error::Invalid(
             "another `anabranch backup` has begun at this location, so this one has stopped; run one at a time there"

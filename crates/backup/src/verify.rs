@@ -8,7 +8,7 @@ use anabranch_storage::Listing;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::contents::Contents;
+use crate::contents::{Contents, IndexName};
 use crate::index::Backup;
 use crate::progress::Progress;
 use crate::restore::Seeds;
@@ -28,12 +28,13 @@ pub async fn verify(target: &Target, backup: &Backup, progress: &Progress) -> Re
             problems.push(what);
             Ok(())
         }
+        Err(Error::Superseded) => Ok(()),
         other => other,
     };
     note(Seeds::build(target, &Contents::default(), backup).await.map(drop))?;
     let read = |object| {
-        let (target, folder) = (target.clone(), folder.clone());
-        target.env.clone().spawn(async move { read_object(&target, &folder, object).await })
+        let (target, name, folder) = (target.clone(), backup.name, folder.clone());
+        target.env.clone().spawn(async move { read_object(&target, name, &folder, object).await })
     };
     let mut reads = stream::iter(objects).map(read).buffered(CONCURRENT_OBJECTS);
     while let Some(read) = reads.next().await {
@@ -42,15 +43,31 @@ pub async fn verify(target: &Target, backup: &Backup, progress: &Progress) -> Re
     Ok(problems)
 }
 
-/// Fails with `Error::Damaged` unless it is there and intact.
-pub(crate) async fn read_object(target: &Target, folder: &str, object: BackupObject) -> Result<Bytes> {
+/// Fails with `Error::Damaged` unless it is there and intact, or as [`require_unpruned`] does.
+pub(crate) async fn read_object(
+    target: &Target,
+    backup: IndexName,
+    folder: &str,
+    object: BackupObject,
+) -> Result<Bytes> {
     match target.get(&format!("{folder}{object}")).await {
-        Err(Error::NotFound(_)) => Err(Error::Damaged(format!("{folder}{object} is missing"))),
+        Err(Error::NotFound(_)) => {
+            require_unpruned(target, backup, object).await?;
+            Err(Error::Damaged(format!("{folder}{object} is missing")))
+        }
         Ok(bytes) if object.verify(&bytes).is_err() => {
             Err(Error::Damaged(format!("{folder}{object} is not intact")))
         }
         read => read,
     }
+}
+
+/// Fails with `Error::Superseded` if the object has rightly gone with its backup, as happens beside a standby.
+async fn require_unpruned(target: &Target, backup: IndexName, missing: BackupObject) -> Result<()> {
+    let contents = target.contents().await?;
+    let is_needed =
+        contents.indexes.contains(&backup) || Backup::find(target, &contents, None).await?.needs(&missing);
+    is_needed.then_some(()).ok_or(Error::Superseded)
 }
 
 /// Those that a listing shows to be missing or cut short, or `None` if the listing takes longer than `budget`.
@@ -75,8 +92,13 @@ pub(crate) fn missing_from(listing: &Listing, backup: &Backup) -> Vec<BackupObje
     objects
 }
 
-pub(crate) fn require_none_missing(backup: &Backup, missing: &[BackupObject]) -> Result<()> {
+pub(crate) async fn require_none_missing(
+    target: &Target,
+    backup: &Backup,
+    missing: &[BackupObject],
+) -> Result<()> {
     let Some(first) = missing.first() else { return Ok(()) };
+    require_unpruned(target, backup.name, *first).await?;
     let (number, count, folder) = (backup.name.number, missing.len(), backup.folder());
     Err(Error::Damaged(format!(
         "backup {number} is incomplete: {count} of its objects are missing or cut short, such as {folder}{first}"

@@ -73,14 +73,13 @@ impl Restore {
     }
 
     async fn create(&self) -> Result<(ClusterId, Restoration)> {
-        self.progress.begin("checking the backup", 0);
-        let contents = self.target.contents().await?;
-        let nonce = RestoreNonce::find(&self.registry).await?.filter(|_| self.storage.is_none());
-        contents.require_no_promoter_but(nonce.map(|it| it.0))?;
-        let backup = Backup::find(&self.target, &contents, self.backup).await?;
-        let (cluster, from) = match &self.storage {
-            Some(storage) => self.prepare_copy(storage, &contents, backup).await?,
-            None => self.prepare_in_place(&contents, backup).await?,
+        let (cluster, from) = loop {
+            match self.prepare().await {
+                Err(Error::Superseded) => {
+                    tracing::info!("that backup has been pruned meanwhile; what was copied stays")
+                }
+                prepared => break prepared?,
+            }
         };
         let init = Init { id: cluster, copies: self.copies, shares_storage: true };
         let waiting = |what| self.progress.wait_for(what);
@@ -88,6 +87,18 @@ impl Restore {
         match init.run_with_seeds(&self.target.env, &self.registry, Some(from.nonce), waiting).await? {
             Initialised::Already(other) if other != cluster => Err(is_taken(other)),
             _ => Ok((cluster, from)),
+        }
+    }
+
+    async fn prepare(&self) -> Result<(ClusterId, Restoration)> {
+        self.progress.begin("checking the backup", 0);
+        let contents = self.target.contents().await?;
+        let nonce = RestoreNonce::find(&self.registry).await?.filter(|_| self.storage.is_none());
+        contents.require_no_promoter_but(nonce.map(|it| it.0))?;
+        let backup = Backup::find(&self.target, &contents, self.backup).await?;
+        match &self.storage {
+            Some(storage) => self.prepare_copy(storage, &contents, backup).await,
+            None => self.prepare_in_place(&contents, backup).await,
         }
     }
 
@@ -99,7 +110,7 @@ impl Restore {
     ) -> Result<(ClusterId, Restoration)> {
         let seeds = self.build_seeds(contents, &backup).await?;
         let listing = self.target.list(&backup.folder()).await?;
-        require_none_missing(&backup, &missing_from(&listing, &backup))?;
+        require_none_missing(&self.target, &backup, &missing_from(&listing, &backup)).await?;
 
         let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
         let cluster = ClusterId((backup.index.heir.0 ^ nonce ^ self.choice).max(1));
@@ -126,7 +137,7 @@ impl Restore {
         let missing = find_missing(target, &backup, Some(LISTING_BUDGET));
         let (missing, _) = futures::try_join!(missing, self.build_seeds(contents, &backup))?;
         match missing {
-            Some(missing) => require_none_missing(&backup, &missing)?,
+            Some(missing) => require_none_missing(target, &backup, &missing).await?,
             None => tracing::warn!(
                 "there are too many objects to list now; the cluster will report any that are missing"
             ),

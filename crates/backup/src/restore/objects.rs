@@ -25,10 +25,10 @@ pub async fn copy(
     let copy = |(object, bytes)| {
         let (target, storage, progress) = (target.clone(), storage.clone(), progress.clone());
         let (old_folder, name) = (old_folder.clone(), format!("{new_folder}{object}"));
-        let is_listed = copied.get(&name) == Some(&bytes);
+        let (index, is_listed) = (backup.name, copied.get(&name) == Some(&bytes));
         target.env.clone().spawn(async move {
             if !(is_listed && storage.has(&name).await?) {
-                storage.put(&name, read_object(&target, &old_folder, object).await?).await?;
+                storage.put(&name, read_object(&target, index, &old_folder, object).await?).await?;
             }
             progress.advance(bytes as usize);
             Ok(())

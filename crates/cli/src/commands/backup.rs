@@ -235,7 +235,7 @@ async fn verify(target: &Target, number: Option<u64>, output: Output, progress: 
 }
 
 async fn prune(target: &Target, keep: Keep, output: Output, progress: &Progress) -> Result<()> {
-    let Pruned { deleted_backups, kept_backups, deleted_bytes } =
+    let Pruned { deleted_backups, kept_backups, deleted_bytes, .. } =
         anabranch_backup::prune(target, keep, progress).await?;
     let json = json!({ "deleted": deleted_backups, "kept": kept_backups, "freed_bytes": deleted_bytes });
     output.confirm(

@@ -44,3 +44,18 @@ fn a_backup_copies_only_what_is_new_and_a_prune_frees_what_is_gone() -> Result<(
     assert_eq!(site.run("find backups/cluster-* -type f")?, "");
     Ok(())
 }
+
+#[test]
+fn a_standby_whose_location_is_emptied_stops_and_leaves_no_hollow_backup() -> Result<()> {
+    let desk = Desk::new(false)?;
+    let site = desk.first_site()?;
+    let mut standby = site.start("anabranch backup --follow --interval 50ms --to standby")?;
+    wait_for("a backup", || Ok(site.run("anabranch backup verify standby").ok()))?;
+    standby.freeze()?;
+    site.run("find standby -type f -delete")?;
+    standby.resume()?;
+    assert!(!wait_for("the standby to stop", || standby.ended())?.success());
+    assert!(fs::read_to_string(desk.path("background.log"))?.contains("emptied or unmounted"));
+    site.refuses("anabranch backup verify standby", "holds no backups");
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! What befalls a standby's location only rarely. The `restore` scenario has the storms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_backup::{Backup, Following, Keep, Kind, Progress, Run, Target, follow, prune, verify};
+use anabranch_client::{Client, Stream};
+use anabranch_sim::pipeline::{Deployment, Tuning};
+use anabranch_storage::file_store::FileStore;
+use anabranch_world::World;
+
+/// The backups lie beside the cluster's own objects.
+async fn start(world: &World) -> (Arc<Deployment>, Client, Stream, Target) {
+    let (site, env) = (Deployment::start(world, Tuning { hosts: 1, ..Tuning::default() }).await, world.env());
+    let (client, target) =
+        (site.client().await, Target::new(&env, Arc::new(FileStore::new(&env, &site.file_stores())), None));
+    let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+    stream.writer().write("key", "event").await.unwrap().await.unwrap();
+    (site, client, stream, target)
+}
+
+async fn newest(target: &Target) -> Backup {
+    Backup::find(target, &target.contents().await.unwrap(), None).await.unwrap()
+}
+
+async fn problems(target: &Target, backup: &Backup) -> usize {
+    verify(target, backup, &Progress::default()).await.unwrap().len()
+}
+
+#[test]
+fn a_running_standby_finds_that_an_object_is_missing_and_copies_its_events_again() {
+    World::run(1, async |world| {
+        let ((site, client, _, target), progress) = (start(&world).await, Progress::default());
+        let following = Following { interval: Duration::from_secs(20), keep_for: Duration::ZERO };
+        let lose_an_object = async {
+            world.sleep(Duration::from_secs(5)).await;
+            let folder = format!("cluster-{}/", newest(&target).await.heir());
+            site.backend.lose(site.backend.objects().keys().find(|it| it.starts_with(&folder)).unwrap());
+            assert_eq!(problems(&target, &newest(&target).await).await, 1);
+            world.sleep(Duration::from_secs(630)).await;
+            assert_eq!(problems(&target, &newest(&target).await).await, 0);
+        };
+        tokio::select! {
+            biased;
+            () = lose_an_object => {}
+            Err(error) = follow(async { Ok(client) }, &target, following, &progress, |_| {}) => panic!("{error}"),
+        }
+    });
+}
+
+#[test]
+fn a_backup_that_is_pruned_while_it_is_verified_is_not_called_damaged() {
+    World::run(1, async |world| {
+        let ((_site, client, stream, target), progress) = (start(&world).await, Progress::default());
+        let mut run = Run::start(&client, &target, Kind::Standby, &progress).await.unwrap();
+        let first = run.back_up().await.unwrap().backup;
+        stream.delete().await.unwrap();
+        run.back_up().await.unwrap();
+        assert!(prune(&target, Keep::default(), &progress).await.unwrap().deleted_bytes > 0);
+        assert_eq!(problems(&target, &first).await, 0);
+    });
+}
