@@ -16,7 +16,9 @@ use crate::contents::{ATTACHMENTS, Attachment, Contents, IndexName, Kind, run_fi
 use crate::index::Backup;
 use crate::progress::Progress;
 use crate::target::Target;
-use crate::tuning::{CONCURRENT_FILES, DELETIONS_PER_CALL, POSSIBLE_BASES, STANDBY_NEWEST, STANDBY_SPACING};
+use crate::tuning::{
+    CONCURRENT_FILES, DELETIONS_PER_CALL, POSSIBLE_BASES, RUNS_REMEMBERED, STANDBY_NEWEST, STANDBY_SPACING,
+};
 use crate::verify::missing_from;
 
 /// A backup stays if any of these says so. The newest always stays.
@@ -117,10 +119,7 @@ fn find_garbage(
     for (name, bytes) in objects {
         let Some(object) = name.strip_prefix(&folder).and_then(BackupObject::parse) else { continue };
         present.insert(object.uploader);
-        if contents.runs.contains(&object.uploader)
-            && is_older(&object)
-            && !kept.iter().any(|it| it.needs(&object))
-        {
+        if is_older(&object) && !kept.iter().any(|it| it.needs(&object)) {
             garbage.push((name, bytes));
         }
     }
@@ -129,8 +128,15 @@ fn find_garbage(
     let is_garbage =
         |name: &str| Attachment::parse(name).is_some_and(|it| it < next && !needed.contains(&it));
     garbage.extend(attachments.into_iter().filter(|(name, _)| is_garbage(name)));
-    garbage
-        .extend(contents.runs.range(..run).filter(|it| !present.contains(it)).map(|it| (run_file(*it), 0)));
+    garbage.extend(
+        contents
+            .runs
+            .range(..run)
+            .rev()
+            .skip(RUNS_REMEMBERED)
+            .filter(|it| !present.contains(it))
+            .map(|it| (run_file(*it), 0)),
+    );
     Ok(garbage)
 }
 

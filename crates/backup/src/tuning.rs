@@ -43,6 +43,8 @@ pub const STANDBY_SPACING: Duration = Duration::from_secs(3600);
 pub const STANDBY_PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 /// A run that has written no index yet builds on one of so many newest backups: an older run stops at its next index.
 pub const POSSIBLE_BASES: usize = 3;
+/// So many runs keep their files though they have no objects, since one that has been superseded may still be uploading.
+pub const RUNS_REMEMBERED: usize = 64;
 
 /// A restore that waits for its cluster looks for more hosts in the registry after so long.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

@@ -49,16 +49,18 @@ async fn run(world: World) {
     let books = Books::new(&world, site.credential_for("bank", &mut rng).await, &mut rng);
     bank::create_streams(&site, &mut rng).await;
 
-    for _ in 0..rng.pick(&[1, 1, 2]) {
+    for disasters_left in (0..rng.pick(&[1, 1, 2])).rev() {
         bank::open(&site, &books, &mut rng).await;
         add_compactors(&site);
         let vault = Vault::open(&site, &books, &mut rng);
         let witness = world.env().spawn(judge::witness(site.client().await, books.clone()));
         await_disaster(&site, &vault, &mut rng).await;
         drop(witness);
-        destroy(&site);
+        destroy(&site).await;
         let (restored, covers);
-        (site, restored, covers) = restore(&world, &vault, &mut rng).await;
+        // Two storms together could destroy more of a site's disks than it promises to survive.
+        let is_stormy = disasters_left == 0 && rng.bool();
+        (site, restored, covers) = restore(&world, &vault, is_stormy, &mut rng).await;
         judge::restored_site(&site, &books, &restored, covers, &mut rng).await;
         books.rewind_to(covers, &mut rng);
     }
@@ -136,7 +138,7 @@ async fn await_disaster(site: &Deployment, vault: &Vault, rng: &mut Rng) {
 }
 
 /// The next site has machines of the same names, with nothing on them.
-fn destroy(site: &Deployment) {
+async fn destroy(site: &Deployment) {
     let world = site.world();
     site.cluster.processes().iter().for_each(|it| it.lose_for_good());
     crate::faults::put_right(&site.cluster);
@@ -144,10 +146,17 @@ fn destroy(site: &Deployment) {
         node.disk().wipe();
     }
     world.env().count("site_lost");
+    // A fault that is on its way to the old file store must not reach the new one.
+    world.sleep(Duration::from_secs(30)).await;
 }
 
 /// Also gives a time before which all that was acknowledged must be in the backup.
-async fn restore(world: &World, vault: &Arc<Vault>, rng: &mut Rng) -> (Arc<Deployment>, Restored, Duration) {
+async fn restore(
+    world: &World,
+    vault: &Arc<Vault>,
+    is_stormy: bool,
+    rng: &mut Rng,
+) -> (Arc<Deployment>, Restored, Duration) {
     let (is_in_place, tuning, target) = (rng.bool(), draw_tuning(rng), vault.sound_target());
     let listed = anabranch_backup::list(&target).await.expect("the backups can be listed");
     let older = listed.iter().map(|(name, _)| name.number).filter(|it| vault.covers(Some(*it)).is_some());
@@ -186,7 +195,7 @@ async fn restore(world: &World, vault: &Arc<Vault>, rng: &mut Rng) -> (Arc<Deplo
         victim.start();
     }
     site.finish("creating the cluster", site.registry().cluster()).await;
-    if rng.bool() {
+    if is_stormy {
         weather(&Storm::draw(rng), &site, rng.fork()).await;
     }
     let restored =
