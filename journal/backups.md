@@ -36,3 +36,5 @@ so nothing new has the id of anything that was lost. The controller remembers ea
 ## What the tests found
 
 - A first run that died before its first index left objects in a folder that no later run knew. A run now saves an empty index before its first object.
+- A run that had been superseded deleted that index, or went on uploading after a prune had forgotten it. Its objects were then never collected.
+- Reading the code showed that a standby would go on writing indexes into an emptied location, with a healthy lag.
