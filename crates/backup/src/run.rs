@@ -84,7 +84,8 @@ impl Run {
         require_newest(&contents, uploader)?;
 
         let base = newest_index(client, target, &contents).await?;
-        let is_first = base.is_none();
+        // An earlier run's first index may still arrive, and name another folder.
+        let is_first = base.as_ref().is_none_or(|it| it.name.kind == Kind::Progress);
         let (missing, index) = match base {
             Some(base) => {
                 let missing =
