@@ -38,3 +38,20 @@ so nothing new has the id of anything that was lost. The controller remembers ea
 - A first run that died before its first index left objects in a folder that no later run knew. A run now saves an empty index before its first object.
 - A run that had been superseded deleted that index, or went on uploading after a prune had forgotten it. Its objects were then never collected.
 - Reading the code showed that a standby would go on writing indexes into an emptied location, with a healthy lag.
+
+## What it costs
+
+`make bench-standby` on 32 cores, with a target whose every call takes 100 ms. The target's own CPU is not counted, and the standby's is.
+
+| `pipeline.toml` | first pair | second pair |
+| --- | --- | --- |
+| servers' CPU seconds, without a standby | 120.6 | 89.2 |
+| with one, and its own | 116.3 + 9.8 | 100.5 + 9.8 |
+| share of the score that it costs | 4.3% | 19.1% |
+| lag at p99 | 1.76 s | 1.46 s |
+| acknowledgements at p99.9, without and with | 18.3 and 22.5 ms | 17.5 and 21.8 ms |
+
+Every run met the workload's limits. The two pairs together cost 11%, but the runs without a standby differ by more than that, so **the goal of 15% is not shown.**
+The standby's own time is mostly the kernel's, in copying to and from sockets.
+
+A promotion took 2.3 s with 1 GB of history, and 2.3 s with 20 GB, from starting the nodes to reading a new event.
