@@ -21,8 +21,8 @@
 
 | run | result |
 | --- | --- |
-| The `rebuild` storm, seeds 0 to 79 | 76 passed. The other four found the fault in the fork guard, and pass with its fix. The 76 have not been run since |
-| The `restore` storm, seeds 0 to 29 | 29 passed. Seed 21 **fails in some runs**, with `no progress towards a backup`, so some chance escapes the seed. The cause is unknown |
+| The `rebuild` storm, seeds 0 to 99 | All passed. An earlier run had found the fault in the fork guard |
+| The `restore` storm, seeds 0 to 99 | **Seeds 49 and 84 fail**, since objects remain after every stream is deleted. On an earlier build, seed 21 differed from run to run, for an unknown reason. It stalled when its two storms took three of five log servers between them |
 | The runbook's commands on real etcd, with and without security | Both tests passed |
 | The audit's `lost-registry`, seed 1, without security, at a load average of up to 200 | **Failed** after two rebuilds. Every host was overloaded, a container did not return home, and so `node wait` did not end. That looks like bug 300, whose fix the build lacked. The stages were left unfinished |
 | The same, with security | All five rebuilds finished, and the clients went on. It timed out before the record was judged |

@@ -5,3 +5,4 @@
 | The log server's simulated rig | It calls `await_registry` before it starts a server, as the program does |
 | The simulator's supervisors | Once the registry has been replaced, a log server may refuse it. Once the old one has returned, a host may find the storage newer |
 | The `restore` storm | In a third of the runs that have lost no disk, the last site's registry is destroyed and rebuilt |
+| The simulator's supervisor of hosts | It assumed one vanished mount in a run, and `rebuild` can have two storms. It still excuses a host only if the mount was away while that process ran |

@@ -119,14 +119,14 @@ impl Deployment {
             let (node, settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
             let world = world.clone();
-            // A storm loses the mount only once, so a host that starts after its return has no excuse.
-            let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();
+            // A mount that had returned before the host started is no excuse.
+            let returns = world.count(VANISHED_MOUNT).saturating_sub(backend.is_swapped().into());
             async move {
                 let listener = listen(&env, &node.address).await;
                 let Err(error) =
                     anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;
                 let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
-                let has_met_bare_mount = world.count(VANISHED_MOUNT) > 0 && !has_returned;
+                let has_met_bare_mount = world.count(VANISHED_MOUNT) > returns;
                 let has_met_copy = world.count(COPY_STARTED) + world.count(OLD_REGISTRY_RETURNED) > 0
                     && matches!(error, Error::Damaged(_));
                 let must_restart = matches!(error, Error::MustRestart(_));
