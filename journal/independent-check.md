@@ -3,9 +3,9 @@
 This is the first of two independent checks of [the promises](../docs/promises.md) with [the audit](../crates/audit/README.md). The checker wrote none of the servers or clients, apart from the fix of bug 300.
 [The check of release 0.1.0](promises-checked.md) came before it.
 
-**It judged 25 runs, with 534 faults and 31,639,550 events. No event was lost, repeated or reordered, and no answer was wrong.**
-Of the faults, 331 were on secure clusters and 114 were overloads. The aim of 2,000 faults was missed by far.
-**Only two runs passed.** Of the others, 21 failed by a lack of progress, and two were cut short.
+**It judged 26 runs, with 550 faults and 33,213,384 events. No event was lost, repeated or reordered, and no answer was wrong.**
+Of the faults, 347 were on secure clusters and 114 were overloads. The aim of 2,000 faults was missed by far.
+**Only three runs passed.** Of the others, 21 failed by a lack of progress, and two were cut short.
 
 ## What it found
 
@@ -69,7 +69,7 @@ Events are those in the final read. The kill that ends a light storm is not coun
 | `--light --seed 9410 --faults 42 --failover-faults 9 --overloads 14 --slowdown 5 --progress-every 3` | f37d02fb | on | 53 | 995,655 | Cut short by the checker, which counts as a failure of progress |
 | `lost-zones`, seed 9300 | 133446e1 | off | 16 | 1,213,970 | Passed |
 | `lost-zones`, seed 9300 | 133446e1 | on | 1 | 623,242 | **Progress:** bug 300. The scenario then stopped its stages, whose output was right but unfinished |
-| `lost-zones`, seed 9300 | f37d02fb | on | | | Stopped for lack of time, and not judged |
+| `lost-zones`, seed 9300 | f37d02fb | on | 16 | 1,573,834 | Passed |
 | `--seed 2 --faults 6` | f37d02fb | on | | | Run again when the machine was less busy. Stopped for lack of time, and not judged |
 
 A run was cut short by pausing its load for two minutes, so that it went on to its final read.
@@ -83,7 +83,7 @@ A run was cut short by pausing its load for two minutes, so that it went on to i
 | F1 to F7, F12, S1, S2, S4 to S8, W1 to W6, T1, T3 to T11, T20 to T22, T26, T28, K1, K2, K4, K11, C1, C2, C4, C6, C8, C9, E1 to E5, P8, P12 | Held in the light storms. No disk failed a sync, and no power was cut |
 | T2, T15 | Held in the forms that the audit judges. Their literal forms are not met, by design |
 | S9, S10, W7, W8, W11 to W14, W16, W18, W19, T16, K9, C7, C10, E8, L1 to L3, L5, L7 to L9, X2, X4 to X8, O1 to O3, O6 | Held in part. Most need the full load, which got only 12 faults |
-| Z1, Z2, Z4 | Held in one scenario, without security. Zones were not added to a running cluster |
+| Z1, Z2, Z4 | Held in one scenario, with security and without. Zones were not added to a running cluster |
 | P2 | **Broken by bug 300,** which is fixed |
 | P1, E10 | **Broken by bug 301,** whose warning also names the wrong cause |
 | F8 to F11, S3, S11 to S23, W9, W10, W15, W17, W20 to W22, T12 to T14, T17 to T19, T23 to T25, T27, T29 | Not checked |
