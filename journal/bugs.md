@@ -328,7 +328,7 @@ That client asked the wrong host for good. `redelivery` seed 385 found it, at 8c
 
 ## Still open
 
-The README's [known issues](../README.md#known-issues) list the bugs that are open now. These failures have no known cause, or were open at 52adcb5.
+The README's [known issues](../docs/known-issues.md) list the bugs that are open now. These failures have no known cause, or were open at 52adcb5.
 
 | where | what happens |
 | --- | --- |

@@ -18,7 +18,7 @@ mod terminals;
 
 pub use evening::{Pace, demo};
 
-/// Compiles the README's example.
+/// Compiles the example in `docs/rust.md`.
 #[cfg(doctest)]
-#[doc = include_str!("../../README.md")]
-struct Readme;
+#[doc = include_str!("../../docs/rust.md")]
+struct RustPage;

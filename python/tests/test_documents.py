@@ -9,9 +9,9 @@ import pytest
 from cluster import ROOT, Cluster
 
 
-@pytest.mark.parametrize("page", ["python.md", "state.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/replay.md", "docs/state.md"])
 def test_the_examples_run(own_cluster: Cluster, tmp_path: Path, page: str) -> None:
-    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+    examples = re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL)
     assert examples
     program = tmp_path / "examples.py"
     program.write_text("\n".join(examples).replace("localhost:7400", own_cluster.address))
