@@ -74,6 +74,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 - [benchmark](benchmark.md): the load, and a checker that is exact.
 - [baseline](baseline.md): the first runs of the whole pipeline, before anything was tuned.
+- [past-performance](past-performance.md) and [past-scale](past-scale.md): earlier runs on one machine and on many, with their commits.
 - [floor](floor.md): the program with no logic that the score is measured against.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.

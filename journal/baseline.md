@@ -18,4 +18,4 @@ The third was on another such machine. Each verified all 2,400,843 events and co
 | bytes written for each byte: logs, long-term | 12.8, 4.1 | 12.8, 4.1 | 12.8, 4.1 |
 
 [The short runs that guided the tuning](wake-ups.md) suggested a gain of a quarter. Alternated with these, the tuned code gained 14%, 10% and 3%,
-and what it really bought was passing the latency limits. [performance.md](../docs/performance.md) has those runs.
+and what it really bought was passing the latency limits. [past-performance](past-performance.md) has those runs.

@@ -20,7 +20,7 @@ It was cheap to build because appends were already safe to lose, repeat and reor
 | a host's cores | 0.30 | 0.19 |
 | ack p50, p99 ms | 13.8, 27.8 | 10.6, 21.4 |
 
-It also helps on one machine, where clients had connections to every owner already: with the other changes of that time, the pipeline [scores 1.16 times as much](../docs/performance.md#with-datagrams-and-vouchers).
+It also helps on one machine, where clients had connections to every owner already: with the other changes of that time, the pipeline [scores 1.16 times as much](past-performance.md#with-datagrams-and-vouchers).
 
 ## What a copy can do
 

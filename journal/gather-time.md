@@ -1,7 +1,7 @@
 # How long to gather a batch, and where to wait
 
 A busy container writes to its log on a beat. A longer beat means fewer syncs and wake-ups, and a longer wait for each append. The limit of 20 ms leaves about
-10 for waiting, and the question is how to spend them. All runs are of the [short pipeline](../docs/performance.md#the-pipeline).
+10 for waiting, and the question is how to spend them. All runs are of the [short pipeline](past-performance.md#the-pipeline).
 Except where they are [repeated](#repeated-10-ms-against-4), they are single ones, and runs of one build can differ by 5 to 18%.
 
 ## First answer: 5 ms in the client, and 4 at the host

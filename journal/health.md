@@ -10,7 +10,7 @@ A host that stopped for 150 ms in every 250 kept its container for good. An inde
 | `slow-host.toml`, without its controller fault | 67 to 97 ms | 0.18 to 0.44 s |
 | `fast-failover.toml` | 14 to 30 ms | 2.9 to 3.8 s |
 
-Today's figures are in [performance](../docs/performance.md#sick-hosts-and-planned-moves). The client's share of the cure is in its own entry.
+Today's figures are in [performance](past-performance.md#sick-hosts-and-planned-moves). The client's share of the cure is in its own entry.
 
 ## Who observes
 

@@ -1,7 +1,7 @@
 # One log a host, or several
 
 Each container has a log. More of them let a failed host's work be spread over several others, but each gathers smaller batches.
-These are single runs of the [short pipeline](../docs/performance.md#the-pipeline) at 2737284, with `ANABRANCH_CONTAINERS` set, and one thread a host.
+These are single runs of the [short pipeline](past-performance.md#the-pipeline) at 2737284, with `ANABRANCH_CONTAINERS` set, and one thread a host.
 
 | containers a host | score | ack p99 ms | peak log MB | peak memory MB |
 | --- | --- | --- | --- | --- |

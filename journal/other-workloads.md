@@ -62,7 +62,7 @@ every event. Three missed the bounds of autoscaling, each with a fault before `r
 
 ## What is left
 
-- On an idle machine [nine of the ten pass](../docs/performance.md#other-shapes), and `bursts` misses in some runs.
+- On an idle machine [nine of the ten pass](past-performance.md#other-shapes), and `bursts` misses in some runs.
 - A stage that commits every 200 ms behind one that commits every 10 s took up to 1 s to commit. A worker that is behind may have 38 MB
   to flush. Cutting that to about 5 MB near the tick gave 804 against 1,026 ms in one pair of runs, and 1,257 against 1,020 in another, so it was not kept.
 - `--memory` is still not a hard limit. `cold-backlog` in 400 MB takes 457 MB, probably for the deliveries that hundreds of readers are filling.

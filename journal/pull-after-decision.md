@@ -35,7 +35,7 @@ It was [modelled](commit-model.md) first, which found five faults in the design.
 
 ## Numbers
 
-Each row is three seeds on one 32-core machine. Times are in milliseconds, and misses are bold. [docs/performance.md](../docs/performance.md#commits-that-wait-for-no-host) has the other figures of these runs.
+Each row is three seeds on one 32-core machine. Times are in milliseconds, and misses are bold. [past-performance](past-performance.md#commits-that-wait-for-no-host) has the other figures of these runs.
 
 | workload | commit p99 | its limit | longest wait for a commit |
 | --- | --- | --- | --- |
