@@ -62,7 +62,7 @@ lint-python:
 # Runs the runbook's rolling upgrade, roll back, upgrade and finalising under the audit's load, from this build to the example
 # in formats/example. It fails if anything is lost, or if a write waits over 250 ms. It needs root, and a quiet machine.
 test-upgrade: build
-	@scripts/require etcd curl ip nft
+	@scripts/require etcd curl jq ip nft
 	scripts/build-next-release --release
 	target/release/anabranch-audit scenarios rolling-upgrade --clusters 1 --next-build target/next-release/anabranch
 

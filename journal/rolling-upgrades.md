@@ -31,7 +31,22 @@ Errors stayed `WrongVersion`, in place of new `TooOld` and `TooNew`. It has both
 
 ## Two builds under load
 
-`make test-upgrade` runs it.
+`make test-upgrade` runs the runbook's commands on a secure cluster of 4 hosts, 4 log servers and 3 controllers, under the audit's load. That load scales a stream about twice a second, so some write always needs the leader.
+Both whole runs saved about 500,000 writes, and broke no promise but the limit of 250 ms. **That limit has not been met yet.**
+
+| the longest wait, in ms | upgrade | roll back | second upgrade | finalising | a restart with one build |
+| --- | --- | --- | --- | --- | --- |
+| Plain restarts, on 24 cores with a load average of 60 | 1,307 | 1,319 | 3,197 | 124 | about 2,000 |
+| Hosts drained first, and no calls held back, on 4 cores of its own | 447 | 265 | 259 | 54 | 230 |
+
+In the first run, most waits of over a second were the audit's own doing: it holds calls back on purpose, and their clients wait for a timeout. The scenario now turns that fault off.
+The rest came with restarts. A takeover from a host took 70 to 750 ms there, since the successor replayed the log while writes waited. With a drain it replays beforehand, and 31 of 32 moves took under 60 ms.
+
+In the second run every miss came at a restart of the leader.
+
+- The script restarted the controllers in order, so it often stopped the one that had just taken over. In three of four rolls, two standbys then fought for the lead, which is [bug 256](bugs/256-restarted-controller-is-deposed.md). That gave the 447 and the 259 ms.
+  The runbook now restarts the leader last, so that the lead moves once. That order has been run, but not on quiet cores.
+- One plain failover gave the 265 ms. Standbys do not replay the controller's log ahead of time, as a container's successor does. Doing so is the next step.
 
 ## Left for the next release
 

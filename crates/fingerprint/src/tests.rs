@@ -102,3 +102,12 @@ fn formats_have_not_changed_without_their_versions() {
     cut.sample(anabranch_model::Checksum::of(covered).0.to_le_bytes() == *checksum);
     check(env!("CARGO_MANIFEST_DIR"), &[(formats::CUT, &cut)]);
 }
+
+#[test]
+fn the_example_of_a_next_release_still_applies() {
+    let mut patch = std::process::Command::new("patch");
+    patch.args(["--dry-run", "--force", "--strip=1", "--input=formats/example/next-release.patch"]);
+    let output = patch.current_dir(records_folder().join("..")).output().expect("`patch` is installed");
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "Update formats/example/next-release.patch:\n{said}");
+}

@@ -13,6 +13,7 @@ const RUNBOOK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/runbook.m
 const PRELUDE: &str = r#"
 exec 3>&1 4<&0 </dev/null
 ssh() { echo "ssh $*" >&3; read -r <&4; }
+jq() { command jq "$@" | sed 's/^controller-0$/m1/; s/^controller-1$/m2/; s/^controller-2$/m3/'; }
 anabranch() {
     if [[ $1 = node && $4 = m[0-9] ]]; then set -- "$1" "$2" "$3" "$3-$((${4#m} - 1))"; fi
     "$PROGRAM" "$@" || exit
