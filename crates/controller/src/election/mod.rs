@@ -132,6 +132,9 @@ async fn serve(
     let peer_settings = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
     let peers = Arc::new(Peers::of_node(env, peer_settings, logs.registration()));
     let tokens = env.is_secure().then(|| Tokens::follow(env, registry.clone()));
+    if let Some(tokens) = &tokens {
+        tokens.gossip().take_every_turn();
+    }
     if let Some(tokens) = &tokens
         && let Err(error) = tokens.catch_up().await
     {

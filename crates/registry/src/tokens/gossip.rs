@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ pub struct Gossip {
     hosts: Mutex<BTreeMap<NodeName, Arc<Link>>>,
     /// When they were last listed. It keeps older news of them from replacing that.
     listed: tokio::sync::Mutex<Revision>,
+    takes_every_turn: AtomicBool,
 }
 
 #[derive(Default)]
@@ -63,8 +64,13 @@ struct Link {
 
 impl Gossip {
     pub(super) fn new(env: &Env, registry: Registry) -> Self {
-        let (revoked, oldest_master_key, hosts, listed) = Default::default();
-        Self { env: env.clone(), registry, revoked, oldest_master_key, hosts, listed }
+        let (revoked, oldest_master_key, hosts, listed, takes_every_turn) = Default::default();
+        Self { env: env.clone(), registry, revoked, oldest_master_key, hosts, listed, takes_every_turn }
+    }
+
+    /// For a node that nobody tells: it must keep asking, since it takes seconds to notice that it has lost the registry.
+    pub fn take_every_turn(&self) {
+        self.takes_every_turn.store(true, Relaxed);
     }
 
     pub fn is_revoked(&self, id: TokenId) -> bool {
@@ -152,9 +158,10 @@ impl Gossip {
         }
     }
 
-    /// Whether this node has something to tell the host, or may have missed something since it lacks the registry.
+    /// Whether this node has something to tell the host, or may have missed something.
     fn may_have_news(&self, link: &Link) -> bool {
-        link.sent.load(Relaxed) < self.revoked.borrow().log.len()
+        self.takes_every_turn.load(Relaxed)
+            || link.sent.load(Relaxed) < self.revoked.borrow().log.len()
             || link.told_master_key.load(Relaxed) < self.oldest_master_key().0
             || !self.registry.follow::<HostRecord>().view().is_current()
     }
