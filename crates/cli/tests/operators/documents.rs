@@ -39,7 +39,7 @@ fn the_runbooks_restart_upgrade_roll_back_and_finalising_run_under_load_and_lose
         restarted.chunks_mut(11).for_each(<[_]>::sort_unstable);
         let counts = [(Role::LogServer, 4), (Role::Controller, 3), (Role::Host, 4)];
         let nodes = counts.map(|(role, count)| Vec::from_iter((0..count).map(|index| (role, index))));
-        assert_eq!(restarted, nodes.concat().repeat(4));
+        assert_eq!(restarted, nodes.concat().repeat(3), "an upgrade, a rollback and a restart");
         let is_row = |line: &&str| line.split_whitespace().take(2).eq([env!("CARGO_PKG_VERSION"), "11"]);
         assert_eq!(printed.lines().filter(is_row).count(), 3, "{printed}");
         assert!(printed.contains("The cluster already uses the formats of release"), "{printed}");
