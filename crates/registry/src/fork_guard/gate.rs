@@ -13,7 +13,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::tuning::REQUEST_TIMEOUT;
 use crate::{
@@ -27,7 +28,9 @@ const KEPT_INCARNATIONS: usize = 32;
 pub(crate) struct Gate {
     env: Env,
     pub inner: Arc<dyn Backend>,
-    state: watch::Sender<State>,
+    state: Mutex<State>,
+    /// Not a `watch`, which wakes in a random order. One task may have many requests waiting, and polls them as they are woken.
+    changed: Notify,
 }
 
 /// A session that leads to an incarnation which the process has not used.
@@ -50,7 +53,7 @@ struct State {
 
 impl Gate {
     pub fn new(env: &Env, inner: Arc<dyn Backend>) -> Self {
-        Self { env: env.clone(), inner, state: watch::Sender::default() }
+        Self { env: env.clone(), inner, state: Mutex::default(), changed: Notify::new() }
     }
 
     /// From now on, only the registry that has answered `read` is used. It stays open if the backend cannot name that.
@@ -60,7 +63,7 @@ impl Gate {
         self.require_session(session)?;
         if let Some(incarnation) = incarnation {
             let own = [incarnation].into_iter().chain(self.inner.begun_incarnations()).collect();
-            self.state.send_replace(State { own, admitted: session, ..State::default() });
+            self.change(|state| *state = State { own, admitted: session, ..State::default() });
         }
         Ok(found)
     }
@@ -68,7 +71,7 @@ impl Gate {
     /// Gives the present session, unless that leads to the process's own registry.
     pub(super) async fn stranger(&self) -> Result<Option<Stranger>> {
         let (admitted, last) = {
-            let state = self.state.borrow();
+            let state = self.state.lock();
             (state.admitted, state.stranger)
         };
         let Some(session) = self.inner.session().filter(|now| admitted.is_some_and(|it| it != *now)) else {
@@ -79,9 +82,9 @@ impl Gate {
         }
         let incarnation = self.inner.serving_incarnation().await?.expect("the backend has named one before");
         self.require_session(Some(session))?;
-        let stranger = Some(Stranger { session, incarnation })
-            .filter(|_| !self.state.borrow().own.contains(&incarnation));
-        self.state.send_modify(|state| {
+        let stranger =
+            Some(Stranger { session, incarnation }).filter(|_| !self.state.lock().own.contains(&incarnation));
+        self.change(|state| {
             state.refusal.take_if(|_| state.stranger != stranger);
             state.stranger = stranger;
             state.admitted = if stranger.is_none() { Some(session) } else { state.admitted };
@@ -90,13 +93,28 @@ impl Gate {
     }
 
     pub(super) async fn next_stranger(&self, last: Option<Stranger>) -> Stranger {
-        let mut states = self.state.subscribe();
-        let state = states.wait_for(|it| it.stranger.is_some() && it.stranger != last).await;
-        state.ok().and_then(|it| it.stranger).expect("this holds the sender")
+        self.wait_for(|now| now.is_some() && now != last).await.expect("it has waited for one")
+    }
+
+    async fn wait_for(&self, is_wanted: impl Fn(Option<Stranger>) -> bool) -> Option<Stranger> {
+        loop {
+            // It hears of every change from now on, even before it is polled.
+            let changed = self.changed.notified();
+            let stranger = self.state.lock().stranger;
+            if is_wanted(stranger) {
+                return stranger;
+            }
+            changed.await;
+        }
+    }
+
+    fn change(&self, edit: impl FnOnce(&mut State)) {
+        edit(&mut self.state.lock());
+        self.changed.notify_waiters();
     }
 
     pub(super) fn admit(&self, stranger: Stranger) {
-        self.state.send_modify(|state| {
+        self.change(|state| {
             state.own.push_front(stranger.incarnation);
             state.own.truncate(KEPT_INCARNATIONS);
             if state.stranger.take_if(|it| it.incarnation == stranger.incarnation).is_some() {
@@ -111,33 +129,34 @@ impl Gate {
 
     /// For a session that has ended, so that the requests which wait go on to the next.
     pub(super) fn forget(&self, stranger: Stranger) {
-        self.state.send_if_modified(|state| state.stranger.take_if(|it| *it == stranger).is_some());
+        if self.state.lock().stranger.take_if(|it| *it == stranger).is_some() {
+            self.changed.notify_waiters();
+        }
     }
 
     /// Each new reason is logged once.
     pub(super) fn refuse(&self, stranger: Stranger, fault: RegistryFault) {
-        self.state.send_if_modified(|state| {
-            let is_news = state.stranger == Some(stranger) && state.refusal.as_ref() != Some(&fault);
-            if is_news {
-                tracing::warn!("the registry {fault}");
-                self.env.count("registry_refused");
-                state.refusal = Some(fault);
-            }
-            is_news
-        });
+        let mut state = self.state.lock();
+        if state.stranger == Some(stranger) && state.refusal.as_ref() != Some(&fault) {
+            tracing::warn!("the registry {fault}");
+            self.env.count("registry_refused");
+            state.refusal = Some(fault);
+            drop(state);
+            self.changed.notify_waiters();
+        }
     }
 
     /// Waits for a check that is under way, for as long as a request may take. Gives the session.
     async fn enter(&self) -> Result<Option<Session>> {
         loop {
-            let (session, mut states) = (self.inner.session(), self.state.subscribe());
+            let session = self.inner.session();
             let stranger = self.stranger().await.map_err(Error::without_effect)?;
             if stranger.is_none() {
                 return Ok(session);
             }
-            let is_over = async { states.wait_for(|it| it.stranger != stranger).await.is_ok() };
+            let is_over = self.wait_for(|now| now != stranger);
             if self.env.timeout(REQUEST_TIMEOUT, is_over).await.is_none() {
-                let refusal = self.state.borrow().refusal.as_ref().map(ToString::to_string);
+                let refusal = self.state.lock().refusal.as_ref().map(ToString::to_string);
                 let refusal = refusal.unwrap_or("has yet to be confirmed by the log servers".into());
                 return Err(Error::Unavailable(format!("the registry {refusal}")));
             }
@@ -156,7 +175,7 @@ impl Gate {
     }
 
     fn require_if_closed(&self, session: Option<Session>) -> Result<()> {
-        if self.state.borrow().admitted.is_some() { self.require_session(session) } else { Ok(()) }
+        if self.state.lock().admitted.is_some() { self.require_session(session) } else { Ok(()) }
     }
 
     fn require_session(&self, session: Option<Session>) -> Result<()> {
@@ -205,7 +224,7 @@ impl Backend for Gate {
     }
 
     fn health(&self) -> RegistryHealth {
-        let (health, state) = (self.inner.health(), self.state.borrow());
+        let (health, state) = (self.inner.health(), self.state.lock());
         let refusal =
             state.refusal.clone().filter(|_| state.stranger.map(|it| it.session) == self.inner.session());
         RegistryHealth { fault: health.fault.or(refusal), ..health }
@@ -224,5 +243,36 @@ impl Backend for Gate {
             self.inner.incarnations().take_while(move |_| ready(self.require_if_closed(session).is_ok()))
         };
         stream::once(self.enter()).flat_map(stream::iter).flat_map(ask).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+    use futures::stream::FuturesUnordered;
+
+    use super::*;
+    use crate::Location;
+    use crate::embedded::{self, MemoryStore};
+
+    #[test]
+    fn one_tasks_requests_go_on_in_the_order_in_which_they_came() {
+        World::run(0, async |world| {
+            let (env, node) = (world.env(), world.node("registry"));
+            let listener = node.env().listen(&node.address(1)).await.unwrap();
+            let store = MemoryStore::default().open(&node.env());
+            node.start(async |env| drop(embedded::serve(&env, store, listener).await));
+            let registry = Location::Embedded(node.address(1)).connect(&env);
+            let gate = &registry.gate;
+            gate.get("key").await.unwrap();
+            gate.change(|state| state.admitted = Some(Session(u64::MAX)));
+            let stranger = gate.stranger().await.unwrap().unwrap();
+
+            let enter = async |number| gate.enter().await.map(|_| number).unwrap();
+            let mut requests = FuturesUnordered::from_iter((0..20).map(enter));
+            assert_eq!(env.timeout(REQUEST_TIMEOUT / 2, requests.next()).await, None);
+            gate.admit(stranger);
+            assert_eq!(requests.collect::<Vec<_>>().await, Vec::from_iter(0..20));
+        });
     }
 }
