@@ -103,3 +103,5 @@ Each timer of over 64 ms probably wakes tokio twice, since its wheel first moves
 | two more timers on that grid, and an hour of other changes | 0.60 | 0.39 | 71 |
 
 The aim was 0.80. At first no call that was answered at once had a timer. Each call then woke its connection's task again, and a client's 60 slow calls ran without a turn for anything else.
+
+For a while a takeover surveyed only the nearest log servers. That was undone: the same answers are the evidence of a ledger that a stale registry has lost, and another owner's ledger can lie anywhere in the ring.

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::LogClient;
-use crate::ensemble::{Candidate, choose, is_cramped, ring, spread};
+use crate::ensemble::{Candidate, ring, spread};
 use crate::window::{Follower, Health};
 
 /// How long after it began a survey that has enough answers still waits for the rest.
@@ -25,6 +25,9 @@ const HURRIED_WAIT: Duration = Duration::from_millis(10);
 
 /// Among so many times a ledger's copies, there is nearly always a spare in every zone.
 const NEAREST_PER_COPY: usize = 3;
+
+/// So many handshakes take about fifty packets.
+const DIALS_AT_ONCE: usize = 8;
 
 pub(crate) type Answers = BTreeMap<NodeName, ReplicaStatus>;
 
@@ -85,20 +88,22 @@ impl LogClient {
         self.survey(survey, servers, enough).await
     }
 
-    /// Finds members for a takeover's ledger. The answers of a whole large cluster would fill this machine's queue while
-    /// writers wait, so there the others are asked only if the nearest servers do not soon suffice.
-    pub(crate) async fn survey_nearest_first(&self, survey: GetReplicaStatus, enough: usize) -> Answers {
-        let (nearest, copies) = (self.nearest_servers(), self.settings.copies);
-        if self.roster().len() > 2 * nearest.len()
-            && let Some(answers) =
-                self.env.timeout(STRAGGLERS_WAIT, self.survey(survey.clone(), nearest, enough)).await
-            && choose(self.candidates(&answers), copies).is_some_and(|chosen| {
-                chosen.len() == copies && !chosen.iter().any(|it| it.sick || is_cramped(it.room))
-            })
-        {
-            return answers;
+    /// Connects to every server, a few at a time, for a takeover that is coming. That surveys them all at once while writers
+    /// wait, and in a large cluster so many handshakes would fill this machine's queue.
+    pub async fn connect_ahead(&self) {
+        let roster = self.roster();
+        let servers = roster.keys().filter(|it| roster.len() > 2 * DIALS_AT_ONCE && !self.is_avoided(it));
+        let peers =
+            Vec::from_iter(servers.filter_map(|it| self.prompt_peer(it).ok()).filter(|it| !it.is_idle()));
+        let mut dials = FuturesUnordered::new();
+        for peer in peers {
+            if dials.len() == DIALS_AT_ONCE {
+                dials.next().await;
+            }
+            dials
+                .push(self.env.timeout(STRAGGLERS_WAIT, peer.call(&GetReplicaStatus::of(LogId::Controller))));
         }
-        self.survey_all(survey, enough).await
+        while dials.next().await.is_some() {}
     }
 
     /// The servers that answered, in ring order but with the avoided ones last. Only those that are draining are shunned.

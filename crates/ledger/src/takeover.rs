@@ -16,7 +16,7 @@ use anabranch_wire::calls::log_server::{
 };
 use anabranch_wire::calls::orders::LeaderId;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use crate::copier::Copier;
 use crate::ensemble::{choose, on_distinct_machines};
@@ -68,8 +68,7 @@ pub(crate) async fn open_next_ledger(
     }
     let (copies, began) = (client.settings.copies, client.env.now());
     let own = Testimony::known_to(client, &[]);
-    let survey =
-        async { Ok(client.survey_nearest_first(takeover.survey_request().await, quorum(copies)).await) };
+    let survey = takeover.survey(quorum(copies)).map(Ok);
     let settle = async {
         // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
         let mut witnesses = takeover.find_witnesses().await?;
@@ -385,13 +384,14 @@ impl Takeover<'_> {
     }
 
     async fn survey(&self, enough: usize) -> Answers {
-        self.client.survey_all(self.survey_request().await, enough).await
-    }
-
-    /// Also waits until there are servers to ask.
-    async fn survey_request(&self) -> GetReplicaStatus {
         self.client.roster_known().await;
-        let (start, &LogRecord { snapshot_bytes, deletions, .. }) = (self.record.log_start(), self.record);
-        GetReplicaStatus { start, snapshot_bytes, deletions, ..GetReplicaStatus::of(self.log) }
+        let (start, LogRecord { snapshot_bytes, deletions, .. }) = (self.record.log_start(), &self.record);
+        let (snapshot_bytes, deletions) = (*snapshot_bytes, *deletions);
+        self.client
+            .survey_all(
+                GetReplicaStatus { start, snapshot_bytes, deletions, ..GetReplicaStatus::of(self.log) },
+                enough,
+            )
+            .await
     }
 }

@@ -92,7 +92,8 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
             report(Readiness::OutOfReach);
         }
         // The first round may take long, and so leave a long tail.
-        let mut round = try_join(preload.catch_up(&host.logs, log), prove_writes()).await.map(drop);
+        let first = try_join(preload.catch_up(&host.logs, log), prove_writes());
+        let mut round = futures::join!(first, host.logs.connect_ahead()).0.map(drop);
         let caught_up = host.env.now();
         while round.is_ok() {
             round = preload.catch_up(&host.logs, log).await;
