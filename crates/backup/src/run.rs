@@ -303,9 +303,12 @@ impl Run {
         let listing = target.list(FOLDER).await?;
         let contents = Contents::of(listing.keys());
         if let Err(error) = require_newest(&contents, run) {
-            // Since the later run began, a prune may have taken this one's objects for abandoned. Saved progress stays, since
-            // it may be all that names the folder.
-            if contents.promoters.is_empty() && kind != Kind::Progress {
+            // Once a later run has a backup, a prune may have taken this one's objects for abandoned. Until then it may have
+            // deleted every other backup, so this one must stay.
+            let later = contents.backups().rfind(|it| it.run > run && contents.promoters.is_empty());
+            if let Some(later) = later
+                && target.has(&later.to_string()).await?
+            {
                 target.delete(&[name.to_string()]).await?;
             }
             return Err(error);

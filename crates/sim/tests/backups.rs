@@ -60,3 +60,14 @@ fn a_backup_that_is_pruned_while_it_is_verified_is_not_called_damaged() {
         assert_eq!(problems(&target, &first).await, 0);
     });
 }
+
+#[test]
+fn a_run_that_is_superseded_leaves_the_index_that_a_prune_may_have_taken_for_the_newest() {
+    World::run(1, async |world| {
+        let ((_site, client, _, target), progress) = (start(&world).await, Progress::default());
+        let mut earlier = Run::start(&client, &target, Kind::Single, &progress).await.unwrap();
+        let _later = Run::start(&client, &target, Kind::Single, &progress).await.unwrap();
+        assert!(earlier.back_up().await.is_err());
+        assert_eq!(problems(&target, &newest(&target).await).await, 0);
+    });
+}
