@@ -30,3 +30,14 @@
 | Seeds 1 and 2, both ways, at a load average of over 200 | **All four failed** before their first rebuild |
 
 So the audit has yet to give a clean verdict on a rebuild. A run needs about 150 s on a quiet machine.
+
+## An independent reading
+
+It covered the guard against forks, the rebuild, and most of backups, and found no lost, repeated or reordered event. It did not cover a container's part in a backup, a promoted cluster's collection of garbage, or the refusal of positions after the cut. These findings are open, and have no tests:
+
+- A token that was revoked just before the loss works again, since the log servers' copy is made up to 33 s later. A revocation should wait for two of them.
+- A rebuild that pauses while another finishes can overwrite a later revocation.
+- A cluster with five copies is recorded with three, if `--copies` is left out.
+- A log server whose budget was barely enough for release 0.1.0 refuses to start, and names the budget that it needs.
+- A log server on a full file system does not say that it cannot store its list of peers.
+- After one loss of the registry, the simulator's supervisor excuses every refusal to start.
