@@ -41,3 +41,13 @@ It covered the guard against forks, the rebuild, and most of backups, and found 
 - A log server whose budget was barely enough for release 0.1.0 refuses to start, and names the budget that it needs.
 - A log server on a full file system does not say that it cannot store its list of peers.
 - After one loss of the registry, the simulator's supervisor excuses every refusal to start.
+
+## Taken out again
+
+The rebuild was added in 3f2fa2d7, and removed in the commit that added this section. No audit of it had given a clean verdict, the findings above were open, and it failed an older test:
+with 80 log servers that are asked for marks, each read 72 records a second from the registry, where 4 are allowed. Every such request made the server read all the marks.
+
+Two other tests failed on that tree (f8ecfc88). Neither is traced, and neither need be the rebuild's doing, so other draws may only hide them:
+
+- Seed 242 of `pipeline` left objects undeleted after a power cut, with two of four log servers not answering.
+- `a_full_cluster_recovers_though_its_hosts_have_hiccups_meanwhile` moved one container in 600 pauses of 200 ms.

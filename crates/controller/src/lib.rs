@@ -15,7 +15,6 @@ mod election;
 mod fingerprint;
 mod leader;
 mod policy;
-pub mod rebuild;
 mod seed;
 mod settings;
 mod state;

@@ -23,6 +23,5 @@ mod state;
 mod storage_identity;
 mod tuning;
 
-pub use container::{ContainerFindings, FoundStorage};
 pub use server::run;
 pub use settings::Settings;

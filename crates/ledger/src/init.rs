@@ -12,7 +12,6 @@ use anabranch_model::{ClusterId, Error, LedgerNumber, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::first_start::{HostAnswer, LogServerAnswer, RollCall, Waiting};
-use anabranch_registry::rebuild::RebuildPlan;
 use anabranch_registry::records::{Founding, Ledger, LogRecord, LogServerRecord, Member};
 
 use crate::LogSettings;
@@ -75,9 +74,6 @@ impl Init {
             let logs = registry.list_patiently::<LogRecord>().await;
             if let Some(existing) = registry.find_cluster().await? {
                 return Ok(Initialised::Already(existing));
-            }
-            if RebuildPlan::find(registry).await?.is_some() {
-                return Err(refusal("a cluster's registry is being rebuilt here", "use an empty registry"));
             }
             if !logs?.entries.is_empty() {
                 return Err(refusal(
@@ -186,6 +182,6 @@ impl Init {
 fn refusal(evidence: &str, for_a_new_cluster: &str) -> Error {
     Error::Invalid(format!(
         "no cluster has been created, since {evidence}. If that cluster is the one that you want, check --registry, or \
-         run `anabranch rebuild`. For a new cluster, {for_a_new_cluster}"
+         restore its registry. For a new cluster, {for_a_new_cluster}"
     ))
 }

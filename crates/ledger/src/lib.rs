@@ -25,7 +25,6 @@ mod preload;
 mod ranges;
 mod reach;
 mod read;
-pub mod rebuild;
 mod recovery_timer;
 mod rediscover;
 mod repair;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_platform::Task;
 use anabranch_registry::records::LogServerRecord;
-use anabranch_registry::{GuardedNode, KnownBoots};
+use anabranch_registry::{IfStale, KnownBoots};
 use anabranch_wire::calls::log_server::Vouch;
 use anabranch_wire::rpc::{Membership, Registration};
 use async_trait::async_trait;
@@ -36,11 +36,8 @@ impl LogClient {
     pub async fn guard_against_forks(&self) -> Result<Task<Error>> {
         let heard = self.witnesses.marks.clone();
         let require = Box::new(move |marks: &_| heard.require_all_heard(marks));
-        let guard = self
-            .registry
-            .guard_against_forks(self.cluster, self.address(), GuardedNode::Owner, require)
-            .await?;
-        Ok(self.env.spawn(async move { guard.run().await }))
+        let guard = self.registry.guard_against_forks(self.cluster, self.address(), require).await?;
+        Ok(self.env.spawn(async move { guard.run(IfStale::Wait).await }))
     }
 
     /// As the registry last listed them.

@@ -91,7 +91,8 @@ impl Ownership {
 
     /// Whether an earlier owner has already taken the log over in a read-only cluster.
     pub fn has_been_salvaged(&self) -> bool {
-        self.record.ledgers.last().is_some_and(|open| is_of_salvage(open.number))
+        let is_salvaged = |it: LedgerNumber| it > LedgerNumber::new(it.owner(), LEDGERS_BEFORE_SALVAGE);
+        self.record.ledgers.last().is_some_and(|open| is_salvaged(open.number))
     }
 
     /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.
@@ -123,11 +124,6 @@ impl Ownership {
             }
         }
     }
-}
-
-/// Whether it was opened in a read-only cluster.
-pub(crate) fn is_of_salvage(ledger: LedgerNumber) -> bool {
-    ledger > LedgerNumber::new(ledger.owner(), LEDGERS_BEFORE_SALVAGE)
 }
 
 fn has_ledger(record: Option<&Versioned<LogRecord>>) -> bool {

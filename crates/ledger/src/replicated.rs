@@ -107,11 +107,6 @@ impl Snapshots {
         self.last_bytes > 0
     }
 
-    /// As far as the records show.
-    pub fn bytes_of_next(&self) -> u64 {
-        self.last_bytes + self.record_bytes
-    }
-
     pub fn note_restored(&mut self, bytes: usize, charged_bytes: u64) {
         self.last_charged_bytes = charged_bytes;
         (self.last_bytes, self.record_bytes, self.replay_bytes, self.logged_bytes) = (bytes as u64, 0, 0, 0);

@@ -13,24 +13,21 @@ use std::sync::Arc;
 
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env};
-use anabranch_registry::rebuild::Generation;
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, Salvage, stale_registry};
 use anabranch_registry::{Marks, Registry, Swap, Versioned};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 
 use crate::Settings;
-use crate::access_file::AccessFile;
 use crate::budget::Budget;
 use crate::first_start::{await_cluster_or_roll_call, enrol};
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::join::await_witnesses;
-use crate::journal::{Geometry, Journal, Manifest, Position};
+use crate::journal::{Geometry, Journal, Manifest, Position, Turn};
 use crate::mark::{MarkFile, Noted, is_about};
 use crate::recency::AtBoot;
-use crate::recovery::{Recovered, lengthen_files, recover};
+use crate::recovery::{Recovered, recover};
 use crate::rejoin::{await_clearance, require_no_twin};
-use crate::roster::RosterFile;
 use crate::store::Store;
 
 pub struct Booted {
@@ -44,19 +41,15 @@ pub struct Booted {
     pub earlier_mark: MarkNumber,
     pub mark_file: MarkFile,
     pub at_boot: AtBoot,
-    pub marks: Marks,
-    pub roster_file: RosterFile,
 }
 
-/// Gives `None`, having written nothing, if its reads may have come from two registries.
 pub async fn boot(
     env: &Env,
     disk: Arc<dyn Disk>,
     registry: &Registry,
     settings: &Settings,
     waiting: &(dyn Fn() + Sync),
-) -> Result<Option<Booted>> {
-    let session = registry.session();
+) -> Result<Booted> {
     let mut found = FoundManifests::read(&*disk).await?;
     let mut manifest = match found.newest.take() {
         Some(manifest) => manifest,
@@ -66,7 +59,7 @@ pub async fn boot(
             Geometry::choose(settings, disk.block_bytes() as u64)?,
         ),
     };
-    let (manifest_bytes, max_files) = divide_budget(env, settings, &manifest, found.bytes)?;
+    let (manifest_bytes, max_files) = divide_budget(settings, &manifest, found.bytes)?;
     let cluster = await_cluster_or_roll_call(registry, &settings.name, &manifest, waiting).await?;
     cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
     manifest.require_server(&settings.name)?;
@@ -75,26 +68,18 @@ pub async fn boot(
         registry.register_boot(&settings.name, &settings.address, BootId(env.secret())).await?;
     }
 
-    let (mark, generation, incarnations) = futures::join!(
-        registry.get_patiently::<JournalMark>(&settings.name),
-        Generation::of(registry),
-        registry.incarnations()
-    );
-    let (mark, generation, mut roster_file) = (mark?, generation?, RosterFile::read(&disk).await?);
-    generation.require_not_replaced(roster_file.generation())?;
-    let is_new_generation = generation != roster_file.generation();
+    let (mark, incarnations) =
+        futures::join!(registry.get_patiently::<JournalMark>(&settings.name), registry.incarnations());
+    let mark = mark?;
     let confirmed = MarkFile::read(&*disk).await;
     let found_mark = mark.as_ref().map(|mark| mark.value);
-    if is_new_generation && manifest.has_had_entries() {
-        require_seen_by_rebuild(found_mark, &manifest)?;
-    }
     let marks = Marks::read(registry).await?;
     let at_boot = AtBoot { incarnations };
     accept_if_told(marks.require(&settings.name, confirmed), registry, settings).await?;
     if let Some(cluster) = cluster
         && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
     {
-        if manifest.has_had_entries() {
+        if manifest.next_turn > Turn(1) {
             require_no_twin(env, registry, cluster, &settings.name).await?;
         }
         await_clearance(env, registry, cluster, settings, waiting).await?;
@@ -110,17 +95,6 @@ pub async fn boot(
         recovered.journal.files.truncate(log, start);
         logs.push((log, record.snapshot_bytes, record.deletions));
     }
-    let has_gone_on = found_mark.is_some_and(|mark| recovered.journal.durable().0 > mark.position);
-    if is_new_generation && has_gone_on && registry.find_cluster().await?.is_none() {
-        return Err(outdated_rebuild());
-    }
-    if registry.session() != session {
-        return Ok(None);
-    }
-    if is_new_generation {
-        roster_file.adopt(registry, generation).await?;
-    }
-    lengthen_files(&folder, &recovered.journal.manifest).await.map_err(disk_failed)?;
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed.own).await?;
     let earlier_mark = confirmed.own;
@@ -141,39 +115,7 @@ pub async fn boot(
     await_witnesses(env, registry, cluster, settings, waiting).await?;
     registry.register(&settings.name, record).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
-    Ok(Some(Booted {
-        cluster,
-        store,
-        folder,
-        manifests,
-        noted,
-        confirmed,
-        earlier_mark,
-        mark_file,
-        at_boot,
-        marks,
-        roster_file,
-    }))
-}
-
-fn outdated_rebuild() -> Error {
-    Error::Damaged(
-        "this disk has been written since `anabranch rebuild` read it, so that rebuild would lose events. Empty the \
-         registry, and run it again"
-            .into(),
-    )
-}
-
-/// A rebuild has ended every log without any other disk. What that has past those ends could mislead the next rebuild.
-fn require_seen_by_rebuild(mark: Option<JournalMark>, manifest: &Manifest) -> Result<()> {
-    if mark.is_some_and(|mark| manifest.boots.contains(&mark.identity.boot)) {
-        return Ok(());
-    }
-    Err(Error::Invalid(
-        "the cluster's registry has been rebuilt without this disk, and nothing on it has been changed. Start the server on \
-         an empty folder"
-            .into(),
-    ))
+    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
 }
 
 /// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.
@@ -200,20 +142,11 @@ async fn accept_if_told(is_current: Result<()>, registry: &Registry, settings: &
 }
 
 /// Gives the size of each manifest, and how many journal files fit beside them.
-fn divide_budget(
-    env: &Env,
-    settings: &Settings,
-    manifest: &Manifest,
-    present_bytes: u64,
-) -> Result<(u64, usize)> {
+fn divide_budget(settings: &Settings, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
     let (&Settings { budget_bytes, least_files, .. }, file_bytes) = (settings, manifest.geometry.file_bytes);
     let manifest_bytes = |files| Manifest::capacity_bytes(manifest.geometry, files).max(present_bytes);
-    let block_bytes = manifest.geometry.block_bytes;
-    let overhead_bytes = |budget_bytes| {
-        let for_rebuilds = RosterFile::room_bytes(budget_bytes, block_bytes)
-            + AccessFile::room_bytes(env, budget_bytes, block_bytes);
-        2 * (manifest_bytes(budget_bytes / file_bytes) + for_rebuilds) + block_bytes
-    };
+    let overhead_bytes =
+        |budget_bytes| 2 * manifest_bytes(budget_bytes / file_bytes) + manifest.geometry.block_bytes;
     let files_in = |budget_bytes: u64| budget_bytes.saturating_sub(overhead_bytes(budget_bytes)) / file_bytes;
     // A larger budget may need larger manifests.
     let mut enough_bytes = budget_bytes;
@@ -265,8 +198,7 @@ async fn settle_lineage(
         match registry.swap(&journal.manifest.server, previous.map(|mark| mark.revision), &mark).await? {
             Swap::Written(revision) => return Ok(Noted { mark, revision }),
             // The last boot's final mark was still on its way.
-            Swap::Conflict(Some(later)) => previous = Some(later),
-            Swap::Conflict(None) => return Err(Error::MustRestart("the registry has lost its mark".into())),
+            Swap::Conflict(later) => previous = later,
         }
     }
 }
@@ -295,7 +227,7 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
     Ok(())
 }
 
-pub fn describe(settings: &Settings, identity: Identity, folder: u64) -> LogServerRecord {
+fn describe(settings: &Settings, identity: Identity, folder: u64) -> LogServerRecord {
     let Settings { name, machine, zone, address, .. } = settings.clone();
     LogServerRecord { name, machine, zone, address, identity, folder, draining: false }
 }

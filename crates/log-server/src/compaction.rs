@@ -12,6 +12,7 @@ use anabranch_model::{LedgerNumber, LogId, Lsn};
 use anabranch_wire::calls::log_server::{EntryInfo, Parts, Read};
 
 use crate::journal::Turn;
+use crate::reader;
 use crate::server::Shared;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -54,7 +55,7 @@ async fn compact(shared: &Shared, turn: Turn) -> Option<()> {
     let mut survivors = Vec::new();
     for &Run { log, ledger, ref entries } in &runs {
         let read = Read { log, ledger, entries: entries.clone(), parts: Parts::Whole, max_bytes: u32::MAX };
-        let (infos, parts) = shared.read_entries(&read).await;
+        let (infos, parts) = reader::read(shared, &read).await;
         if infos.len() as u64 != entries.end - entries.start {
             return None;
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anabranch_model::{LedgerNumber, LogId, Lsn, OwnerEpoch};
-use anabranch_wire::calls::log_server::{EntryInfo, HeldLedger, LogStart};
+use anabranch_wire::calls::log_server::{EntryInfo, LogStart};
 use rangemap::RangeSet;
 use smallvec::SmallVec;
 
@@ -175,19 +175,6 @@ impl Index {
         let count = entries.end.0.saturating_sub(first.0) as usize;
         Some(Vec::from_iter(self.ledger(log, ledger)?.run_from(first).take(count)))
             .filter(|it| it.len() == count)
-    }
-
-    pub fn list_ledgers(&self) -> Vec<HeldLedger> {
-        let ledgers =
-            self.logs.iter().flat_map(|(&log, it)| it.ledgers.iter().map(move |ledger| (log, ledger)));
-        let describe = |(log, (&number, it)): (_, (_, &Ledger))| HeldLedger {
-            log,
-            number,
-            held: it.held().collect(),
-            end: it.end,
-            acknowledged: it.acknowledged,
-        };
-        ledgers.map(describe).collect()
     }
 
     pub fn ledger(&self, log: LogId, ledger: LedgerNumber) -> Option<&Ledger> {

@@ -7,9 +7,7 @@
 //! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
 //! | starts | `boot`, `first_start`, `folder`, `recovery`, `mark` |
 //! | serves | `server`, `queue`, `writer`, `sync_group`, `rate_limit`, `reader`, `marking`, `compaction` |
-//! | outlasts the registry | `roster`, `access_file`, `two_copies`, `orphan` |
 
-mod access_file;
 mod boot;
 mod budget;
 mod compaction;
@@ -25,22 +23,18 @@ mod mark;
 mod mark_total;
 mod marking;
 mod membership;
-mod orphan;
 mod queue;
 mod rate_limit;
 mod reader;
 mod recency;
 mod recovery;
 mod rejoin;
-mod roster;
 mod server;
 mod settings;
 mod store;
 mod sync_group;
 mod tuning;
-mod two_copies;
 mod writer;
 
-pub use orphan::await_registry;
 pub use server::{LogServer, run};
 pub use settings::Settings;

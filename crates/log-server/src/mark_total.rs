@@ -13,7 +13,6 @@ use anabranch_registry::records::LogServerRecord;
 use anabranch_registry::{MarkTotal, Marks, Registry, Revision, Swap, Versioned};
 use tokio::sync::watch;
 
-use crate::roster::RosterKeeper;
 use crate::tuning::{LEAST_PUBLISHING_INTERVAL, PUBLISHER_HEAD_START, PUBLISHER_SPACING};
 
 /// The server's latest mark.
@@ -29,7 +28,6 @@ pub async fn publish_totals(
     registry: &Registry,
     name: &NodeName,
     mut marks: watch::Receiver<Marked>,
-    roster: &RosterKeeper,
 ) -> Result<Infallible> {
     let mut totals = registry.follow_one::<MarkTotal>(MarkTotal::KEY);
     let servers = registry.follow::<LogServerRecord>();
@@ -50,18 +48,18 @@ pub async fn publish_totals(
             }
         }
         let (last, began) = (totals.view().only().cloned(), env.now());
-        roster.offer(&publish(registry, name, last, revision).await?);
+        publish(registry, name, last, revision).await?;
         env.sleep_until(began + LEAST_PUBLISHING_INTERVAL).await;
     }
 }
 
-/// A total replaces only one that was read earlier, so it never falls in a sound registry. Gives the marks that it read.
+/// A total replaces only one that was read earlier, so it never falls in a sound registry.
 async fn publish(
     registry: &Registry,
     name: &NodeName,
     mut last: Option<Versioned<MarkTotal>>,
     mark: Revision,
-) -> Result<Marks> {
+) -> Result<()> {
     let marks = Marks::read(registry).await?;
     let own = MarkTotal { total: marks.total(), as_of: marks.revision(), publisher: name.clone() };
     // A registry that is behind the mark has been restored, which the server is about to find.
@@ -71,7 +69,7 @@ async fn publish(
             Swap::Conflict(other) => last = other,
         }
     }
-    Ok(marks)
+    Ok(())
 }
 
 pub fn covers(total: Option<&Versioned<MarkTotal>>, mark: Revision) -> bool {

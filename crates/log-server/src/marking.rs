@@ -48,7 +48,7 @@ pub async fn note_marks(
     tokio::select! {
         biased;
         outcome = marker.run(stopping) => outcome,
-        Err(error) = publish_totals(&shared.env, registry, name, marks, &shared.roster) => Err(error),
+        Err(error) = publish_totals(&shared.env, registry, name, marks) => Err(error),
     }
 }
 

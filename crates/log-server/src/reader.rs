@@ -2,14 +2,13 @@
 //!
 //! A file may be truncated or compacted, and used again, under a read. The checksums catch that too.
 
-use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Entry, EntryInfo, Parts, Read};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use parking_lot::MappedMutexGuard;
 
 use crate::folder::Folder;
 use crate::journal::{Position, Slot};
+use crate::server::Shared;
 use crate::store::Store;
 
 const MAX_REPLY_BYTES: u32 = 32 << 20;
@@ -19,29 +18,20 @@ const MAX_GAP_BYTES: u64 = 32 << 10;
 const MAX_SPAN_BYTES: u64 = 1 << 20;
 const SPANS_AT_ONCE: usize = 16;
 
-pub struct Reader<'a, 'store> {
-    pub env: &'a Env,
-    pub folder: &'a Folder,
-    /// Locks it.
-    pub store: &'a (dyn Fn() -> MappedMutexGuard<'store, Store> + Sync),
-}
-
-impl Reader<'_, '_> {
-    /// Gives the reply and its body.
-    pub async fn read(&self, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) {
-        loop {
-            if let Some(reply) = read_in_place(self, read).await {
-                return reply;
-            }
-            self.env.count("log_server_read_moved_entry");
+/// Gives the reply and its body.
+pub async fn read(shared: &Shared, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) {
+    loop {
+        if let Some(reply) = read_in_place(shared, read).await {
+            return reply;
         }
+        shared.env.count("log_server_read_moved_entry");
     }
 }
 
 /// `None` if an entry is no longer where it was when the read began, and is held elsewhere.
-async fn read_in_place(reader: &Reader<'_, '_>, read: &Read) -> Option<(Vec<EntryInfo>, Vec<Bytes>)> {
-    let Plan { entries, spans } = Plan::new(&(reader.store)(), read);
-    let cuts = stream::iter(spans).map(|span| span.read(reader.folder)).buffered(SPANS_AT_ONCE);
+async fn read_in_place(shared: &Shared, read: &Read) -> Option<(Vec<EntryInfo>, Vec<Bytes>)> {
+    let Plan { entries, spans } = Plan::new(&shared.state.lock().store, read);
+    let cuts = stream::iter(spans).map(|span| span.read(&shared.folder)).buffered(SPANS_AT_ONCE);
     let mut cuts = cuts.flat_map(stream::iter);
     let (mut infos, mut body) = (Vec::new(), Vec::new());
     let mut is_unbroken = true;
@@ -49,9 +39,9 @@ async fn read_in_place(reader: &Reader<'_, '_>, read: &Read) -> Option<(Vec<Entr
         let mut pieces: Vec<_> = cuts.by_ref().take(cut_count).collect().await;
         let mut bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
         let Ok(entry) = Entry::split_from(info, read.parts, &mut bytes) else {
-            let index = &mut (reader.store)().index;
+            let index = &mut shared.state.lock().store.index;
             if index.log(read.log).discard(read.ledger, info.lsn, place) {
-                reader.env.count("log_server_read_damaged_entry");
+                shared.env.count("log_server_read_damaged_entry");
                 tracing::error!(log = %read.log, lsn = %info.lsn, "an entry is damaged on the disk");
             } else if index
                 .ledger(read.log, read.ledger)

@@ -36,7 +36,7 @@ pub struct Recovered {
     pub newly_damaged: bool,
 }
 
-/// `marked` is how far this disk is known to have been durable. It changes nothing on the disk.
+/// `marked` is how far this disk is known to have been durable.
 pub async fn recover(
     env: &Env,
     folder: &Folder,
@@ -77,17 +77,6 @@ pub async fn recover(
         damaged,
         newly_damaged,
     })
-}
-
-/// Gives the files that a recovery has found short their full length again.
-pub async fn lengthen_files(folder: &Folder, manifest: &Manifest) -> io::Result<()> {
-    let file_bytes = manifest.geometry.file_bytes;
-    for listed in
-        manifest.files.iter().filter(|it| folder.find(it.slot).is_some_and(|it| it.bytes() < file_bytes))
-    {
-        folder.allocate(listed.slot, file_bytes).await?;
-    }
-    Ok(())
 }
 
 #[derive(Default)]
@@ -138,6 +127,7 @@ async fn read_file(
         }
     };
     if file.bytes() < geometry.file_bytes {
+        folder.allocate(listed.slot, geometry.file_bytes).await?;
         contents.note_damage(ANYWHERE);
     }
     Ok(Some(contents))

@@ -9,16 +9,14 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
-use anabranch_registry::{ForkGuard, GuardedNode, KnownBoots, Marks, Registry};
+use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Registry};
 use anabranch_wire::calls::log_server::{
-    ConfirmedMarks, EntryInfo, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
+    ConfirmedMarks, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
 };
 use anabranch_wire::rpc::{Inbound, Membership, Server};
-use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::access_file::AccessFile;
 use crate::boot::{Booted, boot};
 use crate::compaction::compact_files;
 use crate::continuity::ContinuityMemory;
@@ -27,12 +25,10 @@ use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
-use crate::reader::Reader;
 use crate::recency::Contacts;
-use crate::roster::{RosterFile, RosterKeeper};
 use crate::store::{Store, Write};
 use crate::sync_group::SyncGroup;
-use crate::{Settings, writer};
+use crate::{Settings, reader, writer};
 
 const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);
 /// A log that has not been surveyed for this long is looked up in the registry.
@@ -50,12 +46,8 @@ pub async fn run(
     listener: Box<dyn Listener>,
     settings: Settings,
 ) -> Error {
-    let start = async {
-        let listener = crate::await_registry(env, &disk, &registry, listener, &settings, &|| {}).await?;
-        Ok((LogServer::start(env, disk, registry, settings, &|| {}).await?, listener))
-    };
-    match start.await {
-        Ok((server, listener)) => server.serve(listener).await,
+    match LogServer::start(env, disk, registry, settings, &|| {}).await {
+        Ok(server) => server.serve(listener).await,
         Err(error) => error,
     }
 }
@@ -68,8 +60,6 @@ pub struct LogServer {
     manifests: Manifests,
     noted: Noted,
     mark_file: MarkFile,
-    roster_file: RosterFile,
-    access_file: AccessFile,
 }
 
 impl LogServer {
@@ -83,36 +73,12 @@ impl LogServer {
         settings: Settings,
         waiting: &(dyn Fn() + Sync),
     ) -> Result<Self> {
-        let Booted {
-            cluster,
-            store,
-            folder,
-            manifests,
-            noted,
-            confirmed,
-            earlier_mark,
-            mark_file,
-            at_boot,
-            marks,
-            roster_file,
-        } = loop {
-            if let Some(booted) = boot(env, disk.clone(), &registry, &settings, waiting).await? {
-                break booted;
-            }
-        };
-        let (generation, budget_bytes, block_bytes) =
-            (roster_file.generation(), settings.budget_bytes, disk.block_bytes() as u64);
-        let access_file = AccessFile {
-            disk,
-            generation,
-            room_bytes: AccessFile::room_bytes(env, budget_bytes, block_bytes),
-        };
+        let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot } =
+            boot(env, disk, &registry, &settings, waiting).await?;
         let (name, confirmed) = (settings.name.clone(), watch::Sender::new(confirmed));
         let latest = confirmed.subscribe();
         let require = Box::new(move |marks: &Marks| marks.require(&name, *latest.borrow()));
-        let fork_guard = registry
-            .guard_against_forks(cluster, &settings.address, GuardedNode::LogServer(generation), require)
-            .await?;
+        let fork_guard = registry.guard_against_forks(cluster, &settings.address, require).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
             folder,
@@ -133,7 +99,6 @@ impl LogServer {
             write_limit: watch::Sender::new(None),
             confirmed,
             fork_guard,
-            roster: RosterKeeper::new(marks, RosterFile::room_bytes(budget_bytes, block_bytes)),
             reads: Semaphore::new(READS_AT_ONCE),
             continuity: ContinuityMemory::new(noted.mark.identity.boot),
         });
@@ -143,23 +108,12 @@ impl LogServer {
             let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
             Some(HealthReport { readings, ..Default::default() })
         });
-        Ok(Self {
-            shared,
-            registry,
-            cluster,
-            name: settings.name,
-            manifests,
-            noted,
-            mark_file,
-            roster_file,
-            access_file,
-        })
+        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
     }
 
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
-        let Self { shared, registry, cluster, name, manifests, noted, mark_file, roster_file, access_file } =
-            self;
+        let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let boots = KnownBoots::follow(&env, &registry);
@@ -184,9 +138,7 @@ impl LogServer {
             Err(error) = writer::allocate_files(&shared) => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = &mut marks => return error,
-            error = shared.fork_guard.run() => return error,
-            Err(error) = shared.roster.run(&env, &registry, &name, roster_file) => return error,
-            Err(error) = access_file.keep_up_to_date(&env, &registry) => return error,
+            error = shared.fork_guard.run(IfStale::Stop) => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
             never = compact_files(&shared) => match never {},
@@ -212,7 +164,6 @@ pub(crate) struct Shared {
     reads: Semaphore,
     continuity: ContinuityMemory,
     fork_guard: ForkGuard,
-    pub roster: RosterKeeper,
 }
 
 pub(crate) struct State {
@@ -277,7 +228,7 @@ impl Shared {
                 let state = &mut *self.state.lock();
                 state.store.has_news = true;
                 self.mark_wanted.notify_one();
-                call.responder.reply(&self.roster.limit(state.stored_mark));
+                call.responder.reply(&state.stored_mark);
             }
             LogServerCall::CheckIncarnations(Inbound { request, responder, .. }) => {
                 let registry = registry.clone();
@@ -294,12 +245,6 @@ impl Shared {
                 self.env
                     .spawn(async move { responder.reply(&this.fork_guard.find_nonce(request).await) })
                     .detach();
-            }
-            LogServerCall::ListLedgers(call) => {
-                call.responder.reply(&self.state.lock().store.index.list_ledgers())
-            }
-            LogServerCall::ListAccessRecords(call) => {
-                call.responder.fail(&Error::Unavailable("the log server's registry holds a cluster".into()))
             }
             LogServerCall::SetUnbrokenSince(call) => {
                 call.responder.finish(self.continuity.set(&call.request))
@@ -319,14 +264,9 @@ impl Shared {
         }
     }
 
-    pub async fn read_entries(&self, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) {
-        let store = || MutexGuard::map(self.state.lock(), |state| &mut state.store);
-        Reader { env: &self.env, folder: &self.folder, store: &store }.read(read).await
-    }
-
     async fn read(self: Arc<Self>, call: Inbound<Read>) {
         let _permit = self.reads.acquire().await;
-        let (infos, body) = self.read_entries(&call.request).await;
+        let (infos, body) = reader::read(&self, &call.request).await;
         call.responder.reply_with(&infos, &body);
     }
 }

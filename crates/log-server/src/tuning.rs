@@ -17,11 +17,3 @@ pub const PUBLISHER_HEAD_START: Duration = Duration::from_millis(1200);
 
 /// After that, the other servers' turns are on average at least this far apart, so the first is heard of before the second.
 pub const PUBLISHER_SPACING: Duration = Duration::from_millis(20);
-
-/// How often a file that the file system had no room for is tried again.
-pub const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
-
-/// The copy of the tokens is written whole. So changes that come together share a write, and a large copy, which might hold up
-/// the journal, is written at no more than this rate.
-pub const LEAST_ACCESS_COPY_PAUSE: Duration = Duration::from_millis(200);
-pub const ACCESS_COPY_BYTES_PER_S: f64 = 2e6;

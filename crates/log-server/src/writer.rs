@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::time::Duration;
 
 use anabranch_platform::Timing;
 
@@ -9,7 +10,8 @@ use crate::folder::Manifests;
 use crate::journal::Job;
 use crate::rate_limit::RateLimit;
 use crate::server::Shared;
-use crate::tuning::FULL_DISK_RETRY;
+
+const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// One job at a time, each durable before the next. The first failure is final.
 pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<Infallible> {

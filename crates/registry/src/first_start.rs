@@ -7,7 +7,7 @@
 //! takeover needs witnesses, and any earlier backup starts nothing.
 
 use anabranch_model::formats::STORED;
-use anabranch_model::{ClusterId, Level, LogId, NodeName, OwnerEpoch, Result};
+use anabranch_model::{BootId, ClusterId, LogId, NodeName, OwnerEpoch, Result};
 use anabranch_platform::HealthReport;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ impl Record for Waiting<HostAnswer> {
 
 /// What a waiting node says in its log and at `/readyz`.
 pub const AWAITING_INIT: &str = "the registry holds no cluster. If the cluster is new, run `anabranch init` once. If it \
-                                 has run before, do not: check --registry, or run `anabranch rebuild`";
+                                 has run before, do not: check --registry, or restore the registry";
 
 impl Registry {
     /// The cluster's id. Waits for the registry, and for `anabranch init`, for as long as it takes.
@@ -107,17 +107,7 @@ impl Registry {
     ///
     /// Without a `founding` no controller can ever lead, which suits only a log server that is tried by itself.
     pub async fn create_cluster(&self, id: ClusterId, founding: Option<Founding>) -> Result<ClusterId> {
-        self.create_cluster_at(id, founding, self.env.level().build.level).await
-    }
-
-    /// For a rebuild, which must not finalise an upgrade that was under way.
-    pub async fn create_cluster_at(
-        &self,
-        id: ClusterId,
-        founding: Option<Founding>,
-        level: Level,
-    ) -> Result<ClusterId> {
-        let versions = STORED.map(|format| format.version);
+        let (level, versions) = (self.env.level().build.level, STORED.map(|format| format.version));
         let cluster = Cluster { id, founding, level, raising_to: None, versions };
         Ok(match self.swap(Cluster::KEY, None, &cluster).await? {
             Swap::Conflict(Some(existing)) => existing.value.id,
@@ -191,6 +181,8 @@ async fn next_roll_call(calls: &mut Watched<RollCall>, last: Option<RollCall>) -
 
 impl Founding {
     fn into_log_record(self) -> LogRecord {
-        LogRecord { ledgers: vec![self.first_ledger], ..LogRecord::new(Owner::none(OwnerEpoch(0))) }
+        let (node, address) = ("init".parse().expect("it is valid"), "init:0".parse().expect("it is valid"));
+        let no_one = Owner { epoch: OwnerEpoch(0), claim: BootId(0), node, address, boot: BootId(0) };
+        LogRecord { ledgers: vec![self.first_ledger], ..LogRecord::new(no_one) }
     }
 }

@@ -32,11 +32,6 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<crate::fork_guard::SessionNonce>();
     kinds.add::<crate::levels::BuildRecord>();
     kinds.add::<crate::direct_commands::DirectCommands>();
-    kinds.add::<crate::rebuild::Generation>();
-    kinds.add::<crate::rebuild::Roster>();
-    kinds.add::<crate::rebuild::Orphan>();
-    kinds.add::<crate::rebuild::RebuildPlan>();
-    kinds.add::<crate::AccessCopy>();
     kinds.add::<RollCall>();
     kinds.add::<crate::Restoration>();
     kinds.add::<crate::RestoreNonce>();

@@ -2,7 +2,6 @@
 //!
 //! It is on no append's or commit's path. A [`Backend`] holds bytes, and [`Registry`] gives them types.
 
-mod access_copy;
 mod backend;
 mod boots;
 mod continuity;
@@ -21,7 +20,6 @@ mod location;
 mod marks;
 mod migration;
 mod quotas;
-pub mod rebuild;
 pub mod records;
 mod registry;
 mod restoration;
@@ -30,13 +28,12 @@ mod tuning;
 mod upgrade;
 mod watched;
 
-pub use access_copy::{AccessCopy, AccessFollower};
 pub use anabranch_wire::calls::registry::{
     Incarnation, Listing, RegistryFault, RegistryFaultKind, RegistryHealth, Revision, Swap, Versioned,
 };
 pub use backend::{Backend, MAX_VALUE_BYTES, Session, Update};
 pub use boots::KnownBoots;
-pub use fork_guard::{ForkGuard, GuardedNode, MarkRequirement};
+pub use fork_guard::{ForkGuard, IfStale, MarkRequirement};
 pub use levels::Finalised;
 pub use location::Location;
 pub use marks::{MarkTotal, Marks};

@@ -409,9 +409,9 @@ impl LogRecord {
         }
     }
 
-    /// The controller's log has none after `anabranch init` or a rebuild, until a leader claims it.
+    /// The controller's log has none until its first leader claims it.
     pub fn has_owner(&self) -> bool {
-        self.owner != Owner::none(self.owner.epoch)
+        self.owner.epoch > OwnerEpoch(0)
     }
 
     /// Every ledger but the open one, with those of its entries that are not truncated.
@@ -453,14 +453,6 @@ pub struct Owner {
     pub address: Address,
     /// Of the process that made the claim. Hosts and standbys take no other controller at that address for it.
     pub boot: BootId,
-}
-
-impl Owner {
-    /// For a record that a command has made. Nothing answers at its address.
-    pub fn none(epoch: OwnerEpoch) -> Self {
-        let (node, address) = ("init".parse().expect("it is valid"), "init:0".parse().expect("it is valid"));
-        Self { epoch, claim: BootId(0), node, address, boot: BootId(0) }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

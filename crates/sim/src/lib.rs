@@ -31,5 +31,4 @@ pub const SCENARIOS: &[Scenario] = &[
     pipeline::COPIES,
     pipeline::STATEFUL,
     pipeline::RESTORE,
-    pipeline::REBUILD,
 ];

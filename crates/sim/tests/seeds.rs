@@ -45,11 +45,6 @@ fn every_balance_is_right_once_a_lost_site_is_restored_and_the_outboxes_are_repl
 }
 
 #[test]
-fn a_registry_that_is_destroyed_after_a_storm_is_rebuilt_with_every_event() {
-    assert!(simulate("rebuild", 100, None).contains("100 seeds passed"));
-}
-
-#[test]
 fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
     for scenario in SCENARIOS {
         let [first, again, other] = [1, 1, 2].map(|seed| scenario.run_seed(seed).unwrap());

@@ -66,7 +66,7 @@ impl Cluster {
         wait_for("a bucket", || Ok(succeed(&mut curl).ok()))
     }
 
-    pub(super) fn store(&self) -> &str {
+    fn store(&self) -> &str {
         &self.addresses_of(Role::FileStore).next().expect("there is a file store")[0]
     }
 

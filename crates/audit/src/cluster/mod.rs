@@ -288,14 +288,6 @@ impl Cluster {
         &self.addresses[node]
     }
 
-    /// Starts `anabranch rebuild`, for a cluster whose storage is its file store.
-    pub fn rebuild(&self, flags: &[String]) -> Result<Process> {
-        let (registry, storage) =
-            (self.registry_flag(), format!("--long-term=file-store://{}", self.store()));
-        let words = ["rebuild", &registry, &storage, "--wait=60s"].into_iter();
-        self.operate(&Vec::from_iter(words.chain(flags.iter().map(String::as_str))))
-    }
-
     /// Gives the operator's word that a log server's disk is gone for good.
     pub fn declare_lost(&self, server: usize) -> Result<()> {
         let mut command = Command::new(&self.binary);

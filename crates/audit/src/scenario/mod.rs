@@ -10,7 +10,6 @@ mod hostile;
 mod identity;
 mod lasting;
 mod probe;
-mod rebuilds;
 mod restores;
 mod rig;
 mod security;
@@ -82,7 +81,6 @@ enum Scenario {
     MovedDisks,
     LostMachines,
     RestoredRegistry,
-    LostRegistry,
     Tampering,
     TotalPowerCuts,
     FiveCopies,
@@ -223,7 +221,6 @@ impl Scenario {
             MovedDisks => disks::moved_disks(rig),
             LostMachines => disks::lost_machines(rig),
             RestoredRegistry => restores::exact(rig),
-            LostRegistry => rebuilds::lost_registry(rig),
             Tampering => security::tampering(rig),
             Doors => security::doors(rig),
             Revocation => security::revocation(rig),

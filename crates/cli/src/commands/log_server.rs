@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Once};
 
 use anabranch_http::monitor;
-use anabranch_log_server::{LogServer, await_registry};
+use anabranch_log_server::LogServer;
 use anabranch_model::{Machine, NodeName, Zone};
-use anabranch_platform::{Disk, RealDisk};
+use anabranch_platform::RealDisk;
 use anabranch_wire::calls::releases::ServerRole;
 use anyhow::{Context, Result};
 use clap::Args;
@@ -73,16 +73,10 @@ pub fn run(settings: &Settings) -> Result<()> {
         // Whoever starts servers one after another must get on to those that this one waits for.
         let (announced, address) = (Once::new(), listener.address());
         let announce = || announced.call_once(|| announce(&address));
-        let disk: Arc<dyn Disk> = Arc::new(disk);
-        let listener = await_registry(&env, &disk, &registry, listener, &chosen, &announce)
+        let server = LogServer::start(&env, Arc::new(disk), registry.clone(), chosen, &announce)
             .await
             .with_context(context)?;
-        let server =
-            LogServer::start(&env, disk, registry.clone(), chosen, &announce).await.with_context(context)?;
         announce();
-        // A rebuild starts the server before there is a cluster, in which it could register its build.
-        let for_build = registry.clone();
-        let _registration = env.spawn(async move { for_build.cluster().await });
         while_current(&registry, async { Err(env.spawn(server.serve(listener)).await.into()) }).await
     })
 }

@@ -13,7 +13,6 @@ mod log_server;
 mod node;
 mod position;
 mod read;
-mod rebuild;
 mod registry;
 mod releases;
 mod restore;
@@ -63,8 +62,6 @@ pub enum Command {
     Restore(restore::Settings),
     /// Finalises a rolling upgrade, or hands a stopped cluster from release 0.1.0 to this one
     Upgrade(upgrade::Settings),
-    /// Makes a lost registry anew from the log servers and long-term storage, with every acknowledged event
-    Rebuild(rebuild::Settings),
     /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
     Salvage(salvage::Settings),
     /// Creates, lists and revokes the tokens of a secure cluster's clients
@@ -106,7 +103,6 @@ impl Command {
             Self::Backup(settings) => backup::run(&settings),
             Self::Restore(settings) => restore::run(&settings),
             Self::Upgrade(settings) => upgrade::run(&settings),
-            Self::Rebuild(settings) => rebuild::run(&settings),
             Self::Salvage(settings) => salvage::run(&settings),
             Self::Token(settings) => token::run(&settings),
             Self::Client(settings) => client::run(&settings),

@@ -397,8 +397,9 @@ impl Candidate {
     /// Waits until the log's owner has failed, and gives its epoch.
     async fn stand_by(&mut self) -> Result<OwnerEpoch> {
         let found = self.context.registry.get_patiently::<LogRecord>(&LogId::Controller).await?;
-        let last_epoch = found.as_ref().map(|it| it.value.owner.epoch).unwrap_or_default();
-        let Some(found) = found.filter(|it| it.value.has_owner()) else { return Ok(last_epoch) };
+        let Some(found) = found.filter(|it| it.value.has_owner()) else {
+            return Ok(OwnerEpoch(0));
+        };
         allow_for_snapshots(&self.context, &found.value);
         let (context, mut owner) = (self.context.clone(), found.value.owner);
         loop {

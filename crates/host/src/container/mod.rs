@@ -56,7 +56,6 @@ use self::tiering::inventory::Inventory;
 pub(crate) use self::tiering::outside_check::{Finding, Occasion, OutsideCheck};
 pub(crate) use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;
-pub use self::tiering::rebuild::{ContainerFindings, FoundStorage};
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
 use crate::state::State;

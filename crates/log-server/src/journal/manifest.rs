@@ -81,10 +81,6 @@ impl Manifest {
         geometry.round_up(FIXED_BYTES + files * LISTED_BYTES)
     }
 
-    pub fn has_had_entries(&self) -> bool {
-        self.next_turn > Turn(1)
-    }
-
     pub fn note_boot(&mut self, boot: BootId) {
         self.boots.insert(0, boot);
         self.boots.truncate(REMEMBERED_BOOTS);

@@ -129,15 +129,8 @@ impl Rig {
         let location = Location::Embedded(self.registry_node.address(PORT));
         self.node.start(|env| async move {
             let listener = env.listen(&settings.address).await.unwrap();
-            let (disk, registry) = (disk as Arc<dyn anabranch_platform::Disk>, location.connect(&env));
-            let start = async {
-                let listener =
-                    anabranch_log_server::await_registry(&env, &disk, &registry, listener, &settings, &|| {})
-                        .await?;
-                Ok((LogServer::start(&env, disk, registry, settings, &|| {}).await?, listener))
-            };
-            match start.await {
-                Ok((server, listener)) => {
+            match LogServer::start(&env, disk, location.connect(&env), settings, &|| {}).await {
+                Ok(server) => {
                     started.send(Ok(())).ok();
                     let error = server.serve(listener).await;
                     *stopped.lock() = Some(error);

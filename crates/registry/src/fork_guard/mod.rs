@@ -18,7 +18,6 @@ use anabranch_platform::Backoff;
 use anabranch_wire::calls::log_server::{FindNonce, NonceSearch};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 use futures::StreamExt;
-use futures::future::try_join3;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,8 +25,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::gate::Gate;
 use self::gate::Stranger;
 use self::verdict::{Tally, Verdict};
-use crate::rebuild::Generation;
-use crate::records::{Cluster, LogServerRecord, LostDisk, Salvage};
+use crate::records::{LogServerRecord, LostDisk, Salvage};
 use crate::tuning::{FORK_CHECK_PAUSE, FORK_CHECK_SAMPLE, FORK_CHECK_TIMEOUT, SURVIVORS_WAIT};
 use crate::{Marks, Record, Registry, Session, Watched};
 
@@ -43,13 +41,13 @@ impl Record for SessionNonce {
 /// Fails if these lack something that the process knows its registry to have confirmed.
 pub type MarkRequirement = Box<dyn Fn(&Marks) -> Result<()> + Send + Sync>;
 
+/// What a node does about a registry that fails its [`MarkRequirement`], if no log server is known to have another.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum GuardedNode {
-    /// With its disk's generation. It stops on a stale registry, unless another log server is known to have a different one. Its
-    /// disk remembers the marks, so it cannot start on that registry either.
-    LogServer(Generation),
-    /// A host or a controller waits instead. It would forget the marks if it stopped, and its supervisor would start it again.
-    Owner,
+pub enum IfStale {
+    /// A log server's disk remembers the marks, so it cannot start on that registry either.
+    Stop,
+    /// Any other node would forget them if it stopped, and its supervisor would start it on that registry.
+    Wait,
 }
 
 pub struct ForkGuard {
@@ -58,8 +56,6 @@ pub struct ForkGuard {
     unguarded: Registry,
     cluster: ClusterId,
     address: Address,
-    node: GuardedNode,
-    generation: Generation,
     first_servers: Vec<LogServerRecord>,
     servers: Watched<LogServerRecord>,
     require_marks: MarkRequirement,
@@ -74,31 +70,15 @@ impl Registry {
         &self,
         cluster: ClusterId,
         address: &Address,
-        node: GuardedNode,
         require_marks: MarkRequirement,
     ) -> Result<ForkGuard> {
-        let read = || {
-            let (cluster, generation) =
-                (self.get::<Cluster>(Cluster::KEY), self.get::<Generation>(Generation::KEY));
-            self.gate.close_after(try_join3(self.list::<LogServerRecord>(), cluster, generation))
-        };
-        let (servers, found, generation) = self.persevere(read).await?;
-        let generation = generation.map(|it| it.value).unwrap_or_default();
-        let is_same = match node {
-            GuardedNode::LogServer(own) => generation == own && (found.is_some() || own.number > 0),
-            GuardedNode::Owner => found.is_some(),
-        };
-        if !is_same {
-            return Err(Error::MustRestart("the registry was replaced while the node started".into()));
-        }
-        let first_servers = servers.entries.into_iter().map(|(_, it)| it.value).collect();
+        let list = || self.gate.close_after(self.list::<LogServerRecord>());
+        let first_servers = self.persevere(list).await?.entries.into_iter().map(|(_, it)| it.value).collect();
         Ok(ForkGuard {
             gate: self.gate.clone(),
             unguarded: Self::new(&self.env, self.gate.inner.clone()),
             cluster,
             address: address.clone(),
-            node,
-            generation,
             first_servers,
             servers: self.follow(),
             require_marks,
@@ -109,14 +89,14 @@ impl Registry {
 
 impl ForkGuard {
     /// Checks each new registry that the process meets. It ends with [`Error::MustRestart`] if only a new boot can go on.
-    pub async fn run(&self) -> Error {
+    pub async fn run(&self, if_stale: IfStale) -> Error {
         let mut last = None;
         loop {
             let stranger = *last.insert(self.gate.next_stranger(last).await);
             tokio::select! {
                 biased;
                 _ = self.gate.next_stranger(last) => {}
-                Err(error) = self.check(stranger) => return error,
+                Err(error) = self.check(stranger, if_stale) => return error,
             }
         }
     }
@@ -138,7 +118,7 @@ impl ForkGuard {
     }
 
     /// Returns once the registry has been admitted, or the session has ended.
-    async fn check(&self, stranger: Stranger) -> Result<()> {
+    async fn check(&self, stranger: Stranger, if_stale: IfStale) -> Result<()> {
         let (env, known) = (&self.unguarded.env, self.known_servers());
         let question = FindNonce { node: self.address.clone(), nonce: env.secret() };
         let peers =
@@ -167,9 +147,7 @@ impl ForkGuard {
             }
             match verdict {
                 None => break,
-                Some(Ok(Verdict::Stale(error))) if self.node != GuardedNode::Owner => {
-                    return Err(self.stop_on(error).await);
-                }
+                Some(Ok(Verdict::Stale(error))) if if_stale == IfStale::Stop => return Err(error),
                 Some(Ok(verdict @ Verdict::Outage { has_survivors }))
                     if !has_survivors
                         || env.now() >= *restart_due.get_or_insert(env.now() + SURVIVORS_WAIT) =>
@@ -189,8 +167,7 @@ impl ForkGuard {
 
     async fn judge(&self, tally: &Tally<'_>) -> Result<Verdict> {
         let registry = &self.unguarded;
-        let (generation, listed, lost, salvage) = futures::try_join!(
-            Generation::of(registry),
+        let (listed, lost, salvage) = futures::try_join!(
             registry.list::<LogServerRecord>(),
             LostDisk::servers(registry),
             registry.get::<Salvage>(Salvage::KEY)
@@ -198,42 +175,19 @@ impl ForkGuard {
         let listed = Vec::from_iter(listed.entries.into_iter().map(|(_, it)| it.value));
         Ok(match tally.verdict(&listed, &lost) {
             copy @ Verdict::Copy(_) => copy,
-            // Such a registry is known to lack marks.
-            outage @ Verdict::Outage { .. }
-                if salvage.is_some() || generation.number > self.generation.number =>
-            {
-                outage
+            // An operator has accepted that the registry is stale.
+            outage @ Verdict::Outage { .. } if salvage.is_some() => outage,
+            verdict => {
+                (self.require_marks)(&Marks::read(registry).await?).map_or_else(Verdict::Stale, |()| verdict)
             }
-            verdict => self
-                .require_contents(&Marks::read(registry).await?, generation)
-                .map_or_else(Verdict::Stale, |()| verdict),
         })
-    }
-
-    /// A log server whose registry has been lost starts again, and then waits for `anabranch rebuild`.
-    async fn stop_on(&self, stale: Error) -> Error {
-        match self.unguarded.get::<Cluster>(Cluster::KEY).await {
-            Ok(None) => Error::MustRestart("the registry no longer holds the cluster".into()),
-            _ => stale,
-        }
     }
 
     async fn require_current(&self) -> Result<()> {
         let session = self.unguarded.session();
         if *self.current_in.lock() != session {
-            let (marks, generation) =
-                futures::try_join!(Marks::read(&self.unguarded), Generation::of(&self.unguarded))?;
-            self.require_contents(&marks, generation)?;
+            (self.require_marks)(&Marks::read(&self.unguarded).await?)?;
             *self.current_in.lock() = session;
-        }
-        Ok(())
-    }
-
-    /// A rebuild skips marks, so those of another generation prove nothing.
-    fn require_contents(&self, marks: &Marks, generation: Generation) -> Result<()> {
-        (self.require_marks)(marks)?;
-        if generation != self.generation {
-            return Err(Error::MustRestart("the registry has been replaced by a rebuild".into()));
         }
         Ok(())
     }

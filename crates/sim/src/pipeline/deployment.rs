@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 
 use super::Tuning;
 use super::copies::COPY_STARTED;
-use super::rebuild::OLD_REGISTRY_RETURNED;
 use super::storage_faults::VANISHED_MOUNT;
 use super::tokens::{create_token, draw_secret};
 use crate::cluster::address_of;
@@ -84,11 +83,6 @@ impl Deployment {
         Registry::new(&self.world().env(), self.cluster.registry.sound_path())
     }
 
-    /// As an operator reaches it.
-    pub fn storage(&self) -> Arc<dyn anabranch_storage::LongTerm> {
-        Arc::new(FileStore::new(&self.world().env(), &self.file_stores))
-    }
-
     pub fn hosts(&self) -> Vec<Arc<Process>> {
         self.hosts.lock().clone()
     }
@@ -119,16 +113,15 @@ impl Deployment {
             let (node, settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
             let world = world.clone();
-            // A mount that had returned before the host started is no excuse.
-            let returns = world.count(VANISHED_MOUNT).saturating_sub(backend.is_swapped().into());
+            // A storm loses the mount only once, so a host that starts after its return has no excuse.
+            let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();
             async move {
                 let listener = listen(&env, &node.address).await;
                 let Err(error) =
                     anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;
                 let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
-                let has_met_bare_mount = world.count(VANISHED_MOUNT) > returns;
-                let has_met_copy = world.count(COPY_STARTED) + world.count(OLD_REGISTRY_RETURNED) > 0
-                    && matches!(error, Error::Damaged(_));
+                let has_met_bare_mount = world.count(VANISHED_MOUNT) > 0 && !has_returned;
+                let has_met_copy = world.count(COPY_STARTED) > 0 && matches!(error, Error::Damaged(_));
                 let must_restart = matches!(error, Error::MustRestart(_));
                 assert!(
                     (lacks_badge && has_met_bare_mount) || has_met_copy || must_restart,

@@ -69,22 +69,13 @@ impl Notes {
 async fn run(world: World) {
     let mut rng = world.rng();
     let trial = Trial::start(&world, Some(Extra::State), &mut rng).await;
-    start_compactors(&trial);
-    trial.weather_storm(&mut rng).await;
-    finish(&trial, &mut rng).await;
-}
-
-pub(super) fn start_compactors(trial: &Trial) {
     for (number, address) in trial.deployment.host_addresses().into_iter().enumerate() {
         trial.deployment.cluster.add(&format!("compactor-{number}"), move |env, _| {
             let (host, address) = (format!("host-{number}").parse().expect("it is a name"), address.clone());
             async move { match (Compactor { host, address, max_keys: 1000 }).run(env).await {} }
         });
     }
-}
-
-pub(super) async fn finish(trial: &Trial, rng: &mut fastrand::Rng) {
-    let world = trial.deployment.world();
+    trial.weather_storm(&mut rng).await;
     // A timer waits for its worker's clock, which the storm may have set back by hours.
     for node in trial.performers.iter().map(|performer| &performer.node) {
         node.jump_clock_forward(world.env().wall_clock().since(node.env().wall_clock()));
@@ -95,12 +86,12 @@ pub(super) async fn finish(trial: &Trial, rng: &mut fastrand::Rng) {
     trial.performers.iter().for_each(|performer| performer.crash());
     trial.restart_hosts().await;
     trial.judge(cut.clone(), trimmed_until).await;
-    judge_state(trial, cut).await;
+    judge_state(&trial, cut).await;
     // A changelog goes with its group, and that with its source.
     for stream in &trial.streams[..trial.play.workload.stages.len()] {
         trial.deployment.finish("deleting a source", stream.delete_with(anabranch_client::Force::Yes)).await;
     }
-    trial.empty_the_store(rng).await;
+    trial.empty_the_store(&mut rng).await;
     trial.drop_old_numbers().await;
 }
 

@@ -29,33 +29,8 @@ crate::service! {
         20: GetUnbrokenSince -> Option<OwnerEpoch>,
         21: SetUnbrokenSince -> (),
         22: FindNonce -> NonceSearch,
-        23: ListLedgers -> Vec<HeldLedger>,
-        24: ListAccessRecords -> Option<Vec<(String, Bytes)>>,
     }
 }
-
-/// For a rebuild of the registry: every ledger of every log that the server has.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ListLedgers;
-
-/// Its fields are as in [`Tail`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeldLedger {
-    pub log: LogId,
-    pub number: LedgerNumber,
-    pub held: Vec<Range<Lsn>>,
-    pub end: Lsn,
-    pub acknowledged: Lsn,
-}
-
-/// For a rebuild: the next of the registry's records of tokens and quotas, as the server has kept them. The reply is empty after
-/// the last, and `None` if it has kept none. Only a server whose registry holds no cluster answers.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ListAccessRecords {
-    pub skipped: u64,
-}
-
-pub const MAX_ACCESS_RECORDS_PER_REPLY: usize = 512;
 
 /// Asks whether the server's registry has the nonce that a node has just written to its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,7 +71,7 @@ pub struct SetUnbrokenSince {
 pub struct CheckIncarnations(pub Vec<Incarnation>);
 
 /// Has the server make a mark in the registry soon, even if it is idle. The reply is the last one that it
-/// will require of any registry, and that the list of log servers on its disk is no older than.
+/// will require of any registry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MakeMark;
 

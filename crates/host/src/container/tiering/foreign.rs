@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Lsn, Result};
-use anabranch_storage::LongTerm;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -50,9 +49,7 @@ impl ForeignObjects {
         let mut listed = ObjectName::list(&*container.storage, container.id).await?;
         let mut foreign = Vec::new();
         if container.settings.looks_for_copies {
-            foreign = self
-                .examine(&*container.storage, container.inspect(|state| suspects(state, &listed, None)))
-                .await?;
+            foreign = self.examine(container, container.inspect(|state| suspects(state, &listed))).await?;
         }
         // A later owner's objects look the same, until the log shows that there is no such owner.
         if !foreign.is_empty() && self.found.borrow().is_none() {
@@ -79,20 +76,10 @@ impl ForeignObjects {
         Ok(listed)
     }
 
-    /// For a log that has no owner, and ends at `end`: the first object that is foreign, and has not been accepted.
-    pub async fn first_after(
-        end: Lsn,
-        state: &State,
-        storage: &dyn LongTerm,
-        listed: &[Listed],
-    ) -> Result<Option<ObjectName>> {
-        Ok(Self::default().examine(storage, suspects(state, listed, Some(end))).await?.first().copied())
-    }
-
     /// Gives the first object of each series that is foreign.
     async fn examine(
         &self,
-        storage: &dyn LongTerm,
+        container: &Container,
         all: BTreeMap<Series, Suspects>,
     ) -> Result<Vec<ObjectName>> {
         let lasts = BTreeSet::from_iter(all.values().filter_map(|it| Some(it.objects.last()?.0)));
@@ -103,7 +90,7 @@ impl ForeignObjects {
                 if self.cleared.lock().contains(&object.0) {
                     break;
                 }
-                match header_if_whole(storage, object).await? {
+                match header_if_whole(&*container.storage, object).await? {
                     Some(header) if end.is_none_or(|end| header.position > end) => {
                         return Ok(Some(objects[0].0));
                     }
@@ -151,15 +138,13 @@ pub(crate) fn pending_acceptance(container: &Container) -> Option<u64> {
         .filter(|id| container.inspect(|state| state.makers().last_acceptance()) != Some(*id))
 }
 
-/// The last maker's objects are suspects only if the log has a known end.
-fn suspects(state: &State, listed: &[Listed], log_end: Option<Lsn>) -> BTreeMap<Series, Suspects> {
+fn suspects(state: &State, listed: &[Listed]) -> BTreeMap<Series, Suspects> {
     let mut all = BTreeMap::new();
     for &(name, bytes) in listed {
         if name.is_recorded(state) || state.makers().is_accepted(name.series(), name.number) {
             continue;
         }
         let end = match state.makers().provenance(name.maker) {
-            Provenance::Known { end: None, .. } if log_end.is_some() => log_end,
             Provenance::Known { end: None, .. } | Provenance::Forgotten => continue,
             Provenance::Known { end, .. } => end,
             Provenance::Unknown => None,

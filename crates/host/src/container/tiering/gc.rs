@@ -289,13 +289,6 @@ impl Container {
     }
 }
 
-/// Those that no owner can have deleted, as far as is known without opening pages.
-pub(crate) fn objects_in_use(state: &State) -> ObjectSet {
-    let in_use =
-        |(stream, it): (StreamId, References)| it.in_use().into_iter().map(move |numbers| (stream, numbers));
-    References::of_every_stream(state).into_iter().flat_map(in_use).collect()
-}
-
 pub(crate) fn has_objects(state: &State) -> bool {
     References::of_every_stream(state).values().flat_map(References::in_use).any(|it| !it.is_empty())
 }

@@ -16,7 +16,6 @@ pub mod object_check;
 pub mod object_set;
 pub mod outside_check;
 pub mod own_makers;
-pub mod rebuild;
 pub mod sizes;
 pub mod spot_check;
 pub mod uploads;

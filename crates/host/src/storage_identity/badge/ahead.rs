@@ -36,16 +36,6 @@ impl Badged {
         )))
     }
 
-    /// For a rebuild, which has no registry to ask: takes the newest badge that is in every place for the cluster's, if any is.
-    pub async fn go_by_newest_badge(&self) -> Result<Option<Badge>> {
-        let in_places = try_join_all(self.places().map(|place| self.badges_in(place))).await?;
-        let newest = in_places.into_iter().reduce(|a, b| &a & &b).and_then(|mut all| all.pop_last());
-        Ok(newest.inspect(|&badge| {
-            self.learn_of(badge);
-            self.is_found.iter().for_each(|place| _ = place.set(()));
-        }))
-    }
-
     /// Brings the registry level with the storage, once an operator has accepted another cluster's objects. The badge is a new
     /// one of the newest generation there, since the other cluster may have put its own in only some places.
     pub async fn catch_up(&self, registry: &Registry) -> Result<()> {

@@ -68,10 +68,6 @@ async fn run(world: World) {
     books.close();
     add_compactors(&site);
     let branches = bank::open(&site, &books, &mut rng).await;
-    if rng.one_in(3) && super::rebuild::is_whole(&site.cluster) {
-        site.cluster.replace_registry(&Default::default());
-        site.rebuild(&Default::default(), false).await.expect("a restored site's registry can be rebuilt");
-    }
     judge::await_every_balance(&site, &books).await;
     branches.iter().for_each(|it| it.crash());
     restart_hosts(&site).await;
