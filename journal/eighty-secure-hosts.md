@@ -160,3 +160,7 @@ It did not. These machines were noisier: a bare round trip had a p99 of 29 ms, w
 - **Stages do not catch up after slow storage.** They ran at about 45% of the load during the outage and 55% for the 35 s after it, until the load ended. The logs stayed within budget, at 1,644 of 4,000 MB. The cause is not traced.
 - **The ack p99 alternates with a period of 2 s,** between about 45 and 70 ms in calm times. Something that the whole cluster does together every 2 s probably decides the miss. It may be the store, the benchmark, its sampling script or the machines. This is the first thing to trace.
 - Hosts that were spared early stayed spared while others became slow, so the limit on relief was reached by 75 s.
+
+## What happens every two seconds
+
+The question: is the period of 2 s the store's, the sampling script's or the machines'? No call that the store counts has it, and one machine does not show it. A quarter of the evening, on 40 machines, is run with and without the script, beside a fine trace of bare round trips.
