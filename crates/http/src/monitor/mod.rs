@@ -1,4 +1,6 @@
 //! What every role serves: `/healthz`, `/readyz` and `/metrics`.
+//!
+//! These answer before the role has started, so a node is not ready until the role itself reports that it is.
 
 mod cluster;
 mod exposition;
@@ -91,9 +93,8 @@ pub fn routes(env: &Env, lookout: Option<Arc<Lookout>>) -> Router {
         .with_state(Monitor { env: env.clone(), lookout })
 }
 
-/// For a role that is ready once it listens, and whose metrics name nothing, so that they need no token.
+/// For a role whose metrics name nothing, so that they need no token.
 pub fn plain_routes(env: &Env) -> Router {
-    env.metrics().examine_with(|| Some(HealthReport::default()));
     checks().route("/metrics", get(metrics)).with_state(Monitor { env: env.clone(), lookout: None })
 }
 
@@ -137,4 +138,21 @@ async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
         exposition.extend(cluster::readings(&view));
     }
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], exposition.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_node_is_ready_until_its_role_says_so() {
+        for serve in [plain_routes, |env: &Env| routes(env, None)] {
+            let env = Env::real();
+            let _routes = serve(&env);
+            let ask = async || readiness(State(Monitor { env: env.clone(), lookout: None })).await.0;
+            assert_eq!(ask().await, StatusCode::SERVICE_UNAVAILABLE);
+            env.metrics().examine_with(|| Some(HealthReport::default()));
+            assert_eq!(ask().await, StatusCode::OK);
+        }
+    }
 }
