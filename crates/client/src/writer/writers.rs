@@ -230,6 +230,23 @@ impl Writers {
         Some(flushed)
     }
 
+    fn act_on(&mut self, now: Instant, append: &Sequenced, ticket: InFlightAppend, outcome: &Outcome) {
+        // Its events have left their lanes, and a later term accounts for them.
+        if append.opening.is_some_and(|opening| opening.term != self.writer_segments.term) {
+            return;
+        }
+        let Some(queue) = self.queues.get_mut(&append.writer) else { return };
+        let Some(lane) = queue.lane(ticket.append.segment) else { return };
+        let (segment, saved_before) = (lane.segment, self.saved.len());
+        let verdict = judge(lane, append, ticket.pass, outcome, &mut self.saved);
+        let saved = &self.saved[saved_before..];
+        if let (Some(tally), &Outcome::Mark(mark)) = (&mut self.writer_segments.tally, outcome) {
+            tally.note_answer(segment.container, append, mark, saved);
+        }
+        queue.note_saved(saved.len(), self.writer_segments.tally.as_ref());
+        self.carry_out(now, append.writer, segment, verdict);
+    }
+
     fn carry_out(&mut self, now: Instant, writer: WriterId, segment: Segment, verdict: LaneAction) {
         let Self { queues, writer_segments, send_windows, saved, .. } = self;
         let queue = queues.get_mut(&writer).expect("the verdict is on this writer");
@@ -328,21 +345,14 @@ impl Appender for Writers {
         let Source::Writer(append) = ticket.append.source else {
             unreachable!("only writers' appends are sent")
         };
-        self.send_windows.answered(ticket, matches!(outcome, Outcome::Mark(_) | Outcome::Fenced(_)), now);
-        // Its events have left their lanes, and a later term accounts for them.
-        if append.opening.is_some_and(|opening| opening.term != self.writer_segments.term) {
-            return;
-        }
-        let Some(queue) = self.queues.get_mut(&append.writer) else { return };
-        let Some(lane) = queue.lane(ticket.append.segment) else { return };
-        let (segment, saved_before) = (lane.segment, self.saved.len());
-        let verdict = judge(lane, &append, ticket.pass, &outcome, &mut self.saved);
-        let saved = &self.saved[saved_before..];
-        if let (Some(tally), Outcome::Mark(mark)) = (&mut self.writer_segments.tally, outcome) {
-            tally.note_answer(segment.container, &append, mark, saved);
-        }
-        queue.note_saved(saved.len(), self.writer_segments.tally.as_ref());
-        self.carry_out(now, append.writer, segment, verdict);
+        self.act_on(now, &append, ticket, &outcome);
+        let served = match outcome {
+            Outcome::Mark(_) | Outcome::Fenced(_) => true,
+            // Unless its writer tries again with another stamp, it is no reason for other writers to wait.
+            Outcome::Stale => self.queues.get(&append.writer).is_none_or(Queue::is_stopped),
+            _ => false,
+        };
+        self.send_windows.answered(ticket, served, now);
     }
 
     fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
