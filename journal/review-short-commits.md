@@ -28,7 +28,7 @@ The simulator has one thread, so it cannot show a race between a host's threads.
 
 A later independent reading of lone writes, stepped merges, postponed snapshots and two entries in flight found no lost, repeated or reordered event. These findings are open, and have no tests:
 
-- The simulator's supervisors accept `MustRestart` in every run, so a guard against forks that stops a healthy node would go unnoticed.
+- The simulator's supervisors accept `MustRestart` in every run, so a guard against forks that stops a healthy node would go unnoticed. They have since been [made strict](changed-tests/forks.md).
 - A writer's refresh can adopt an older layout than its sender has, which costs round trips.
 - A repeated deletion's urgency is worked out before its call has its turn, so it can wait on a full log.
 - A call with orders joins the queue only when it is first polled, so a later one can overtake it, and orders are then sent again.

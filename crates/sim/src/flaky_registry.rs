@@ -17,6 +17,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use crate::Chance;
+use crate::restarts::RestartJudge;
 
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
 
@@ -27,9 +28,10 @@ pub struct FlakyRegistry {
     sound_path: Arc<dyn Backend>,
     astray_percent: Arc<AtomicU64>,
     /// The process that takes this way, and those whose writes are all lost.
-    user: Option<String>,
+    user: String,
     readers_only: Arc<Mutex<BTreeSet<String>>>,
     traffic: Arc<Mutex<RegistryTraffic>>,
+    pub restarts: RestartJudge,
 }
 
 /// What all of a cluster's processes have asked of the registry.
@@ -41,14 +43,15 @@ pub struct RegistryTraffic {
 }
 
 impl FlakyRegistry {
-    pub fn new(world: &World, location: Location) -> Self {
+    pub fn new(world: &World, location: Location, restarts: RestartJudge) -> Self {
         let sound_path = location.backend(&world.env());
         Self {
             world: world.clone(),
             location,
             sound_path,
             astray_percent: Arc::default(),
-            user: None,
+            user: String::new(),
+            restarts,
             readers_only: Arc::default(),
             traffic: Arc::default(),
         }
@@ -59,7 +62,7 @@ impl FlakyRegistry {
     }
 
     pub fn for_process(&self, name: &str) -> Self {
-        Self { user: Some(name.into()), ..self.clone() }
+        Self { user: name.into(), ..self.clone() }
     }
 
     pub fn lose_writes_of(&self, process: &str) {
@@ -71,6 +74,7 @@ impl FlakyRegistry {
     }
 
     pub fn connect(&self, env: &Env) -> Registry {
+        self.restarts.note_start(&self.user);
         let path = Path { env: env.clone(), real: self.location.backend(env), flaky: self.clone() };
         Registry::new(env, Arc::new(path))
     }
@@ -92,6 +96,19 @@ struct Path {
 }
 
 impl Path {
+    async fn write(
+        &self,
+        key: &str,
+        expected: Option<Revision>,
+        value: Option<Bytes>,
+    ) -> Result<Swap<Bytes>> {
+        let swap = self.real.swap(key, expected, value).await?;
+        if let Swap::Written(revision) = swap {
+            self.flaky.restarts.note_write(&self.flaky.user, key, revision);
+        }
+        Ok(swap)
+    }
+
     async fn counted<T>(
         &self,
         request: impl Future<Output = Result<T>>,
@@ -123,24 +140,24 @@ impl Backend for Path {
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
         let FlakyRegistry { world, sound_path, astray_percent, user, readers_only, .. } = &self.flaky;
         self.flaky.traffic.lock().requests += 1;
-        if user.as_ref().is_some_and(|it| readers_only.lock().contains(it)) {
+        if readers_only.lock().contains(user) {
             self.env.sleep(LONGEST_DELAY).await;
             return Err(Error::Interrupted("the registry did not answer a write".into()));
         }
         let mut rng = world.rng();
         if rng.u64(..100) >= astray_percent.load(Relaxed) {
-            return self.real.swap(key, expected, value).await;
+            return self.write(key, expected, value).await;
         }
         let delay = rng.span(LONGEST_DELAY);
         match rng.u8(..3) {
             0 => {
                 self.env.count("fault_registry_write_slow");
                 self.env.sleep(delay).await;
-                return self.real.swap(key, expected, value).await;
+                return self.write(key, expected, value).await;
             }
             1 => {
                 self.env.count("fault_registry_reply_lost");
-                self.real.swap(key, expected, value).await?;
+                self.write(key, expected, value).await?;
                 self.env.sleep(delay).await;
             }
             _ => {
@@ -157,6 +174,7 @@ impl Backend for Path {
     }
 
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
+        self.flaky.restarts.note_watch(&self.flaky.user, prefix, since);
         self.counted(self.real.watch(prefix, since), |()| 0).await
     }
 

@@ -13,6 +13,7 @@ mod ledger;
 pub mod pipeline;
 mod process;
 mod redelivery;
+mod restarts;
 mod runner;
 
 pub use auditor::Auditor;

@@ -396,6 +396,7 @@ impl State {
     }
 
     pub(crate) fn mend(&mut self, mended: impl Fn(NodeId, NodeId) -> bool) {
+        self.note_disturbance();
         let Network { ends, cuts, impairments, .. } = &mut self.network;
         for end in ends.values_mut().filter(|end| mended(end.peer, end.node)) {
             for packet in end.packets.iter_mut().filter(|packet| packet.arrives == NEVER) {

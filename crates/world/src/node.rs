@@ -45,6 +45,11 @@ impl Node {
         tls_layer.as_ref().map(|add| add(&env)).unwrap_or(env)
     }
 
+    /// Rises with each crash and each loss of power.
+    pub fn life(&self) -> u32 {
+        self.world.state().nodes[self.id.0].life
+    }
+
     pub fn disk(&self) -> SimulatedDisk {
         SimulatedDisk(self.clone())
     }
@@ -89,6 +94,7 @@ impl Node {
     pub fn resume(&self) {
         tracing::info!("{self} resumed");
         let mut state = self.world.state();
+        state.note_disturbance();
         state.nodes[self.id.0].paused = false;
         state.nodes[self.id.0].swamped = false;
         state.executor.release_held();
@@ -145,6 +151,7 @@ impl fmt::Display for Node {
 impl State {
     /// The sockets go first, so that nothing that the tasks' destructors do reaches the network.
     pub(crate) fn end_process(&mut self, id: NodeId) -> Vec<Work> {
+        self.note_disturbance();
         self.nodes[id.0].life += 1;
         self.nodes[id.0].paused = false;
         self.nodes[id.0].swamped = false;

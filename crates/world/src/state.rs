@@ -85,6 +85,8 @@ pub(crate) struct State {
     pub time_limit: Micros,
     pub longest_poll: Micros,
     pub confines_panics: bool,
+    /// When a pause or a fault of the network was last seen to be in force.
+    pub disturbed_at: Option<Micros>,
     rested_at_poll: u64,
 }
 
@@ -106,6 +108,7 @@ impl State {
             time_limit: DEFAULT_TIME_LIMIT,
             longest_poll: 0,
             confines_panics: false,
+            disturbed_at: None,
             rested_at_poll: 0,
         }
     }
@@ -129,6 +132,15 @@ impl State {
                 Err(io::Error::from_raw_os_error(EMFILE))
             }
             _ => Ok(descriptor.clone()),
+        }
+    }
+
+    /// Whatever may end a disturbance calls this first.
+    pub fn note_disturbance(&mut self) {
+        let Network { cuts, impairments, conditions, .. } = &self.network;
+        let is_network_sound = cuts.is_empty() && impairments.is_empty() && conditions.spike_chance == 0.0;
+        if !is_network_sound || self.nodes.iter().any(|it| it.holds_back(false)) {
+            self.disturbed_at = Some(self.clock.now);
         }
     }
 

@@ -142,7 +142,16 @@ impl World {
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
-        self.state().network.conditions = conditions;
+        let mut state = self.state();
+        state.note_disturbance();
+        state.network.conditions = conditions;
+    }
+
+    /// For how long no node has been paused or swamped, and no link has been cut, impaired or given spikes of delay.
+    pub fn calm_for(&self) -> Duration {
+        let mut state = self.state();
+        state.note_disturbance();
+        state.disturbed_at.map_or(Duration::MAX, |then| Duration::from_micros(state.clock.now - then))
     }
 
     /// How many datagrams are lost, or have a copy that may be seconds late.

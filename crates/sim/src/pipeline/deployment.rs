@@ -108,11 +108,11 @@ impl Deployment {
         let name = format!("host-{}", self.hosts().len());
         let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
-        let backend = self.backend.clone();
+        let (backend, restarts) = (self.backend.clone(), self.cluster.registry.restarts.clone());
         let host = self.cluster.add(&name, move |env, registry| {
             let (node, settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
-            let world = world.clone();
+            let (world, restarts, name) = (world.clone(), restarts.clone(), node.name.clone());
             // A storm loses the mount only once, so a host that starts after its return has no excuse.
             let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();
             async move {
@@ -122,7 +122,7 @@ impl Deployment {
                 let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
                 let has_met_bare_mount = world.count(VANISHED_MOUNT) > 0 && !has_returned;
                 let has_met_copy = world.count(COPY_STARTED) > 0 && matches!(error, Error::Damaged(_));
-                let must_restart = matches!(error, Error::MustRestart(_));
+                let must_restart = restarts.excuses(name.as_str(), &error);
                 assert!(
                     (lacks_badge && has_met_bare_mount) || has_met_copy || must_restart,
                     "a host stopped: {error}"
@@ -207,9 +207,10 @@ async fn listen(env: &Env, address: &Address) -> Box<dyn Listener> {
 fn add_controller(cluster: &Cluster, number: usize, tuning: &Tuning) -> Arc<Process> {
     let name = format!("controller-{number}");
     let (node, settings) = (identify(cluster, &name), tuning.controller.clone());
-    let awaited_hosts = Mutex::new(Some(tuning.hosts));
+    let (awaited_hosts, restarts) = (Mutex::new(Some(tuning.hosts)), cluster.registry.restarts.clone());
     cluster.add(&name, move |env, registry| {
         let (node, settings, hosts) = (node.clone(), settings.clone(), awaited_hosts.lock().take());
+        let (restarts, name) = (restarts.clone(), node.name.clone());
         async move {
             // A first leader that finds all the hosts at once numbers their containers in the order of their names.
             if let Some(hosts) = hosts {
@@ -217,7 +218,7 @@ fn add_controller(cluster: &Cluster, number: usize, tuning: &Tuning) -> Arc<Proc
             }
             let listener = listen(&env, &node.address).await;
             let error = anabranch_controller::run(&env, registry, listener, node, settings).await;
-            assert!(matches!(error, Error::MustRestart(_)), "a controller stopped: {error}");
+            assert!(restarts.excuses(name.as_str(), &error), "a controller stopped: {error}");
         }
     })
 }

@@ -92,14 +92,16 @@ impl ClusterCopy {
         for host in original.hosts() {
             let (stores, settings) =
                 (Vec::from_iter(stores.iter().map(|it| address_of(&it.node))), tuning.host.clone());
+            let registrys_node = world.node("copy-registry");
             let address = copy.add(host.node.name(), move |env, node, registry, listener| {
                 let (storage, settings) = (Arc::new(FileStore::new(&env, &stores)), settings.clone());
+                let (registrys_life, registrys_node) = (registrys_node.life(), registrys_node.clone());
                 async move {
                     let Err(error) =
                         anabranch_host::run(&env, node, registry, storage, listener, settings).await;
                     match error {
                         Error::Damaged(_) => env.count(COPY_REFUSED),
-                        Error::MustRestart(_) => {}
+                        Error::MustRestart(_) if registrys_node.life() != registrys_life => {}
                         error => panic!("a host of the copy stopped: {error}"),
                     }
                 }
