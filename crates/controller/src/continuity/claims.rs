@@ -18,8 +18,12 @@ use crate::leader::ControllerContext;
 use crate::tuning::{CHALLENGE_TIMEOUT, LONGEST_CONTINUITY_PAUSE, SHORTEST_CONTINUITY_PAUSE};
 
 impl Findings {
+    /// Without a value hosts delete nothing, and that lasts for as long as half of the log servers are gone.
     fn holds_objects(&self) -> bool {
-        self.unbroken_since > Some(OwnerEpoch(0))
+        match self.unbroken_since {
+            Some(since) => since > OwnerEpoch(0),
+            None => self.answering.len() > 1 && !self.has_heard_most(),
+        }
     }
 
     fn admits(&self, claim: &DeletionClaim) -> bool {

@@ -58,6 +58,12 @@ struct Findings {
     log_servers: BTreeSet<BootId>,
 }
 
+impl Findings {
+    fn has_heard_most(&self) -> bool {
+        2 * self.answering.len() > self.log_servers.len()
+    }
+}
+
 impl ContinuityTracker {
     /// Runs for as long as the controller does. The `incarnations` must have been read before it could lead.
     pub async fn run(

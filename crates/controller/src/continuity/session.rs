@@ -141,7 +141,7 @@ impl<'a> Session<'a> {
 
     /// A leader that has had a break in its own time knows of no epoch that counts, up to and including its own.
     fn publish(&mut self, leading: Option<OwnerEpoch>) {
-        let has_heard_most = 2 * self.findings.answering.len() > self.findings.log_servers.len();
+        let has_heard_most = self.findings.has_heard_most();
         self.findings.unbroken_since =
             self.value.or(leading.filter(|_| has_heard_most).map(OwnerEpoch::next));
         self.tracker.findings.send_if_modified(|it| std::mem::replace(it, self.findings.clone()) != *it);

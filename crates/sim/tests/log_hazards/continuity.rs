@@ -152,6 +152,25 @@ fn a_claim_counts_though_half_of_the_log_servers_are_gone() {
     });
 }
 
+/// The leader then has no value, and too few log servers are left to tell it whether there was a break.
+#[test]
+fn a_claim_counts_though_half_of_the_log_servers_are_gone_and_the_leader_has_outlasted_the_registry() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.shape.log_servers = 4;
+        let rig = Rig::start(&world, tuning, 3).await;
+        for server in &rig.deployment.cluster.log_servers[2..] {
+            server.lose_for_good();
+            world.sleep(30 * SECOND).await;
+        }
+        restart_all(&rig, &["registry"]);
+        world.sleep(30 * SECOND).await;
+        assert_eq!(unbroken_since(&world, &rig.deployment.hosts()[0].node).await, None);
+        DeletionClaim::make(&registry_on(&world, "registry"), false).await.unwrap();
+        require_unbroken_since(&rig, 0).await;
+    });
+}
+
 #[test]
 fn a_claim_from_before_a_break_does_not_count() {
     on_seeds(2, async |rig| {
