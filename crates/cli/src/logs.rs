@@ -27,6 +27,9 @@ pub struct LogArgs {
     copies: CopiesArg,
 
     /// How long a takeover waits for a missing log server before it believes restarted ones. Anything but "never" can lose acknowledged events
+    // A limit lets a takeover finish with no operator while a server is missing. It is off because one bad disk and one
+    // paused server then lose events. Set it only where uptime matters more than those
+    // (journal/bugs/01-believed-after-a-wait.md).
     #[arg(long, default_value = "never", value_name = "DURATION", value_parser = duration_or_never)]
     believe_after: std::option::Option<Duration>,
 }

@@ -36,10 +36,14 @@ pub struct NodeArgs {
     http_name: Vec<String>,
 
     /// This machine's folder from `anabranch certs`. With it, all traffic is TLS, and clients need tokens
+    // It is off because the certificates must be made first, and a node without them keeps to loopback. Give it to any
+    // cluster that others can reach (journal/security.md).
     #[arg(long, global = true, value_name = "FOLDER", value_parser = |folder: &str| NodeCerts::load(folder.as_ref()))]
     certs: Option<NodeCerts>,
 
     /// Listen beyond loopback without --certs. Whoever can reach the node can then do anything
+    // It saves the certificates, and the CPU that TLS takes. It is off so that no cluster is open by accident. Use it
+    // only on a network where everyone is trusted (journal/security.md).
     #[arg(long)]
     insecure: bool,
 

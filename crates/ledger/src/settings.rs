@@ -12,6 +12,7 @@ pub struct LogSettings {
     pub rpc_timeout: Duration,
     /// How long a takeover waits for a missing server before it believes restarted ones, which can lose
     /// acknowledged entries. With `None` it waits until the server answers, or an operator declares it lost.
+    /// Set it only where uptime matters more than those entries (journal/bugs/01-believed-after-a-wait.md).
     pub believe_after: Option<Duration>,
     /// How far a copy may fall behind the quorum before it is given up.
     pub max_lag_bytes: u64,

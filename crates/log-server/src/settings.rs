@@ -19,6 +19,7 @@ pub struct Settings {
     /// It does not start unless the budget has room for this many. Under four, truncation might free nothing.
     pub least_files: u64,
     /// Starts even if the registry has lost writes. That makes the whole cluster read-only, for good.
+    /// So turn it on only to salvage a cluster whose registry is lost (journal/bugs/68-accepted-stale-registry.md).
     pub accepts_stale_registry: bool,
 }
 

@@ -44,6 +44,9 @@ impl StreamMap {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StreamSettings {
     pub retention: Retention,
+    // It fits the number of segments to the load. It is off because only the stream's owner knows the right rate for a
+    // segment, and each scale costs open transactions a pull. Set it where the load varies widely
+    // (journal/autoscaling.md).
     pub autoscale: Option<Autoscale>,
 }
 

@@ -44,6 +44,8 @@ pub struct Run {
     hosts_file: Option<PathBuf>,
 
     /// Secures the cluster: TLS on every connection, and a token that each call is checked against
+    // It counts what security costs. It is off as it is in the servers. Turn it on for any figure that is to stand for
+    // a real deployment (journal/tls.md).
     #[arg(long)]
     tls: bool,
 

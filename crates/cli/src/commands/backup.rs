@@ -35,6 +35,8 @@ pub struct Settings {
     to: Option<Location>,
 
     /// Be a standby: take backup after backup, until stopped
+    // It keeps the newest backup seconds behind the cluster. It is off because it never ends, and reads every event as
+    // it arrives. Use it when a lost site may cost only seconds of events (journal/backups.md).
     #[arg(long)]
     follow: bool,
 

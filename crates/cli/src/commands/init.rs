@@ -25,6 +25,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 )]
 pub struct Settings {
     /// Go ahead whether or not long-term storage holds other clusters. Each cluster keeps to a folder of its own
+    // It lets several clusters use one bucket. It is off because a cluster in the storage more often means that the
+    // registry is lost or wrong. Use it when the sharing is meant (journal/init.md).
     #[arg(long)]
     share_storage: bool,
 

@@ -42,6 +42,8 @@ pub struct Settings {
     journal_file_size: Option<u64>,
 
     /// If the registry has lost writes, start all the same, and make the cluster read-only for good. Read the runbook first
+    // It lets a cluster whose registry is old be read and salvaged. It is off because it cannot be undone, and the
+    // right registry may yet return. Use it once that is known to be lost (journal/bugs/68-accepted-stale-registry.md).
     #[arg(long)]
     accept_stale_registry: bool,
 

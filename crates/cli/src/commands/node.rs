@@ -66,14 +66,22 @@ enum Command {
 #[derive(Args)]
 struct ClaimArgs {
     /// Whether to put no objects either, until this command is used again, whenever every log server has restarted while no host ran
+    // It keeps even a copy of whole disks from adding objects. It is off because tiering then waits for an operator
+    // after every power cut. Turn it on before taking snapshots that may be started as a copy
+    // (journal/bugs/74-copy-of-a-running-cluster.md).
     #[arg(long, value_name = "true|false")]
     strict: Option<bool>,
 
     /// Releases held objects without asking, through the storage, whether another cluster is running there
+    // It frees space without a put. It is off because the question is what keeps a copy that was claimed by mistake
+    // from deleting the original's objects. Use it when the storage is too full for any put
+    // (journal/bugs/114-no-deletions-from-full-storage.md).
     #[arg(long)]
     skip_challenge: bool,
 
     /// Goes on although another cluster has put objects there. They are kept, and never read
+    // It lets tiering and deletions go on. It is off because such objects may mean that this cluster is the copy. Use
+    // it on the original, once the other has stopped for good (journal/object-identity.md).
     #[arg(long)]
     accept_foreign: bool,
 

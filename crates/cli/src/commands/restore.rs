@@ -34,6 +34,8 @@ pub struct Settings {
 
     /// Promote a standby: copy nothing, since the new hosts have the backups' location as their --long-term. That location
     /// then holds no backups any more
+    // It takes seconds, however long the history. It is off because it uses the backups up. Use it when the site is
+    // lost and time matters most (journal/backups.md).
     #[arg(long)]
     in_place: bool,
 

@@ -90,6 +90,8 @@ struct Changes {
     retain_bytes: Option<OrOff<u64>>,
 
     /// Keep only each key's latest event, in place of any retention limit. Events without a key are all kept
+    // It bounds a stream by its keys, and not by its age. It is off because it deletes events. Use it for a stream that
+    // is a table of latest values (journal/compaction.md).
     #[arg(long, overrides_with = "no_compact")]
     compact: bool,
 

@@ -42,6 +42,9 @@ enum Action {
         #[arg(long, value_name = "COUNT")]
         writes: Option<u16>,
         /// Then wait, for as long as it takes, until readers that follow the streams can get all of it
+        // A reader that starts next then gets the events at once. It is off because the commit is safe without it, and
+        // one host that is down holds it up. Use it in a script that reads straight after it commits
+        // (journal/pull-after-decision.md).
         #[arg(long)]
         wait_until_readable: bool,
     },

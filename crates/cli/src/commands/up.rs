@@ -45,10 +45,14 @@ pub struct Settings {
     listen: Vec<Address>,
 
     /// Use TLS and tokens. The certificates and an administrator's token are made in the data folder
+    // It keeps out whoever has no token. It is off because every client then needs one, and a trial on loopback does
+    // not. Turn it on if anyone else can reach the machine (journal/security.md).
     #[arg(long)]
     secure: bool,
 
     /// Listen beyond loopback without --secure. Whoever can reach the hosts can then do anything
+    // It saves the certificates, and the CPU that TLS takes. It is off so that no cluster is open by accident. Use it
+    // only on a network where everyone is trusted (journal/security.md).
     #[arg(long, conflicts_with = "secure")]
     insecure: bool,
 

@@ -60,10 +60,15 @@ pub struct Settings {
     writer: Option<String>,
 
     /// Skip what the writer has stored. It is refused unless the input begins with all that the last run sent. Without this, used numbers are an error
+    // It finishes an interrupted run without repeats. It is off because a name that is used again by mistake should be
+    // an error. Use it to run the same input again (journal/wrong-answers.md).
     #[arg(long, requires = "writer")]
     resume: bool,
 
     /// With --resume, also skip used numbers whose events cannot be compared with the input. A line that differs is then lost
+    // It lets a run begin in the middle of an earlier input. It is off because an input that is out by one line then
+    // loses that line unnoticed. Use it when the start of the input is gone and the numbers are certain
+    // (journal/review-wrong-answers.md).
     #[arg(long, requires = "resume")]
     unchecked: bool,
 

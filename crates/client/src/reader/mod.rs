@@ -53,6 +53,8 @@ pub struct ReadOptions {
     pub until: Option<Position>,
     /// Once compaction has passed `until`, a key's event from before that may have been replaced by one from after it. With
     /// this, the reader then goes on to a later cut, so it misses no key. Without it, it fails with [`Error::Truncated`].
+    // It is off because the answer is then no longer as of the cut that was asked for. Turn it on when `until` only
+    // stands for the present (journal/compaction.md).
     pub until_or_later: bool,
     /// Only the events of this key, in place of `keys`. Hosts look through the key's segments for them.
     pub key: Option<Vec<u8>>,

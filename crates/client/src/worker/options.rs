@@ -48,6 +48,8 @@ pub struct WorkerOptions {
     pub buffer_bytes: u32,
     /// A batch has been dealt with only once [`Worker::finish_batch`](crate::Worker::finish_batch) says so, and not at
     /// the end of a loop over it. A stage needs this to write after such a loop.
+    // It is off because the usual loop then needs no further call. Turn it on for a stage that gathers or buffers a
+    // batch before it writes (journal/bugs/04-position-past-unwritten-output.md).
     pub explicit_finish: bool,
     /// About the most memory that the worker's [state](crate::State) takes. The rest is kept on disk.
     pub state_memory_bytes: usize,
