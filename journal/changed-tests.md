@@ -273,7 +273,7 @@ Three new tests there then lost their marks as expected to fail, and are otherwi
 Each one's test lost its mark as expected to fail, and is otherwise the same. The helper `fill` in `relay/backlog.rs` passes a new argument, which says that nothing leaves for the owner. Its tests' assertions are the same.
 Someone else read the diffs, and agrees that they are as strict: with that argument, `try_add` decides exactly as it did before.
 
-That reviewer then split the helper `send_with` in `shared_relay.rs`, so that a new test can send two appends in one call. Older tests send the same calls as before. Someone else read the diff, and agrees.
+That review then split the helper `send_with` in `shared_relay.rs`, so that a new test can send two appends in one call. Older tests send the same calls as before. Someone else read the diff, and agrees.
 An independent review read the change to `fill`. With that argument the condition for turning an append away is the old one, so those tests are as strict.
 
 ### Bug 73: new servers wait before any log has begun

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 80 machines at the brief's load, failover made an overload spread. A swamped host was declared down, its containers and their clients' retries went to another host, and that one was declared down 5 to 7 s later. Containers moved 88 times,
+On 80 machines at Fenwick's load, failover made an overload spread. A swamped host was declared down, its containers and their clients' retries went to another host, and that one was declared down 5 to 7 s later. Containers moved 88 times,
 leaders were deposed 14 times, and three hosts ran out of their 20,000 descriptors. Most verdicts were true, in that the host did not answer. Moving was no cure.
 
 It shows on one machine too. Twelve hosts had 8,000 packets a second each, and the leader's machine was choked to 1,000 for 4 s. That made 10 moves, where two would do. The first new owner was found slow one second after it got the container, and lost its own as well.

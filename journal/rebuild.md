@@ -1,6 +1,6 @@
 # Rebuilding a lost registry
 
-[The runbook](../docs/runbook.md#rebuilding-a-lost-registry) has the procedure, and [rebuild](../crates/rebuild/src/lib.rs) has the steps.
+This was built and then [taken out again](#taken-out-again). At 3f2fa2d7, docs/runbook.md has the procedure, and crates/rebuild has the steps.
 
 ## Decisions
 

@@ -21,7 +21,7 @@ Nothing slows a client as it nears the limit, so it stops dead until its oldest 
 ## Fix
 
 1. An outcome was spread over four maps, with its id and attempts repeated, and the owner's name each time. Those of one owner and one second are now one batch, and only the batches are in the snapshot (`state/outcomes.rs`).
-   An outcome is charged exactly what it takes there: about 18 bytes with one participant, where it was about 85. The brief's 5,000 transactions a minute now fit one client's share of a budget of 24 MB.
+   An outcome is charged exactly what it takes there: about 18 bytes with one participant, where it was about 85. Fenwick's 5,000 transactions a minute now fit one client's share of a budget of 24 MB.
 2. Cuts have room of their own: a third of each limit, whatever transactions and outcomes hold. What they take of it does not count against receipts, joins or decisions.
 
 There is still a limit. One client with a budget of 24 MB can keep up about 100 commits a second, and beyond that its new transactions wait. Cuts share that limit only once cuts alone hold over a third of it.

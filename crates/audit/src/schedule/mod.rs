@@ -220,7 +220,7 @@ impl Draw {
         rounds
     }
 
-    /// The longest is the brief's pause of 20 s.
+    /// The longest is 20 s, as is the pause in workloads/paused-owner.toml.
     fn fault(&mut self, kind: Kind) -> Fault {
         let lasts_ms = match (kind, self.rng.u8(..10)) {
             (FailingStorage | SlowStorage | FullDisk | DrainLogServer | RemoveLogServer, 0..5)
