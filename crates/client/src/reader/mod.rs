@@ -3,20 +3,18 @@
 mod allowance;
 pub(crate) mod base;
 pub(crate) mod cursor;
+mod options;
+mod stored_event;
 pub(crate) mod subscription;
 #[cfg(test)]
 mod tests;
 pub(crate) mod time;
 
 use std::collections::BTreeMap;
-use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{
-    CommitNumber, Error, Event, EventId, KeyRange, Offset, Place, Position, Result, SegmentId, StreamId,
-    Timestamp,
-};
+use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{Base, GetBase};
 use anabranch_wire::calls::events::Subscribe;
@@ -28,101 +26,11 @@ use crate::{Stream, position};
 pub use allowance::{Allowance, Room};
 use base::BaseLeg;
 use cursor::{Cursor, Leg};
+pub use options::{ReadOptions, Start};
+pub use stored_event::StoredEvent;
 use subscription::{LegReader, Subscription, Tag, VerifiedDelivery};
 
 use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES};
-
-#[derive(Clone, Debug, Default)]
-pub enum Start {
-    /// The oldest events.
-    #[default]
-    Head,
-    /// Just after all that has been acknowledged.
-    Tail,
-    At(Position),
-    /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
-    Unspecified,
-    /// See [`Stream::position_at`].
-    Time(Timestamp),
-}
-
-#[derive(Clone, Debug)]
-pub struct ReadOptions {
-    pub from: Start,
-    /// Where to stop, such as [`Stream::tail`] or one of a cut's positions. `None` follows the stream for ever.
-    pub until: Option<Position>,
-    /// Once compaction has passed `until`, a key's event from before that may have been replaced by one from after it. With
-    /// this, the reader then goes on to a later cut, so it misses no key. Without it, it fails with [`Error::Truncated`].
-    // It is off because the answer is then no longer as of the cut that was asked for. Turn it on when `until` only
-    // stands for the present (journal/compaction.md).
-    pub until_or_later: bool,
-    /// Only the events of this key, in place of `keys`. Hosts look through the key's segments for them.
-    pub key: Option<Vec<u8>>,
-    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers. `from` and `until` must cover all of these keys.
-    /// To change `n`, [join](Position::join) the old readers' positions, and start each new one from that.
-    pub keys: KeyRange,
-    /// How long hosts may hold new events back, to send fewer and larger batches.
-    pub linger: Duration,
-    /// How far to read ahead, over all segments together. Each gets at least 32 KiB, or two events.
-    pub buffer_bytes: u32,
-}
-
-impl Default for ReadOptions {
-    fn default() -> Self {
-        Self {
-            from: Start::Head,
-            until: None,
-            until_or_later: false,
-            key: None,
-            keys: KeyRange::ALL,
-            linger: Duration::ZERO,
-            buffer_bytes: 32 << 20,
-        }
-    }
-}
-
-impl ReadOptions {
-    fn key_range(&self) -> KeyRange {
-        self.key.as_deref().map_or(self.keys, KeyRange::of_key)
-    }
-}
-
-/// An event, and where it was first stored. It shares memory with the others that arrived with it.
-#[derive(Clone, Debug)]
-pub struct StoredEvent {
-    pub event: Event,
-    pub segment: SegmentId,
-    pub offset: Offset,
-    /// `None` if it was written outside any transaction.
-    pub commit: Option<CommitNumber>,
-}
-
-impl StoredEvent {
-    /// It stays the same however often the event is read, so a sink can use it to drop repeats.
-    pub fn id(&self) -> EventId {
-        EventId { segment: self.segment, offset: self.offset }
-    }
-
-    /// Whether a reader with these places, which are in key order, is past it.
-    pub fn is_before(&self, places: &[Place]) -> bool {
-        Place::overlapping(places, KeyRange::of_key(self.key()))
-            .iter()
-            .any(|place| self.id() < place.next_id())
-    }
-
-    /// The offset of the segment's next event, unless this one has been compacted.
-    pub fn end(&self) -> Offset {
-        self.offset + self.encoded().len() as u64
-    }
-}
-
-impl Deref for StoredEvent {
-    type Target = Event;
-
-    fn deref(&self) -> &Event {
-        &self.event
-    }
-}
 
 /// A batch ends once it has reached either. It has one event in any case.
 #[derive(Clone, Copy)]

@@ -1,0 +1,60 @@
+//! What a reader is asked to read, and how.
+
+use std::time::Duration;
+
+use anabranch_model::{KeyRange, Position, Timestamp};
+
+#[derive(Clone, Debug, Default)]
+pub enum Start {
+    /// The oldest events.
+    #[default]
+    Head,
+    /// Just after all that has been acknowledged.
+    Tail,
+    At(Position),
+    /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
+    Unspecified,
+    /// See [`Stream::position_at`](crate::Stream::position_at).
+    Time(Timestamp),
+}
+
+#[derive(Clone, Debug)]
+pub struct ReadOptions {
+    pub from: Start,
+    /// Where to stop, such as [`Stream::tail`](crate::Stream::tail) or one of a cut's positions. `None` follows the stream for ever.
+    pub until: Option<Position>,
+    /// Once compaction has passed `until`, a key's event from before that may have been replaced by one from after it. With
+    /// this, the reader then goes on to a later cut, so it misses no key. Without it, it fails with [`Error::Truncated`](crate::Error::Truncated).
+    // It is off because the answer is then no longer as of the cut that was asked for. Turn it on when `until` only
+    // stands for the present (journal/compaction.md).
+    pub until_or_later: bool,
+    /// Only the events of this key, in place of `keys`. Hosts look through the key's segments for them.
+    pub key: Option<Vec<u8>>,
+    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers. `from` and `until` must cover all of these keys.
+    /// To change `n`, [join](Position::join) the old readers' positions, and start each new one from that.
+    pub keys: KeyRange,
+    /// How long hosts may hold new events back, to send fewer and larger batches.
+    pub linger: Duration,
+    /// How far to read ahead, over all segments together. Each gets at least 32 KiB, or two events.
+    pub buffer_bytes: u32,
+}
+
+impl Default for ReadOptions {
+    fn default() -> Self {
+        Self {
+            from: Start::Head,
+            until: None,
+            until_or_later: false,
+            key: None,
+            keys: KeyRange::ALL,
+            linger: Duration::ZERO,
+            buffer_bytes: 32 << 20,
+        }
+    }
+}
+
+impl ReadOptions {
+    pub(super) fn key_range(&self) -> KeyRange {
+        self.key.as_deref().map_or(self.keys, KeyRange::of_key)
+    }
+}
