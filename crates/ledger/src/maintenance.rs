@@ -11,7 +11,7 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 
 use crate::Stopped;
-use crate::ranges::missing_from;
+use crate::ranges::holds_all;
 use crate::settings::quorum;
 use crate::shared::Shared;
 use crate::window::{Follower, Health};
@@ -103,9 +103,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         let first = first.max(log.record().start);
         for before in &followers {
             let holdings = answers.get(&before.member.server);
-            let health = judge(before, holdings, |holdings, until| {
-                missing_from(holdings, ledger, first..until).is_empty()
-            });
+            let health = judge(before, holdings, |holdings, until| holds_all(holdings, ledger, first..until));
             log.change_window(|window| {
                 if let Some(follower) = window.follower(ledger, &before.member.server) {
                     follower.set_health(health);

@@ -26,3 +26,7 @@ pub(crate) fn missing_from(
 ) -> Vec<Range<Lsn>> {
     missing(wanted, holdings.held.iter().filter(|(of, _)| *of == ledger).map(|(_, range)| range.clone()))
 }
+
+pub(crate) fn holds_all(holdings: &ReplicaStatus, ledger: LedgerNumber, wanted: Range<Lsn>) -> bool {
+    missing_from(holdings, ledger, wanted).is_empty()
+}

@@ -16,7 +16,7 @@ use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
 use crate::ensemble::{Candidate, is_cramped, spread};
-use crate::ranges::missing_from;
+use crate::ranges::{holds_all, missing_from};
 use crate::settings::quorum;
 use crate::shared::Shared;
 use crate::survey::Answers;
@@ -48,9 +48,7 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
         refusals.begin_round();
         for (ledger, entries) in record.closed_ledgers() {
             let is_whole = |server: &&NodeName| {
-                answers
-                    .get(*server)
-                    .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
+                answers.get(*server).is_some_and(|held| holds_all(held, ledger.number, entries.clone()))
             };
             let holders = || ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole);
             let whole = log.client.machines_of(holders());
@@ -106,7 +104,7 @@ async fn repair(
     let client = &log.client;
     let mut usable = answers.clone();
     usable.retain(|server, holdings| {
-        let is_whole = || missing_from(holdings, ledger.number, entries.clone()).is_empty();
+        let is_whole = || holds_all(holdings, ledger.number, entries.clone());
         client.is_staying(server) && (!refusals.is_lasting(server, client) || is_whole())
     });
     add_stand_ins(log, ledger, &usable).await?;

@@ -12,7 +12,7 @@ use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::future::join_all;
 
 use crate::LogClient;
-use crate::ranges::missing_from;
+use crate::ranges::holds_all;
 use crate::settings::quorum;
 use crate::survey::Answers;
 
@@ -54,8 +54,7 @@ impl LogClient {
             let has_a_copy_left = |(ledger, entries): (&Ledger, Range<Lsn>)| {
                 let mut left = ledger.servers().filter(is_left).filter_map(|server| answers.get(server));
                 let entries = entries.start.max(start)..entries.end;
-                entries.is_empty()
-                    || left.any(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
+                entries.is_empty() || left.any(|held| holds_all(held, ledger.number, entries.clone()))
             };
             open.servers().filter(is_left).count() >= quorum(open.copies)
                 && record.closed_ledgers().all(has_a_copy_left)
@@ -93,9 +92,7 @@ impl LogClient {
         }
         let short = record.closed_ledgers().filter(|(ledger, entries)| {
             let is_whole = |server: &&NodeName| {
-                answers
-                    .get(*server)
-                    .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
+                answers.get(*server).is_some_and(|held| holds_all(held, ledger.number, entries.clone()))
             };
             let whole = || ledger.servers().filter(|server| stays(server)).filter(is_whole);
             !entries.is_empty()
@@ -125,9 +122,8 @@ impl LogClient {
         let deadline = self.env.now() + self.settings.rpc_timeout;
         loop {
             // A truncation excuses what it removes, but does not show that a member is storing anything.
-            let has_caught_up = |held: &ReplicaStatus| {
-                end_of(held) >= Some(end) && missing_from(held, open.number, start..end).is_empty()
-            };
+            let has_caught_up =
+                |held: &ReplicaStatus| end_of(held) >= Some(end) && holds_all(held, open.number, start..end);
             lagging.retain(|server| !answers.get(server).is_some_and(has_caught_up));
             if lagging.is_empty() || self.env.now() >= deadline {
                 return lagging.pop();

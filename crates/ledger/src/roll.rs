@@ -13,7 +13,7 @@ use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord};
 
 use crate::ensemble::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
-use crate::ranges::missing_from;
+use crate::ranges::holds_all;
 use crate::shared::Shared;
 use crate::survey::Answers;
 
@@ -150,7 +150,7 @@ fn probation(client: &LogClient, record: &LogRecord, answers: &Answers, server: 
     let Some(holdings) = answers.get(server) else { return Duration::ZERO };
     let short = record.closed_ledgers().filter(|(ledger, entries)| {
         ledger.members.iter().any(|member| member.server == *server)
-            && !missing_from(holdings, ledger.number, entries.clone()).is_empty()
+            && !holds_all(holdings, ledger.number, entries.clone())
     });
     match short.count().saturating_sub(TOLERATED_SHORT_LEDGERS) {
         0 => Duration::ZERO,

@@ -13,7 +13,7 @@ use anabranch_ledger::{IfMissing, Log, Preload, Replicated, Stopped, Wait};
 use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::health::Reach;
-use anabranch_wire::calls::orders::{Appended, Assign, ContainerReport, HostReport, Phase, Report};
+use anabranch_wire::calls::orders::{Assign, ContainerReport, HostReport, Phase, Report};
 use anabranch_wire::rpc::Inbound;
 use rustc_hash::FxHashMap;
 
@@ -349,24 +349,7 @@ impl Host {
         let containers =
             slots.own.iter().map(|(&container, ContainerSlot { epoch, tenant, .. })| match tenant {
                 Tenant::Serving(container) => container.report(),
-                Tenant::Absent(phase) => ContainerReport {
-                    container,
-                    epoch: *epoch,
-                    phase: phase.clone(),
-                    backlog_bytes: 0,
-                    snapshot_bytes: 0,
-                    throttled: false,
-                    appended: Appended::default(),
-                    segments: Vec::new(),
-                    to_open: Vec::new(),
-                    stored_bytes: None,
-                    held_bytes: 0,
-                    tiering_error: None,
-                    collection_error: None,
-                    read_error: None,
-                    object_check: Default::default(),
-                    unreadable: Vec::new(),
-                },
+                Tenant::Absent(phase) => ContainerReport::new(container, *epoch, phase.clone()),
             });
         let successors = |readiness| {
             slots.successors.iter().filter(move |(_, it)| it.readiness() == readiness).map(|(id, _)| *id)

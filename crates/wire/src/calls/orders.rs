@@ -212,6 +212,30 @@ pub struct ContainerReport {
     pub unreadable: Vec<UnreadablePiece>,
 }
 
+impl ContainerReport {
+    /// Of a container that has nothing to report but its phase.
+    pub fn new(container: ContainerId, epoch: OwnerEpoch, phase: Phase) -> Self {
+        Self {
+            container,
+            epoch,
+            phase,
+            backlog_bytes: 0,
+            snapshot_bytes: 0,
+            throttled: false,
+            appended: Appended::default(),
+            segments: Vec::new(),
+            to_open: Vec::new(),
+            stored_bytes: None,
+            held_bytes: 0,
+            tiering_error: None,
+            collection_error: None,
+            read_error: None,
+            object_check: ObjectCheck::default(),
+            unreadable: Vec::new(),
+        }
+    }
+}
+
 /// Whether long-term storage has the objects that a container's log refers to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ObjectCheck {

@@ -58,24 +58,7 @@ impl Hosts {
         let ready_for = ready_for.iter().copied().map(ContainerId).collect();
         let report = |(container, epoch, phase): &(_, _, Phase)| {
             let (container, epoch, phase) = (ContainerId(*container), OwnerEpoch(*epoch), phase.clone());
-            ContainerReport {
-                container,
-                epoch,
-                phase,
-                backlog_bytes: 0,
-                snapshot_bytes: 0,
-                throttled: false,
-                appended: Default::default(),
-                segments: Vec::new(),
-                to_open: Vec::new(),
-                stored_bytes: None,
-                held_bytes: 0,
-                tiering_error: None,
-                collection_error: None,
-                read_error: None,
-                object_check: Default::default(),
-                unreadable: Vec::new(),
-            }
+            ContainerReport::new(container, epoch, phase)
         };
         self.placer.note_report(&name(host), containers.iter().map(report).collect(), self.now);
         self.placer.record_readiness(&name(host), ready_for, Vec::new(), self.now);

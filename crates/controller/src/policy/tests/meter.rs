@@ -16,24 +16,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
         let segments =
             vec![SegmentReport { segment, length: Offset(0), events, bytes: 0, hottest_key_share: 0.0 }];
         let (container, epoch, phase) = (ContainerId(0), OwnerEpoch(epoch), Phase::Serving);
-        meter.note(&ContainerReport {
-            container,
-            epoch,
-            phase,
-            backlog_bytes: 0,
-            snapshot_bytes: 0,
-            throttled: false,
-            appended: Default::default(),
-            segments,
-            to_open: Vec::new(),
-            stored_bytes: None,
-            held_bytes: 0,
-            tiering_error: None,
-            collection_error: None,
-            read_error: None,
-            object_check: Default::default(),
-            unreadable: Vec::new(),
-        });
+        meter.note(&ContainerReport { segments, ..ContainerReport::new(container, epoch, phase) });
         meter.sample(Duration::from_secs(1), streams);
         meter.reading(segment).sampled_events_per_s
     };
@@ -49,22 +32,8 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
     let (mut meter, stream) = (Meter::new(&Story::default().state.streams), StreamId(1));
     let mut size_after = |container, epoch, bytes: Option<u64>| {
         meter.note(&ContainerReport {
-            container: ContainerId(container),
-            epoch: OwnerEpoch(epoch),
-            phase: Phase::Serving,
-            backlog_bytes: 0,
-            snapshot_bytes: 0,
-            throttled: false,
-            appended: Default::default(),
-            segments: Vec::new(),
-            to_open: Vec::new(),
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
-            held_bytes: 0,
-            tiering_error: None,
-            collection_error: None,
-            read_error: None,
-            object_check: Default::default(),
-            unreadable: Vec::new(),
+            ..ContainerReport::new(ContainerId(container), OwnerEpoch(epoch), Phase::Serving)
         });
         meter.stored_bytes(stream, [0, 1].map(ContainerId))
     };
