@@ -130,7 +130,8 @@ fn every_event_is_verified_through_faults_with_tls_and_a_token() {
     assert_eq!(report["events_verified"], report["events_sent"]);
     let log =
         |index| fs::read_to_string(folder.path().join(format!("history/logs/host-{index}.log"))).unwrap();
-    assert!((0..3).any(|index| log(index).contains("request=\"CreateToken")));
+    let is_creation = |line: &str| line.contains("request=\"CreateToken") && line.contains(" done ");
+    assert!((0..3).any(|index| log(index).lines().any(is_creation)));
 }
 
 /// Starts three storage machines and two client machines. Each test that does so has a `network` of its own.

@@ -76,6 +76,9 @@ fn a_new_server_waits_for_two_absent_ones_until_one_returns_or_both_are_declared
             }
             scene.await_joined(5).await;
             world.env().timeout(60 * SECOND, append(&log, "later")).await.expect("the log goes on");
+            let settings = LogSettings { copies, ..LogSettings::default() };
+            let successor = scene.client_with("successor", "successor", settings).await;
+            append(&scene.own(&successor, 2).await, "after a takeover").await;
         });
     }
 }
