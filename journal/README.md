@@ -147,4 +147,5 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
+- [changed-tests/](changed-tests/README.md): every test that has changed since release 0.1.0, with a verdict on each.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
