@@ -164,3 +164,6 @@ It did not. These machines were noisier: a bare round trip had a p99 of 29 ms, w
 ## What happens every two seconds
 
 The question: is the period of 2 s the store's, the sampling script's or the machines'? No call that the store counts has it, and one machine does not show it. A quarter of the evening, on 40 machines, is run with and without the script, beside a fine trace of bare round trips.
+
+Neither run had the period, in its acknowledgements or its round trips. With the same load on each machine as in the evening, a second's ack p99 was mostly 25 to 45 ms. So the period needs the full size.
+The next question, for 160 machines: which process's CPU time or packets follow it, in steps of 100 ms, and does it show before the store has started? The same run gives the evening's figures without the rule against detours.
