@@ -167,3 +167,27 @@ The question: is the period of 2 s the store's, the sampling script's or the mac
 
 Neither run had the period, in its acknowledgements or its round trips. With the same load on each machine as in the evening, a second's ack p99 was mostly 25 to 45 ms. So the period needs the full size.
 The next question, for 160 machines: which process's CPU time or packets follow it, in steps of 100 ms, and does it show before the store has started? The same run gives the evening's figures without the rule against detours.
+
+**It is the machines'.** With no store running, each machine's tunnel sends 640 packets every 2 s, four for each peer, and all machines do so within the same 200 ms. That takes 68 ms of a storage machine's CPU, and a further 15 ms are stolen.
+None of the store's processes follows the period. At the peak, the median client machine's stolen time rises from 13% of a core to 22% in those 200 ms. The store's timers of 2 s and the sampling script were wrong guesses.
+
+These runs are of 9bc8c6d6, built as released, on one set of machines. The trace ran beside 40 s of the first and 20 s of the second, and took 1.3% of a core.
+
+| workload | verified | ack p50, p99 | commit p99 | end to end p99 | longest stall | takeovers | log bytes for each byte | score |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fenwick-wide` | all 37.2 million | 15 ms, **61 ms** | 182 ms | 30.5 s | 2.97 s | 10 | 4.89 | 6,646 |
+| `fenwick-wide` | all 37.2 million | 14 ms, **68 ms** | 181 ms | 29.6 s | 1.66 s | 8 | 4.71 | 6,804 |
+| `fenwick-peak`, load factor 2 | all 16.8 million | 3.3 s, **18.9 s** | **6.9 s** | **57 s** | **30 s** | 9 | 6.81 | 5,627 |
+
+| cores, on the mean machine at the evening's peak | the store's or the clients' processes | the tunnel's | stolen |
+| --- | --- | --- | --- |
+| storage, of 3 | 0.38 | 0.95 | 0.11 |
+| clients, of 2 | 0.37 | 0.81 | 0.14 |
+
+- In the second run two client machines, with 2.5% of the events between them, had 0.86 and 0.87 of a core stolen throughout the peak. The median one needs 1.16 of its two.
+- At twice the load the median client machine was full, with 1.42 cores busy and 0.47 stolen. The median storage machine had 1.89 of 3 busy. The cluster took 420,000 to 480,000 events a second, and did not collapse.
+- **An idle host was passed over as a successor.** A host beside a controller had been found slower than most, although it had no segments to shed. So a crashed host's container went to a loaded host, and the ack p99 was 0.2 to 1.7 s for 13 s. Such hosts are no longer counted as stragglers.
+
+The next question, for a quarter of the size: why do stages not catch up after slow storage? `slow-storage.toml` passes on one machine.
+
+At a quarter of the size they never fell behind. So that question needs all 160 machines too, with counters.

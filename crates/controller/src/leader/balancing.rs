@@ -25,15 +25,20 @@ pub struct Balancing {
 }
 
 impl Leader {
-    fn containers(&self) -> Containers {
+    /// The containers that are in use, and apart from them those whose machines are reserved.
+    fn in_use_and_reserved(&self) -> (Vec<ContainerId>, Vec<ContainerId>) {
         let placement = &self.state().placement;
-        let mut in_use = placement.in_use(self.uptime, self.context.settings.retire_time);
+        let all = placement.in_use(self.uptime, self.context.settings.retire_time);
         let home = |container: &ContainerId| {
             self.hosts.placer.record_of(&placement.seats[container].preferred_host).map(|it| &it.machine)
         };
         let with_controllers = self.hosts.controllers.machines().unwrap_or_default();
-        let reserved = reserved(in_use.iter().filter_map(home), &with_controllers);
-        in_use.retain(|it| home(it).is_none_or(|machine| !reserved.contains(machine)));
+        let reserved = reserved(all.iter().filter_map(home), &with_controllers);
+        all.iter().partition(|it| home(it).is_none_or(|machine| !reserved.contains(machine)))
+    }
+
+    fn containers(&self) -> Containers {
+        let (placement, (mut in_use, _)) = (&self.state().placement, self.in_use_and_reserved());
         let keeps_up = |it: &ContainerId| {
             self.balancing.stragglers.relief(&placement.seats[it].preferred_host) != Some(Relief::All)
         };
@@ -65,6 +70,10 @@ impl Leader {
             if let (Component::Host(host), Verdict::Slow { delay, .. }) = sick {
                 delays.insert(host, *delay);
             }
+        }
+        // A reserved host has no segments to shed, and is a better successor than a full one even if it is a little slow.
+        for container in self.in_use_and_reserved().1 {
+            delays.remove(&self.state().placement.seats[&container].preferred_host);
         }
         for (host, share) in self.balancing.stragglers.step(&delays, self.now) {
             tracing::warn!(%host, delay = ?delays[&host], ?share, "a host stays slower than the others, and sheds its segments");

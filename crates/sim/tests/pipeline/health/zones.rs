@@ -157,3 +157,25 @@ fn among_thirty_machines_those_of_the_controllers_get_no_segments_and_no_copies_
         }
     });
 }
+
+#[test]
+fn a_reserved_host_that_is_a_little_slow_still_takes_a_crashed_hosts_container() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, in_three_zones(30), 54).await;
+        rig.deployment.finish("a whole cluster", rig.client.wait_until_whole(3, |_| {})).await;
+        let (nodes, reserved) = (world.nodes(), ["host-0", "host-1", "host-2"]);
+        let late = Impairment { delay: ms(4), ..Impairment::default() };
+        for slow in nodes.iter().filter(|it| reserved.contains(&it.name())) {
+            nodes.iter().filter(|it| *it != slow).for_each(|other| world.impair(other, slow, late));
+        }
+        world.sleep(15 * SECOND).await;
+        assert_eq!(world.count("straggler_found"), 0);
+
+        let owners = async || rig.client.status().await.unwrap().logs.into_iter().map(|it| it.owner);
+        let log = owners().await.position(|it| it.as_str() == "host-17").unwrap();
+        rig.deployment.hosts()[17].crash();
+        world.sleep(2 * SECOND).await;
+        let successor = owners().await.nth(log).unwrap();
+        assert!(reserved.contains(&successor.as_str()), "it went to {successor}");
+    });
+}
