@@ -145,14 +145,19 @@ impl NodeCerts {
     pub fn renew(&self, host: Option<&str>) -> Result<()> {
         let renewed = Self::load(&self.folder).and_then(|new| self.adopt(&new, host));
         self.is_renewal_failing.store(renewed.is_err(), Relaxed);
-        renewed
+        // Whoever has seen this line must find the metric cleared.
+        if renewed? {
+            tracing::info!(folder = ?self.folder, "the certificates have been renewed");
+        }
+        Ok(())
     }
 
-    fn adopt(&self, renewed: &Self, host: Option<&str>) -> Result<()> {
+    /// Gives whether that is a change.
+    fn adopt(&self, renewed: &Self, host: Option<&str>) -> Result<bool> {
         let (old, new, path) =
             (self.certificates.get(), renewed.certificates.get(), self.folder.join(CERTIFICATE_FILE));
         if (&old.chain, &old.authorities) == (&new.chain, &new.authorities) {
-            return Ok(());
+            return Ok(false);
         }
         let untrusted = |error| unusable(&path)(format!("{CA_FILE} does not vouch for it ({error})"));
         new.require_trusted_by(&new).map_err(untrusted)?;
@@ -167,8 +172,7 @@ impl NodeCerts {
             )));
         }
         self.replace_with(renewed);
-        tracing::info!(folder = ?self.folder, "the certificates have been renewed");
-        Ok(())
+        Ok(true)
     }
 
     pub(crate) fn certificate_readings(&self) -> Vec<Reading> {
