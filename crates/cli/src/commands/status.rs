@@ -15,14 +15,18 @@ use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
 
 /// From when the rest has come, which is worth having without the releases.
-const RELEASES_TIMEOUT: Duration = Duration::from_secs(1);
+const RELEASES_TIMEOUT: Duration = Duration::from_secs(10);
+/// During a failure they may never come, and the rest is urgent.
+const RELEASES_TIMEOUT_IN_FAILURE: Duration = Duration::from_secs(1);
 
 pub fn run(client: &ClientArgs) -> Result<()> {
     let shown = client.run(async |env, client, output| {
         let asker = client.clone();
         let releases = env.spawn(async move { asker.releases().await });
         let status = client.checked_status().await?;
-        let releases = env.timeout(RELEASES_TIMEOUT, releases).await.and_then(Result::ok);
+        let is_failing = status.problems.iter().any(|it| it.cause.is_failure());
+        let timeout = if is_failing { RELEASES_TIMEOUT_IN_FAILURE } else { RELEASES_TIMEOUT };
+        let releases = env.timeout(timeout, releases).await.and_then(Result::ok);
         let (leader, open) = (&status.leader, status.open_transactions);
         let why = status
             .verdict_on_predecessor
