@@ -110,7 +110,8 @@ fn denials_by_a_host_by_the_controller_and_over_http_are_logged_with_who_was_den
 fn a_flood_of_denials_takes_few_lines_is_counted_exactly_and_hides_no_other_callers() -> Result<()> {
     const FLOOD: u64 = 20_000;
     Rig::run(in_json, async |rig| {
-        let rights = &[(Right::Write, "p")];
+        // The host's first period begins with its first line, which is about a token's creation.
+        let (began, rights) = (rig.env.now(), &[(Right::Write, "p")]);
         let (noisy, quiet, host) =
             (rig.token("noisy", rights).await?, rig.token("quiet", rights).await?, rig.hosts().remove(0));
         let peer = Peer::new(
@@ -118,7 +119,6 @@ fn a_flood_of_denials_takes_few_lines_is_counted_exactly_and_hides_no_other_call
             host.clone(),
             PeerSettings { cluster: None, rpc_timeout: AN_HOUR },
         );
-        let began = rig.env.now();
         let answers = join_all((0..FLOOD).map(|_| peer.call(&GetQuotas))).await;
         let periods = 1 + (rig.env.now() - began).as_secs() / PERIOD.as_secs();
         assert!(answers.iter().all(|it| matches!(it, Err(Error::Denied(_)))));
