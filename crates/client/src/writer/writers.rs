@@ -380,6 +380,10 @@ impl Appender for Writers {
 
     fn adopt(&mut self, now: Instant, layout: Layout) {
         let writer_segments = &mut self.writer_segments;
+        // The sender and a refresh each fetch maps, and the later map may come first.
+        if layout.map.epoch < writer_segments.layout.map.epoch {
+            return;
+        }
         writer_segments.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
         if writer_segments.term > 0 {
             // No one else has stored anything since the term began, or else an append will be told so.
