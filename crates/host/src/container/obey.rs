@@ -6,6 +6,7 @@ use anabranch_ledger::SpaceClass;
 use anabranch_model::{OrderNumber, Result, SegmentId};
 use anabranch_wire::calls::orders::{ApplyOrders, Order, OrdersApplied};
 use futures::{FutureExt, TryFutureExt, future};
+use tokio::task::unconstrained;
 
 use super::Container;
 use super::core::Core;
@@ -32,19 +33,21 @@ impl Container {
         self: &Arc<Self>,
         mut obey: ApplyOrders,
     ) -> impl Future<Output = Result<OrdersApplied>> + use<> {
-        // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
-        let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
-        obey.is_urgent |= accepted.map(|(order, _)| order).any(Order::frees_room);
-        let turn = self.order_turn.clone().try_lock_owned();
-        if turn.is_ok() && first_step(&obey.orders, self.settings.pieces_per_step) == obey.orders.len() {
+        // The first poll joins the queue, and a later call's future may be polled before this one's.
+        let mut turn = Box::pin(unconstrained(self.order_turn.clone().lock_owned()));
+        let free_turn = (&mut turn).now_or_never();
+        if free_turn.is_some() && first_step(&obey.orders, self.settings.pieces_per_step) == obey.orders.len()
+        {
+            self.hurry_if_repeated_deletion(&mut obey);
             return self.accept_rest(obey, true).left_future();
         }
         let this = self.clone();
         let in_steps = async move {
-            let turn = match turn {
-                Ok(turn) => turn,
-                Err(_) => this.order_turn.clone().lock_owned().await,
+            let turn = match free_turn {
+                Some(turn) => turn,
+                None => turn.await,
             };
+            this.hurry_if_repeated_deletion(&mut obey);
             let (mut rest, mut is_shown) = (std::mem::take(&mut obey.orders).into_iter(), true);
             while let count = first_step(rest.as_slice(), this.settings.pieces_per_step)
                 && count < rest.len()
@@ -61,6 +64,13 @@ impl Container {
             answer.await
         };
         in_steps.boxed().right_future()
+    }
+
+    /// A deletion is sent again if its answer was lost, and that answer must not wait for room either.
+    /// The call must have its turn, since the one before it may be the first with that deletion.
+    fn hurry_if_repeated_deletion(&self, obey: &mut ApplyOrders) {
+        let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
+        obey.is_urgent |= accepted.map(|(order, _)| order).any(Order::frees_room);
     }
 
     /// `was_shown` is what [`Container::carry_out_in_turn`] told of the call's earlier steps.

@@ -1,5 +1,6 @@
 //! A core on real log servers, stepped by hand.
 
+mod order_turns;
 mod wake_ups;
 
 use std::sync::Arc;

@@ -13,7 +13,7 @@ use crate::storage_identity::badge::Badged;
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;
 
-async fn container(world: &World) -> Container {
+pub async fn container(world: &World) -> Container {
     let (machine, env) = (take_over(world).await, world.env());
     let registry = Location::Embedded(world.node("registry").address(1)).connect(&env);
     let files = Arc::new(FileStore::new(&env, &[world.node("files").address(1)]));
