@@ -426,7 +426,7 @@ impl Candidate {
         let mut held_back_since = None;
         loop {
             let (is_own, followed_from) = (owner.address == self.node.address, env.now());
-            self.context.verdict_on_predecessor = if is_own { None } else { self.follow(owner).await };
+            self.context.verdict_on_predecessor = if is_own { None } else { self.follow(owner, began).await };
             // The owner may then have recovered, and this be another failure.
             held_back_since.take_if(|_| env.now() - followed_from > 2 * wait);
             let is_on_own_word = !is_own && self.context.verdict_on_predecessor.is_none();
@@ -461,7 +461,7 @@ impl Candidate {
     }
 
     /// Returns when the owner should be replaced, by what this controller sees or by what hosts do.
-    async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
+    async fn follow(&mut self, owner: &Owner, known_since: Instant) -> Option<Verdict> {
         let (context, standing) = (self.context.clone(), watch::Sender::new(LeaderStatus::Sound));
         let (slow_from, is_heard) = (self.slow_leaders.spared_until, watch::Sender::new(true));
         let lacked_an_owner = self.ownerless_terms > 0;
@@ -471,6 +471,7 @@ impl Candidate {
             let verdict = witnesses::find_fault(
                 &context,
                 &owner.address,
+                known_since,
                 standing.subscribe(),
                 slow_from,
                 lacked_an_owner,

@@ -47,16 +47,20 @@ fn others(hosts: &[HostRecord]) -> Vec<(NodeName, Address)> {
 /// A leader that is only slow, or cut off from a few, is spared before `slow_from`, and while this controller is no better.
 /// If this controller, or a leader that it heard, `lacked_an_owner` for some container in the last term, the majority
 /// that it reaches is likely to be of little use. Then a leader that may reach the other hosts is spared too.
+///
+/// Silence counts only from `known_since`, when this controller learned of the leader's term. Hosts know a controller by
+/// its address, so what they remember from before may be of an earlier process.
 pub async fn find_fault(
     context: &ControllerContext,
     leader: &Address,
+    known_since: Instant,
     standing: watch::Receiver<LeaderStatus>,
     slow_from: Instant,
     lacked_an_owner: bool,
 ) -> Verdict {
     tokio::select! {
         biased;
-        verdict = hear_witnesses(context, leader, standing.clone(), slow_from, lacked_an_owner) => verdict,
+        verdict = hear_witnesses(context, leader, known_since, standing.clone(), slow_from, lacked_an_owner) => verdict,
         () = find_needed_host(context, leader, standing, slow_from) => Verdict::CutOffFromHosts,
     }
 }
@@ -114,6 +118,7 @@ async fn find_needed_host(
 async fn hear_witnesses(
     context: &ControllerContext,
     address: &Address,
+    known_since: Instant,
     standing: watch::Receiver<LeaderStatus>,
     slow_from: Instant,
     lacked_an_owner: bool,
@@ -133,7 +138,7 @@ async fn hear_witnesses(
     let (mut health, mut isolated_since, mut cut_since) = (Health::new(settings), None, None);
     let (mut heard_at, mut has_others, mut answered_at) = (BTreeMap::new(), false, env.now());
     loop {
-        let (host, links) = tokio::select! {
+        let (host, mut links) = tokio::select! {
             biased;
             Some(records) = records.next() => {
                 health.zones = zones_of(&context.registry, &records);
@@ -152,6 +157,9 @@ async fn hear_witnesses(
         let [leader, itself] = [address, logs.address()].map(|it| Component::Controller(it.clone()));
         let answered = links.iter().find(|it| it.subject == leader).and_then(|it| it.answered_age);
         answered_at = answered_at.max(answered.and_then(|age| now.checked_sub(age)).unwrap_or(answered_at));
+        for link in links.iter_mut().filter(|it| it.subject == leader) {
+            link.unanswered_age = link.unanswered_age.min(Some(now - known_since));
+        }
         health.record(Component::Host(host), &links, now);
         let mut overload = context.beacons.with_pressures(|it| it.assess(witnesses.len(), now));
         let is_excused = (overload.nodes.remove(&leader) || is_overloaded(context, address))

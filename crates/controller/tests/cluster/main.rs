@@ -11,6 +11,7 @@ mod late_calls;
 mod leadership;
 mod members;
 mod quotas;
+mod restarts;
 mod reused_addresses;
 mod rights;
 mod tills;
