@@ -71,8 +71,14 @@ pub const SILENT_OWNER_PAUSES: u32 = 2;
 /// A client whose gateway is cut off asks at most so many other hosts. If a third of all are cut off, it is then unlucky
 /// less than once in 700 times.
 pub const HOSTS_ASKED_WHEN_CUT_OFF: usize = 6;
-/// It waits this long for each that it has asked before it asks again. That is half of what the budget's floor would allow.
+/// In the long run it asks one host in this time. That is half of what the budget's floor would allow.
 pub const CUT_OFF_DIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// It may search again while it is so many dials ahead of that pace. When a cluster splits, the side that seems sound
+/// at first may be the one that loses.
+pub const CUT_OFF_DIALS_ON_CREDIT: u32 = 4;
+/// Searches are at least this far apart, so that requests which fail together share one, and hosts have time to find
+/// that they are cut off too.
+pub const CUT_OFF_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 /// A relayed write that takes this long shows its container to be late. A terminal's events begin to overlap at about this.
 pub const LATE_RELAYED_WRITE: Duration = Duration::from_millis(125);
 /// Nothing else holds back a client that sends datagrams faster than they are answered.

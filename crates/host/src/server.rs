@@ -191,7 +191,9 @@ fn rpc_server(host: &Arc<Host>, cluster: ClusterId) -> Server {
             host.probes.gauge.count_request();
             for_control
                 .env
-                .spawn(async move { host.forwarder.forward(&host.env, &host.context.registry, call).await })
+                .spawn(async move {
+                    host.forwarder.forward(&host.env, &host.context.registry, &host.routes, call).await
+                })
                 .detach();
         })
 }

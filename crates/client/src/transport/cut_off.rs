@@ -13,13 +13,18 @@ use anabranch_wire::rpc::Peer;
 
 use super::routing::pick;
 use super::{Hosts, State};
-use crate::tuning::{CUT_OFF_DIAL_INTERVAL, HOSTS_ASKED_WHEN_CUT_OFF, SLOW_PING};
+use crate::tuning::{
+    CUT_OFF_DIAL_INTERVAL, CUT_OFF_DIALS_ON_CREDIT, CUT_OFF_SEARCH_PAUSE, HOSTS_ASKED_WHEN_CUT_OFF, SLOW_PING,
+};
 
 impl Hosts {
     pub(super) fn on_cut_off(self: &Arc<Self>, state: &mut State, host: &Address) {
         let now = self.env.now();
-        if state.relies_on(host) && now >= state.next_cut_off_dial_at {
-            state.next_cut_off_dial_at = now + CUT_OFF_DIAL_INTERVAL;
+        let is_affordable =
+            now + CUT_OFF_DIAL_INTERVAL * CUT_OFF_DIALS_ON_CREDIT >= state.cut_off_dials_paid_at;
+        if state.relies_on(host) && is_affordable && now >= state.next_cut_off_search_at {
+            state.cut_off_dials_paid_at = state.cut_off_dials_paid_at.max(now) + CUT_OFF_DIAL_INTERVAL;
+            state.next_cut_off_search_at = now + CUT_OFF_SEARCH_PAUSE;
             self.spawn(self.clone().look_beyond(host.clone()));
         }
     }
@@ -35,6 +40,7 @@ impl Hosts {
             next = self.next_to_ask(state, &asked);
             let reply = reply.filter(|_| state.routing.lists(&host));
             let is_sound = reply.as_ref().is_some_and(|it| !it.is_cut_off);
+            tracing::debug!(%cut_off, %host, is_sound, "asked another host");
             if reply.is_some() {
                 answered = Some(peer);
             }
@@ -52,7 +58,7 @@ impl Hosts {
             if is_last || !state.relies_on(&cut_off) {
                 return;
             }
-            state.next_cut_off_dial_at += CUT_OFF_DIAL_INTERVAL;
+            state.cut_off_dials_paid_at += CUT_OFF_DIAL_INTERVAL;
         }
     }
 

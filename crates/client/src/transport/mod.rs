@@ -101,7 +101,8 @@ struct State {
     /// When the routes were last asked for because their changes did not fit in a datagram.
     routes_fetched_at: Option<Instant>,
     search: Option<Search>,
-    next_cut_off_dial_at: Instant,
+    cut_off_dials_paid_at: Instant,
+    next_cut_off_search_at: Instant,
     /// The last container that stored a datagram, and when.
     last_served: Option<(ContainerId, Instant)>,
     /// The probes and dials that are under way, or are waiting for the budget.
@@ -223,7 +224,8 @@ impl Hosts {
             watches: Watches::default(),
             routes_fetched_at: None,
             search: None,
-            next_cut_off_dial_at: now,
+            cut_off_dials_paid_at: now,
+            next_cut_off_search_at: now,
             last_served: None,
             paid_tasks: FxHashSet::default(),
             refusing_for: FxHashMap::default(),

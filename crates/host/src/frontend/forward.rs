@@ -20,6 +20,7 @@ use anabranch_wire::rpc::{
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use super::routes::RouteTable;
 use crate::tuning::{
     LEADER_AWAITED_FOR, LEADER_PROBE_PAUSE, LEADER_WAITS_PER_OUTAGE, LONGEST_LEADER_WAIT,
     MAX_CONTROL_CALL_BYTES,
@@ -139,7 +140,13 @@ impl Forwarder {
             .ok_or_else(|| Error::NoLeader("no controller leads yet".into()))
     }
 
-    pub async fn forward(self: &Arc<Self>, env: &Env, registry: &Registry, mut call: Unparsed) {
+    pub async fn forward(
+        self: &Arc<Self>,
+        env: &Env,
+        registry: &Registry,
+        routes: &RouteTable,
+        mut call: Unparsed,
+    ) {
         if let Err(error) =
             Error::require_size("a call to the controller", call.head_bytes(), MAX_CONTROL_CALL_BYTES)
         {
@@ -156,8 +163,11 @@ impl Forwarder {
                 // People make these calls, and seldom, so the registry can be asked on their behalf.
                 let is_for_operator = [GetStatus::METHOD, GetCheckedStatus::METHOD, GetPending::METHOD]
                     .contains(&returned.method());
-                let error =
-                    if is_for_operator { registry.explain_missing_leader(error).await } else { error };
+                let error = match error {
+                    _ if is_for_operator => registry.explain_missing_leader(error).await,
+                    Error::Unreachable { .. } => routes.unless_disproved(error),
+                    _ => error,
+                };
                 return returned.fail(&error);
             }
             call = returned;

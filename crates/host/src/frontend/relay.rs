@@ -84,8 +84,12 @@ impl Relay {
 impl Host {
     /// The owner of a container that is not served here, unless the request has been relayed once already.
     pub fn owner(&self, container: ContainerId, no_relay: bool) -> Result<Peer> {
-        let address = self.route(container).filter(|_| !no_relay).ok_or(Error::NotOwner(container))?;
+        let address = self.route(container).filter(|_| !no_relay).ok_or_else(|| self.not_owner(container))?;
         self.unless_silent(address).map(|address| self.relay.bulk.get(&address))
+    }
+
+    fn not_owner(&self, container: ContainerId) -> Error {
+        self.routes.unless_disproved(Error::NotOwner(container))
     }
 
     pub fn relay_append(self: &Arc<Self>, pending: Pending, relaying: Relaying) {
@@ -93,7 +97,7 @@ impl Host {
         let way = Way { container, is_direct: matches!(source, Source::Writer(_)) };
         let mut lanes = self.relay.lanes.lock();
         if !lanes.contains_key(&way) && self.route(container).is_none() {
-            return pending.slot.fail(Error::NotOwner(container));
+            return pending.slot.fail(self.not_owner(container));
         }
         let (lane, _) = lanes.entry(way).or_insert_with(|| {
             let lane = Arc::new(Lane {
@@ -193,7 +197,7 @@ impl Host {
     }
 
     fn peer_for(&self, Way { container, is_direct }: Way) -> Result<Peer> {
-        let address = self.route(container).ok_or(Error::NotOwner(container))?;
+        let address = self.route(container).ok_or_else(|| self.not_owner(container))?;
         Ok(if is_direct { &self.relay.prompt } else { &self.relay.bulk }.get(&self.unless_silent(address)?))
     }
 

@@ -105,8 +105,10 @@ impl RouteTable {
         self.0.borrow().is_cut_off()
     }
 
-    pub fn is_disproved(&self) -> bool {
-        self.0.borrow().is_disproved()
+    /// For a request whose container is not served here. Its client would ask this host for later routes, and in vain
+    /// if those here are known to be wrong.
+    pub fn unless_disproved(&self, not_served: Error) -> Error {
+        if self.0.borrow().is_disproved() { Error::CutOff } else { not_served }
     }
 
     /// For a container of the host at `own` that another has taken over. If no news of that follows, this host has lost

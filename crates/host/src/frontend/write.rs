@@ -88,7 +88,7 @@ impl Host {
                 Ok(container) => container.submit(pending, max_defer),
                 Err(error) => match self.await_takeover(pending) {
                     Some(pending) if relaying == Relaying::Forbidden => {
-                        pending.slot.fail(if self.routes.is_disproved() { Error::CutOff } else { error })
+                        pending.slot.fail(self.routes.unless_disproved(error))
                     }
                     Some(pending) => self.relay_append(pending, relaying),
                     None => {}

@@ -251,7 +251,6 @@ fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it
 
 /// Either could serve, and neither has had a rival before.
 #[test]
-#[should_panic(expected = "after 3.0s, over 100ms")] // Known bug 67
 fn load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common() {
     at_seeds(1, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
