@@ -55,6 +55,8 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
 
     progress.begin("listing the objects", 0);
     let objects = target.list(&newest.folder()).await?;
+    // A listing may take any time. One that ends after a promotion can have the new cluster's objects.
+    target.contents().await?.require_unpromoted()?;
     let missing = missing_from(&objects, &newest);
     let garbage = find_garbage((objects, target.list(ATTACHMENTS).await?), &contents, &newest, &kept)?;
     let deleted_bytes = garbage.iter().map(|(_, bytes)| bytes).sum();

@@ -1,6 +1,6 @@
 //! Cutting positions up by key, and putting them together.
 
-use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
+use anabranch_model::{Error, EventId, KeyRange, Place, Position, Result, StreamId};
 use anabranch_wire::calls::control::{Ancestor, GetAncestors};
 
 use crate::transport::Hosts;
@@ -40,8 +40,18 @@ pub fn require_usable_given(ancestors: &[Ancestor], position: &Position, stream:
             "that cut or position is of cluster {cluster}, and lies beyond the backup from which this cluster was \
              restored; undo what was done with the lost events, and go on from the cut that `anabranch restore` printed"
         ))),
+        None if ancestor.is_some() && position.places.iter().any(is_within_a_base) => Err(Error::Invalid(
+            "that position is from before this cluster was restored, and lies among compacted events. Its reader may \
+             have passed over an event for the sake of a later one that is lost, so start again from the head"
+                .into(),
+        )),
         None => Ok(()),
     }
+}
+
+/// A place does not say which base that was.
+fn is_within_a_base(place: &Place) -> bool {
+    place.is_compacted() && place.next_id() > EventId::default()
 }
 
 impl Stream {

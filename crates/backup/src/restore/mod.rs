@@ -15,6 +15,7 @@ use anabranch_model::{ClusterId, ContainerId, Cut, Error, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{Registry, Restoration, RestoreNonce, Tokens};
+use anabranch_wire::calls::backup::AccessRecords;
 use anabranch_wire::calls::orders::Phase;
 use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use seeds::Seeds;
@@ -115,7 +116,8 @@ impl Restore {
         let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
         let cluster = ClusterId((backup.index.heir.0 ^ nonce ^ self.choice).max(1));
         let from = match Restoration::of(&self.registry, cluster).await? {
-            Some(prepared) => prepared,
+            // A try with other flags may have come between.
+            Some(prepared) => self.import(seeds.access).await.map(|()| prepared)?,
             None => {
                 objects::copy((&self.target, &backup, &listing), (storage, cluster), &self.progress).await?;
                 self.plant(storage, cluster, &backup, seeds).await?
@@ -184,9 +186,14 @@ impl Restore {
             });
         }
         stream::iter(puts).buffer_unordered(CONCURRENT_FILES).try_collect::<()>().await?;
-        Tokens::import_with_quotas(&self.registry, seeds.access.unwrap_or_default()).await?;
+        self.import(seeds.access).await?;
         let (source, backup) = (backup.index.source, (backup.name.number, backup.name.time));
         Restoration { source, backup, containers, nonce }.record(&self.registry, cluster).await
+    }
+
+    async fn import(&self, access: Option<AccessRecords>) -> Result<()> {
+        let Some(records) = access else { return Ok(()) };
+        Tokens::import_with_quotas(&self.registry, records).await
     }
 
     async fn await_containers(&self, cluster: ClusterId, containers: u32) -> Result<Client> {

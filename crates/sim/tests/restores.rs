@@ -1,0 +1,224 @@
+//! What befalls a restored cluster only rarely. The `restore` scenario has the storms.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune};
+use anabranch_client::{Client, Compactor, ReadOptions, Start, Stream};
+use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret};
+use anabranch_registry::{RestoreNonce, Tokens};
+use anabranch_sim::pipeline::{Deployment, Tuning};
+use anabranch_sim::{Cluster, Credential};
+use anabranch_storage::file_store::FileStore;
+use anabranch_storage::{Listing, LongTerm};
+use anabranch_world::World;
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::SetOnce;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn tuning(hosts: usize) -> Tuning {
+    let mut tuning = Tuning { hosts, ..Tuning::default() };
+    tuning.host.tier_after = SECOND;
+    tuning
+}
+
+/// Every site has its file store at the same address, and the backups lie there too.
+fn storage(site: &Deployment) -> FileStore {
+    FileStore::new(&site.world().env(), &site.file_stores())
+}
+
+fn target(site: &Deployment) -> Target {
+    Target::new(&site.world().env(), Arc::new(storage(site)), None)
+}
+
+async fn start(world: &World) -> (Arc<Deployment>, Client, Stream) {
+    let site = Deployment::start(world, tuning(1)).await;
+    let client = site.client().await;
+    let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+    (site, client, stream)
+}
+
+async fn write(stream: &Stream, key: impl AsRef<[u8]>) {
+    stream.writer().write(key, "event").await.unwrap().await.unwrap();
+}
+
+async fn keys_from(stream: &Stream, from: Start) -> Result<Vec<Vec<u8>>> {
+    let options = ReadOptions { from, until: Some(stream.tail().await?), ..ReadOptions::default() };
+    let (mut reader, mut keys) = (stream.reader(options).await?, Vec::new());
+    while let Some(event) = reader.next_event().await? {
+        keys.push(event.key().to_vec());
+    }
+    Ok(keys)
+}
+
+async fn back_up(site: &Deployment, client: &Client) -> Backup {
+    let mut run = Run::start(client, &target(site), Kind::Single, &Progress::default()).await.unwrap();
+    run.back_up().await.unwrap().backup
+}
+
+/// Only the file store's objects are left. The new nodes wait for a restore.
+async fn replace(site: &Deployment, id: Option<ClusterId>, hosts: usize) -> Arc<Deployment> {
+    for process in site.cluster.processes() {
+        process.lose_for_good();
+        process.node.disk().wipe();
+    }
+    site.world().sleep(30 * SECOND).await;
+    let cluster = Cluster::start_for(id, site.world(), tuning(hosts).shape);
+    Deployment::on_storage(site.backend.clone(), cluster, tuning(hosts))
+}
+
+fn promotion(site: &Deployment) -> Restore {
+    let (registry, client, progress) = (site.registry(), Default::default(), Progress::default());
+    Restore {
+        target: target(site),
+        backup: None,
+        storage: None,
+        choice: 0,
+        registry,
+        copies: 3,
+        client,
+        progress,
+    }
+}
+
+async fn promote(old: &Deployment, backup: &Backup, hosts: usize) -> (Arc<Deployment>, Client) {
+    let site = replace(old, Some(backup.heir()), hosts).await;
+    site.finish("the promotion", promotion(&site).run()).await;
+    let client = site.client().await;
+    (site, client)
+}
+
+/// It lists no cluster's objects until it is mended.
+struct BrokenLink {
+    storage: FileStore,
+    is_waiting: SetOnce<()>,
+    is_mended: SetOnce<()>,
+}
+
+#[async_trait]
+impl LongTerm for BrokenLink {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        self.storage.put(name, parts).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.storage.get(name, range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing> {
+        if prefix.starts_with("cluster-") {
+            self.is_waiting.set(()).ok();
+            self.is_mended.wait().await;
+        }
+        self.storage.list(prefix).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.storage.delete(name).await
+    }
+}
+
+#[test]
+fn a_prune_that_outlasts_a_promotion_deletes_nothing_of_the_new_cluster() {
+    World::run(1, async |world| {
+        let ((old, client, stream), env) = (start(&world).await, world.env());
+        write(&stream, "old").await;
+        let backup = back_up(&old, &client).await;
+        let (is_waiting, is_mended) = Default::default();
+        let link = Arc::new(BrokenLink { storage: storage(&old), is_waiting, is_mended });
+        let cut_off = Target::new(&env, link.clone(), None);
+        let pruning = env.spawn(async move { prune(&cut_off, Keep::default(), &Progress::default()).await });
+        link.is_waiting.wait().await;
+
+        let (site, client) = promote(&old, &backup, 3).await;
+        world.sleep(10 * SECOND).await;
+        let stream = client.create_stream("orders", 6, Default::default()).await.unwrap();
+        for key in 0..60 {
+            write(&stream, [key]).await;
+        }
+        world.sleep(30 * SECOND).await;
+        let objects = Vec::from_iter(site.objects().into_keys());
+        assert!(objects.iter().any(|it| it.contains("/container-2/")), "{objects:?}");
+
+        link.is_mended.set(()).unwrap();
+        let pruned = pruning.await;
+        assert_eq!(Vec::from_iter(site.objects().into_keys()), objects);
+        assert!(matches!(pruned, Err(Error::Invalid(_))), "{pruned:?}");
+    });
+}
+
+#[test]
+fn a_promoted_cluster_deletes_the_backups_objects_without_a_claim() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        write(&stream, "old").await;
+        let backup = back_up(&old, &client).await;
+        let (site, client) = promote(&old, &backup, 2).await;
+        let folder = format!("cluster-{}/container-", backup.heir());
+        let count = || site.objects().keys().filter(|it| it.starts_with(&folder)).count();
+        world.sleep(60 * SECOND).await;
+        assert_eq!(count(), 1);
+        client.stream("payments").await.unwrap().delete().await.unwrap();
+        site.require("a deletion", async || (count() == 0).then_some(()).ok_or("it stays".into())).await;
+    });
+}
+
+#[test]
+fn a_reader_that_passed_over_an_event_for_the_sake_of_a_lost_one_is_refused() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        for key in ["a", "b", "c"] {
+            write(&stream, key).await;
+        }
+        stream.set_compaction(Some(Compaction::default())).await.unwrap();
+        let (host, address) = ("host-0".parse().unwrap(), old.host_addresses().remove(0));
+        let compactor = world.env().spawn(Compactor { host, address, max_keys: 10 }.run(world.env()));
+        world.sleep(120 * SECOND).await;
+        let (head, backup) = (stream.head().await.unwrap(), back_up(&old, &client).await);
+        write(&stream, "a").await;
+        world.sleep(120 * SECOND).await;
+        let from = Start::At(head.clone());
+        let mut reader = stream.reader(ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        assert_eq!(reader.next_event().await.unwrap().unwrap().key(), b"b");
+        let without_a = reader.position();
+        drop((reader, compactor));
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        assert_eq!(keys_from(&stream, Start::At(head)).await.unwrap(), [b"a", b"b", b"c"]);
+        let rest = keys_from(&stream, Start::At(without_a)).await;
+        assert!(matches!(rest, Err(Error::Invalid(_))), "{rest:?}");
+    });
+}
+
+#[test]
+fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup_lacks() {
+    World::run(1, async |world| {
+        world.set_tls(Credential::node());
+        let ((old, client, _), env) = (start(&world).await, world.env());
+        let (secrets, mut heir) = ([1, 2].map(|byte| Secret(std::array::from_fn(|_| byte))), ClusterId(0));
+        for secret in &secrets {
+            let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
+            Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
+            heir = back_up(&old, &client).await.heir();
+        }
+
+        let site = replace(&old, None, 1).await;
+        // With a `choice` of 0, the restore then comes to the id that the simulator has drawn.
+        site.registry().put("nonce", &RestoreNonce(heir.0 ^ site.cluster.id.0)).await.unwrap();
+        let restore =
+            |backup, choice| Restore { backup, choice, storage: Some(target(&site)), ..promotion(&site) };
+        site.hosts()[0].node.pause();
+        assert!(env.timeout(20 * SECOND, restore(None, 1).run()).await.is_none());
+        assert_eq!(Tokens::list(&site.registry()).await.unwrap().len(), 2);
+        site.hosts()[0].node.resume();
+        site.finish("the restore", restore(Some(1), 0).run()).await;
+
+        let tokens = Tokens::follow(&env, site.registry());
+        assert!(tokens.authenticate(&secrets[0]).await.is_ok());
+        assert!(matches!(tokens.authenticate(&secrets[1]).await, Err(Error::Denied(_))));
+    });
+}
