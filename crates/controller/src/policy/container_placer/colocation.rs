@@ -11,6 +11,7 @@ use anabranch_wire::calls::orders::Phase;
 use super::ContainerPlacer;
 use super::moves::{doubled, is_fit};
 use crate::state::Placement;
+use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
 
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -54,7 +55,10 @@ impl ContainerPlacer {
                 self.contacts.get_mut(&reporter).map(|it| it.failing_pulls.insert(pull, now));
                 continue;
             };
-            if now - since < self.settings.takeover_timeout {
+            // An overload may be why the pull fails. But hosts that no probe reaches also pass for overloaded, for ever.
+            let is_excused = self.is_overloaded(here) || self.is_overloaded(there);
+            let wait = if is_excused { LONGEST_OUTAGE_BY_OVERLOAD } else { self.settings.takeover_timeout };
+            if now - since < wait {
                 continue;
             }
             let rank = |&(container, host): &(ContainerId, &NodeName)| {

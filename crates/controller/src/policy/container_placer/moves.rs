@@ -93,7 +93,6 @@ impl ContainerPlacer {
         if let Some(reach) = self.reach_while_awaiting_proof(container, seat).filter(|_| !is_down) {
             return self.plan_search(container, seat, reach, placement, now);
         }
-        let partner = partner.filter(|it| !self.is_overloaded(it) && !self.is_overloaded(&seat.host));
         let is_stuck = !matches!(phase, Some(Phase::Lost(_))) && self.is_stuck(container, now);
         let untried =
             if is_stuck { self.next_in_turn(container, seat, placement, spread, now) } else { None };

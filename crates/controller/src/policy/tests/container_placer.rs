@@ -125,6 +125,18 @@ fn an_overloaded_home_delays_a_return_only_for_a_while_and_the_wait_says_so() {
 }
 
 #[test]
+fn an_overload_keeps_two_containers_that_cannot_pull_apart_only_for_a_while() {
+    for (overloaded, wait_s) in [("a", 5), ("b", 30), ("c", 30)] {
+        let mut hosts = Hosts::new();
+        hosts.placer.overloaded.insert(Component::Host(name(overloaded)));
+        hosts.placer.record_failing_pulls(&name("c"), [(ContainerId(2), ContainerId(1))].into(), hosts.now);
+        hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[2]);
+        assert_eq!(hosts.after(wait_s - 1), []);
+        assert_eq!(hosts.after(1), [(2, name("b"), 2)], "while {overloaded} is overloaded");
+    }
+}
+
+#[test]
 fn stand_in_is_neither_slow_nor_beside_the_leader() {
     for (leader, b_takes_ms, stand_in) in [("elsewhere", 11, "b"), ("elsewhere", 30, "c"), ("b", 11, "c")] {
         let mut hosts = Hosts::led_from(leader);
