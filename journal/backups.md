@@ -38,6 +38,7 @@ so nothing new has the id of anything that was lost. The controller remembers ea
 - A first run that died before its first index left objects in a folder that no later run knew. A run now saves an empty index before its first object.
 - A run that had been superseded deleted that index, or went on uploading after a prune had forgotten it. Its objects were then never collected.
 - A superseded run deleted its last index, which a prune might just have kept as the newest. No backup was then left. It now does so only once a later run has one.
+- A prune beside two runs deleted objects that the later one needed ([bug 311](bugs/311-prune-beside-two-runs.md)).
 - Reading the code showed that a standby would go on writing indexes into an emptied location, with a healthy lag.
 
 ## What it costs

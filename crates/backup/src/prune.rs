@@ -1,7 +1,10 @@
 //! Deletes old backups, and all that only they needed. It is safe beside a run, a promotion or another prune.
 //!
-//! A later backup needs only what the newest one needs, and what is made after that. So anything else that was made before
-//! the newest is garbage, unless a backup that stays needs it.
+//! The *horizon* is a backup that every run which may still finish has seen, if not a later one. Such a run needs only what
+//! the horizon needs, and what was made after it. So anything older is garbage, unless a backup that stays needs it.
+//!
+//! The horizon is the newest backup, unless a later run has begun. That run may have missed the last few, and have built on
+//! an index that is now gone.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -41,16 +44,11 @@ pub struct Pruned {
 
 pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<Pruned> {
     progress.begin("reading the indexes", 0);
-    let contents = target.contents().await?;
-    contents.require_unpromoted()?;
-    let newest = Backup::find(target, &contents, None).await.map_err(explain_damage)?;
-    let (stay, go) = sort_out(&contents, newest.name, keep, target);
-    let reads = Vec::from_iter(stay.into_iter().map(|name| Backup::read(target, name)));
-    let kept: Vec<_> =
-        stream::iter(reads).buffered(CONCURRENT_FILES).try_collect().await.map_err(explain_damage)?;
-    let kept = Vec::from_iter(kept.into_iter().flatten().chain([newest.clone()]));
-    // A promotion that comes after this look takes the newest backup, or a later one.
-    target.contents().await?.require_unpromoted()?;
+    let Plan { contents, newest, horizon, kept, go } = loop {
+        if let Some(plan) = Plan::read(target, keep).await? {
+            break plan;
+        }
+    };
     target.delete(&Vec::from_iter(go.iter().map(IndexName::to_string))).await?;
 
     progress.begin("listing the objects", 0);
@@ -58,7 +56,9 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
     // A listing may take any time. One that ends after a promotion can have the new cluster's objects.
     target.contents().await?.require_unpromoted()?;
     let missing = missing_from(&objects, &newest);
-    let garbage = find_garbage((objects, target.list(ATTACHMENTS).await?), &contents, &newest, &kept)?;
+    let files = (objects, target.list(ATTACHMENTS).await?);
+    let garbage =
+        horizon.map_or(Ok(Vec::new()), |horizon| find_garbage(files, &contents, &horizon, &kept))?;
     let deleted_bytes = garbage.iter().map(|(_, bytes)| bytes).sum();
     progress.begin("deleting", deleted_bytes);
     for batch in garbage.chunks(DELETIONS_PER_CALL) {
@@ -74,6 +74,45 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
     })
 }
 
+struct Plan {
+    contents: Contents,
+    newest: Backup,
+    /// Without one, no object is known to be garbage.
+    horizon: Option<Backup>,
+    kept: Vec<Backup>,
+    go: Vec<IndexName>,
+}
+
+impl Plan {
+    /// Gives none if the indexes have changed meanwhile in a way that could move the horizon.
+    async fn read(target: &Target, keep: Keep) -> Result<Option<Self>> {
+        let contents = target.contents().await?;
+        contents.require_unpromoted()?;
+        let newest = Backup::find(target, &contents, None).await.map_err(explain_damage)?;
+        let (stay, go) = sort_out(&contents, newest.name, keep, target);
+        let reads = Vec::from_iter(stay.into_iter().map(|name| Backup::read(target, name)));
+        let kept: Vec<_> =
+            stream::iter(reads).buffered(CONCURRENT_FILES).try_collect().await.map_err(explain_damage)?;
+        let kept = Vec::from_iter(kept.into_iter().flatten().chain([newest.clone()]));
+        // A promotion that comes after this look takes the newest backup, or a later one.
+        let now = target.contents().await?;
+        now.require_unpromoted()?;
+
+        let bases = possible_bases(&contents, newest.name);
+        if !contents.indexes.contains(&newest.name) || possible_bases(&now, newest.name) > bases {
+            return Ok(None);
+        }
+        let mut backups = kept.iter().filter(|it| it.name.kind != Kind::Progress && it.name <= newest.name);
+        let horizon = backups.nth_back(bases - 1).cloned();
+        Ok(Some(Self { contents, newest, horizon, kept, go }))
+    }
+}
+
+/// How many of the newest backups a run may still be building on.
+fn possible_bases(contents: &Contents, newest: IndexName) -> usize {
+    if contents.runs.last() > Some(&newest.run) { POSSIBLE_BASES } else { 1 }
+}
+
 fn explain_damage(error: Error) -> Error {
     let Error::Damaged(what) = error else { return error };
     Error::Damaged(format!("{what}, so nothing has been pruned; delete that file to give its backup up"))
@@ -86,7 +125,7 @@ fn sort_out(
     keep: Keep,
     target: &Target,
 ) -> (Vec<IndexName>, Vec<IndexName>) {
-    let least = if contents.runs.last() > Some(&newest.run) { POSSIBLE_BASES } else { 1 };
+    let least = possible_bases(contents, newest);
     let older = contents.backups().rev().filter(|it| *it < newest);
     let (counted, now) =
         (BTreeSet::from_iter(older.take(keep.newest.max(least) - 1)), target.env.wall_clock());
@@ -103,18 +142,18 @@ fn sort_out(
 fn find_garbage(
     (objects, attachments): (Listing, Listing),
     contents: &Contents,
-    newest: &Backup,
+    horizon: &Backup,
     kept: &[Backup],
 ) -> Result<Vec<(String, u64)>> {
-    let (folder, run, at_cut) = (newest.folder(), newest.name.run, newest.at_cut()?);
+    let (folder, run, at_cut) = (horizon.folder(), horizon.name.run, horizon.at_cut()?);
     let (living, last_stream) = Catalog::decode(&at_cut.cut)?.streams();
-    let is_older = |object: &BackupObject| match newest.index.copies.get(&(object.container, object.stream)) {
-        _ if object.uploader != run => object.uploader < run,
-        Some(copy) => object.number < copy.numbers().end,
-        None => {
-            Some(visible_stream(object.stream)).is_some_and(|it| it <= last_stream && !living.contains(&it))
-        }
-    };
+    let is_older =
+        |object: &BackupObject| match horizon.index.copies.get(&(object.container, object.stream)) {
+            _ if object.uploader != run => object.uploader < run,
+            Some(copy) => object.number < copy.numbers().end,
+            None => Some(visible_stream(object.stream))
+                .is_some_and(|it| it <= last_stream && !living.contains(&it)),
+        };
     // A run's file tells a promoted cluster whose objects it may collect, so it goes only once they are gone.
     let mut present = BTreeSet::from_iter(contents.indexes.iter().map(|it| it.run));
     let mut garbage = Vec::new();

@@ -71,3 +71,28 @@ fn a_run_that_is_superseded_leaves_the_index_that_a_prune_may_have_taken_for_the
         assert_eq!(problems(&target, &newest(&target).await).await, 0);
     });
 }
+
+/// The third run builds on the first one's last index, which is gone by the time of the prune. The second run's backup is
+/// then the newest, and needs none of that index's new objects.
+#[test]
+fn a_prune_spares_what_a_run_took_from_an_index_that_has_since_been_deleted() {
+    for earlier_backups in [0, 1, 4] {
+        World::run(1, async |world| {
+            let ((site, client, stream, target), progress) = (start(&world).await, Progress::default());
+            let start_run = async || Run::start(&client, &target, Kind::Single, &progress).await.unwrap();
+            let mut first = start_run().await;
+            for _ in 0..earlier_backups {
+                first.back_up().await.unwrap();
+                stream.writer().write("key", "event").await.unwrap().await.unwrap();
+            }
+            let mut second = start_run().await;
+            assert!(first.back_up().await.is_err());
+            let (base, mut third) = (newest(&target).await, start_run().await);
+            assert!(second.back_up().await.is_err());
+            site.backend.lose(&base.name.to_string());
+
+            prune(&target, Keep::default(), &progress).await.unwrap();
+            assert_eq!(problems(&target, &third.back_up().await.unwrap().backup).await, 0);
+        });
+    }
+}
