@@ -199,7 +199,7 @@ These did not exist in release 0.1.0. They were taken from the files here and fr
 | test | change | verdict |
 | --- | --- | --- |
 | `the_runbooks_restart_upgrade_roll_back_and_finalising_…` | It expects three rolls, and not four (45ec8861) | as strict. The runbook has three, and the list of restarts must still be exact |
-| The `restore` storm | Only a run's last restore can have a storm, and 30 s pass after a site is lost (f5abb15d) | **weaker**. Two storms on one site took more disks than is promised, so a change was needed. But no site that was restored in a storm is backed up any more |
+| The `restore` storm | Each site has at most one storm, at its restore or before its loss, and 30 s pass after a site is lost (f5abb15d) | as strict, within what is promised. Two storms on one site took more disks than that |
 | The tests of a choked machine, in `health/overload.rs` | They count moves in the registry, with the same limit ([why](overloaded-nodes.md)) | as strict, since a deposed leader's proposal moves nothing |
 | `held_objects` and `running_copy/strays.rs` | They keep clear of the fork guard, which `forks.rs` tests ([why](forks.md)) | as strict |
 | The tests of congestion | Three bounds are looser than at first ([which](client-budget.md)) | **weaker** |

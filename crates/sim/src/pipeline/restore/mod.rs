@@ -49,17 +49,18 @@ async fn run(world: World) {
     let books = Books::new(&world, site.credential_for("bank", &mut rng).await, &mut rng);
     bank::create_streams(&site, &mut rng).await;
 
+    // Each site has one storm at most. Two together could destroy more of its disks than it promises to survive.
+    let mut is_stormy = false;
     for disasters_left in (0..rng.pick(&[1, 1, 2])).rev() {
         bank::open(&site, &books, &mut rng).await;
         add_compactors(&site);
         let vault = Vault::open(&site, &books, &mut rng);
         let witness = world.env().spawn(judge::witness(site.client().await, books.clone()));
-        await_disaster(&site, &vault, &mut rng).await;
+        await_disaster(&site, &vault, !is_stormy, &mut rng).await;
         drop(witness);
         destroy(&site).await;
         let (restored, covers);
-        // Two storms together could destroy more of a site's disks than it promises to survive.
-        let is_stormy = disasters_left == 0 && rng.bool();
+        is_stormy = if disasters_left == 0 { rng.bool() } else { world.rng_for("first restore").bool() };
         (site, restored, covers) = restore(&world, &vault, is_stormy, &mut rng).await;
         judge::restored_site(&site, &books, &restored, covers, &mut rng).await;
         books.rewind_to(covers, &mut rng);
@@ -107,12 +108,14 @@ async fn weather(storm: &Storm, site: &Deployment, mut rng: Rng) {
 }
 
 /// Usually the site is lost in the storm. Otherwise the backups must first get going again.
-async fn await_disaster(site: &Deployment, vault: &Vault, rng: &mut Rng) {
+async fn await_disaster(site: &Deployment, vault: &Vault, is_stormy: bool, rng: &mut Rng) {
     let (world, storm) = (site.world(), Storm::draw(rng));
     world.sleep(rng.span(Duration::from_secs(8))).await;
     let (moment, chance) = ((!rng.one_in(4)).then(|| rng.span(storm.length)), rng.fork());
     let calm = async {
-        weather(&storm, site, chance).await;
+        if is_stormy {
+            weather(&storm, site, chance).await;
+        }
         let since = vault.calm_down();
         site.require("a backup", async || {
             vault.covers(None).filter(|it| *it >= since).ok_or("none is new".into())
