@@ -191,3 +191,14 @@ These runs are of 9bc8c6d6, built as released, on one set of machines. The trace
 The next question, for a quarter of the size: why do stages not catch up after slow storage? `slow-storage.toml` passes on one machine.
 
 At a quarter of the size they never fell behind. So that question needs all 160 machines too, with counters.
+
+That run had slow storage from 45 to 75 s, and was stopped at 120 s, unjudged. The stages ran at about 55% until 100 s, and then at up to twice the load. So they do catch up, but late.
+
+| each second, on the mean host | before | during | 10 to 30 s after | during, at a quarter of the size |
+| --- | --- | --- | --- | --- |
+| MB sent to log servers | 20 | 53 | 27 | 49 |
+| detoured and pulled appends | 5, 13 | 236, 204 | 119, 139 | none |
+| cores busy, of 3 | 1.56 | 1.94 | 1.70 | 1.51 |
+
+Slow storage sends the stages' output through the log. That made 68 of the 77 containers fall [behind](../crates/host/src/container/append/overload.rs) at some time, and one that is behind waits for storage to spare its log. Its workers then detour, and it pulls the same bytes through its log after all: up to 180 MB in 24 s.
+Not waiting for slow storage would save the detours, but such hosts' logs took 15 to 30 ms already, and terminals would pay. It was not tried.
