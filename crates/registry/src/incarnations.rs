@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use anabranch_model::Result;
 use anabranch_platform::{Env, Task};
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use parking_lot::Mutex;
 
 use crate::records::JournalMark;
@@ -49,7 +49,11 @@ impl Registry {
             futures::join!(self.backend.incarnations().into_future(), read_surplus(&*self.backend));
         let Ok(surplus) = surplus else { return false };
         self.incarnations.known.lock().surplus = Some(surplus);
-        stream::iter(first).chain(others).any(|it| ready(incarnations.contains(&name(it, surplus)))).await
+        let is_wanted = |it: Incarnation| incarnations.contains(&name(it, surplus));
+        // A frozen member would be awaited for seconds, so the others are asked only if one of them could say yes.
+        first.is_some_and(is_wanted)
+            || (self.backend.begun_incarnations().into_iter().any(is_wanted)
+                && others.any(|it| ready(is_wanted(it))).await)
     }
 
     /// From now on, the process learns the incarnations again whenever its [`Session`] has changed.

@@ -1,5 +1,7 @@
 //! An incarnation lasts while any server that gave it runs, and never outlasts a restart of them all.
 
+use std::time::Duration;
+
 use anabranch_platform::Backoff;
 use anabranch_processes::Process;
 use anabranch_registry::{Incarnation, Registry};
@@ -65,6 +67,22 @@ async fn etcd_has_incarnations_while_it_holds_a_journal_mark_of_an_earlier_relea
         let (backend, mark_of_release_0_1) = (deployment.connect(), vec![6, 1, 2, 3, 4]);
         backend.swap("journal-marks/gone", None, Some(mark_of_release_0_1.into())).await.unwrap();
         learn(deployment, &Registry::new(&deployment.env, backend), 1).await;
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+/// A takeover asks this about other processes' incarnations, and cannot try again until it has the answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_frozen_member_is_not_awaited_for_the_incarnations_of_another_process() {
+    let test = async |deployment: &mut Deployment| {
+        let [own, other] = [(); 2].map(|()| Registry::new(&deployment.env, deployment.connect()));
+        let mine = learn(deployment, &own, anabranch_processes::Etcd::MEMBERS).await;
+        let theirs = learn(deployment, &other, 1).await;
+        let follower = (deployment.cluster().leader().unwrap() + 1) % anabranch_processes::Etcd::MEMBERS;
+        deployment.cluster().member(follower).freeze().unwrap();
+        await_still_in(deployment, &own, &mine).await;
+        let answer = deployment.env.timeout(Duration::from_millis(4500), own.is_still_in_any(&theirs)).await;
+        assert_eq!(answer, Some(false));
     };
     Deployment::etcd().within_reason(test).await;
 }
