@@ -49,6 +49,9 @@ pub struct Run {
     /// How many overloads come on top of those: floods, choked networks and shortages of CPU. By default, one for every seven faults
     #[arg(long)]
     overloads: Option<usize>,
+    /// The most faults that overlap in one round, apart from overloads
+    #[arg(long, default_value_t = Schedule::AT_ONCE)]
+    at_once: u8,
     /// Uses a lighter load, of Rust clients and no administrators, which adds timers, joins and compaction
     #[arg(long)]
     light: bool,
@@ -95,8 +98,8 @@ impl Run {
         let (failover, overloads) = (self.failover_faults(), self.overloads());
         let light = if self.light { " --light" } else { "" };
         format!(
-            "--faults {} --failover-faults {failover} --overloads {overloads} --slowdown {} --progress-every {}{light}",
-            self.faults, self.slowdown, self.progress_every
+            "--faults {} --failover-faults {failover} --overloads {overloads} --at-once {} --slowdown {} --progress-every {}{light}",
+            self.faults, self.at_once, self.slowdown, self.progress_every
         )
     }
 
@@ -148,7 +151,8 @@ impl Run {
             (is_isolated || !kind.needs_root()) && (kind != Kind::ClockJump || Clock::library().is_some())
         };
         let kinds = Vec::from_iter(Kind::VARIANTS.iter().copied().filter(possible));
-        let mut schedule = Schedule::draw(seed, self.faults, self.failover_faults(), &kinds);
+        let mut schedule =
+            Schedule::draw_up_to(self.at_once, seed, self.faults, self.failover_faults(), &kinds);
         schedule.add_overloads(seed, self.overloads(), &kinds);
         schedule.progress_every = self.progress_every.get();
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();

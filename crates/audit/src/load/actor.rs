@@ -70,7 +70,8 @@ pub struct Shared {
     pub expired: Mutex<[bool; LIMITS.len()]>,
     /// Long-term objects are hidden or damaged, so a reader may be refused.
     pub objects_are_away: AtomicBool,
-    /// Easy writers and transactions go about this many times slower than they could.
+    /// Writers and transactions go about this many times slower than they could. Terminals, scales and cuts are slowed only
+    /// by its square root, since they rest for long already, and progress is awaited from each.
     pub slowdown: AtomicU64,
     /// How many floods the storm is calling for.
     pub floods: AtomicU32,

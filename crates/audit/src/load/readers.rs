@@ -61,7 +61,7 @@ impl Actor for CutReader {
         let mut last = TimedCut::take(&life.shared, &life.client, &life.streams).await?;
         let id = open(&life.shared, None, KeyRange::ALL, Some((last.asked, last.answered)));
         loop {
-            life.pause(0..300).await;
+            life.pause(0..300 * life.slowdown().isqrt()).await;
             let next = TimedCut::take(&life.shared, &life.client, &life.streams).await?;
             next.read(&life.shared, &life.streams, id, KeyRange::ALL, Some(&last.cut)).await?;
             life.record(Fact::Reached {

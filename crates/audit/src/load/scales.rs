@@ -17,7 +17,7 @@ impl Actor for Scaler {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         loop {
-            life.pause(0..800).await;
+            life.pause(0..800 * life.slowdown().isqrt()).await;
             let topic = Topic::ALL[life.rng.usize(..Topic::ALL.len())];
             let stream = life.stream(topic);
             let plan = draw_plan(&mut life.rng, &stream.map().await?.segments);

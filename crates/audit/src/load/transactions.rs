@@ -222,7 +222,7 @@ impl Actor for Inquirer {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         loop {
-            life.pause(5..30).await;
+            life.pause(5..30 * life.slowdown()).await;
             // The newest are those that a failure is likeliest to have caught half done.
             let newest = if life.rng.bool() { 8 } else { usize::MAX };
             let Some(txn) = life.rng.choice(life.shared.transactions.lock().iter().take(newest)).copied()

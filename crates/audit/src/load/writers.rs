@@ -28,11 +28,11 @@ impl Pace {
     async fn keep(self, life: &mut Life) {
         let (one_in, ms) = match self {
             Self::Terminal(_) if life.one_in(60) => (1, 3000..6000),
-            Self::Terminal(_) => (1, 10..200),
-            Self::Brisk if life.one_in(12) => (1, 100..600),
+            Self::Terminal(_) => (1, 10..200 * life.slowdown().isqrt()),
+            Self::Brisk if life.one_in(12) => (1, 100..600 * life.slowdown().isqrt()),
             Self::Brisk => (1, 1..6),
             Self::Easy => (4, 1..80 * life.slowdown()),
-            Self::Busy => (1, 1..2),
+            Self::Busy => (1, 1..2 * life.slowdown()),
             Self::Bursts => (20, 1000..4000),
         };
         if life.one_in(one_in) {

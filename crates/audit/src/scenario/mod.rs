@@ -19,6 +19,7 @@ mod zones;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::env;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -261,6 +262,9 @@ pub struct Scenarios {
     /// Decides the load, and which nodes are struck. By default, a new one
     #[arg(long)]
     seed: Option<u64>,
+    /// Makes most writers and transactions about so many times slower, for a machine that is short of CPU
+    #[arg(long, default_value = "1")]
+    slowdown: NonZeroU64,
     /// How many clusters to run side by side
     #[arg(long, default_value_t = 2)]
     clusters: usize,
@@ -331,7 +335,11 @@ impl Scenarios {
             let busy: usize = running.iter().map(|(scenario, ..)| scenario.clusters()).sum();
             let fits = waiting.iter().position(|(it, _)| busy == 0 || busy + it.clusters() <= self.clusters);
             if let Some((scenario, security)) = fits.and_then(|place| waiting.remove(place)) {
-                let words = format!("scenarios {} --seed {seed}", title(scenario, security));
+                let words = format!(
+                    "scenarios {} --seed {seed} --slowdown {}",
+                    title(scenario, security),
+                    self.slowdown
+                );
                 let mut command = cluster::isolated(&program);
                 command.args(words.split(' ')).arg("--isolated").arg("--binary").arg(binary);
                 command.args(self.python.iter().map(|python| format!("--python={}", python.display())));
@@ -363,6 +371,7 @@ impl Scenarios {
         let (data, shape) = (tempfile::tempdir_in(&evidence)?, scenario.shape(security == Security::On));
         let mut cluster = Cluster::start(binary, shape, data.path(), &evidence, true)?;
         let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, scenario.mix())?;
+        load.slow_down(self.slowdown.get());
         let label = title.clone();
         let storm = Storm {
             label,

@@ -1,4 +1,4 @@
-//! Draws a run's faults from its seed: rounds of one to three that overlap, with the cluster whole between rounds.
+//! Draws a run's faults from its seed: rounds of a few that overlap, with the cluster whole between rounds.
 //!
 //! To stay inside the fault model, data is lost unannounced only from one minority of log servers, the frail ones. Any
 //! other disk is wiped only once the store has said that this is safe, in a round that loses nothing else.
@@ -164,8 +164,15 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// The faults that aim at failover come last, in rounds of their own, so their number changes none of the others.
+    /// The most faults in a round, unless a run asks for more.
+    pub const AT_ONCE: u8 = 3;
+
     pub fn draw(seed: u64, faults: usize, failover_faults: usize, kinds: &[Kind]) -> Self {
+        Self::draw_up_to(Self::AT_ONCE, seed, faults, failover_faults, kinds)
+    }
+
+    /// The faults that aim at failover come last, in smaller rounds of their own, so their number changes none of the others.
+    pub fn draw_up_to(at_once: u8, seed: u64, faults: usize, failover_faults: usize, kinds: &[Kind]) -> Self {
         let mut rng = Rng::with_seed(seed);
         let shape = Shape::draw(&mut rng);
         let mut draw = Draw { rng, shape, frail: Vec::new() };
@@ -173,7 +180,9 @@ impl Schedule {
         let (failover, others): (Vec<_>, Vec<_>) =
             kinds.iter().filter(|kind| !kind.is_overload()).partition(|kind| kind.aims_at_failover());
         let (mut rounds, mut weathers, mut resets) = (Vec::new(), Vec::new(), Vec::new());
-        for (faults, kinds, most_at_once) in [(faults, others, 3), (failover_faults, failover, 2)] {
+        for (faults, kinds, most_at_once) in
+            [(faults, others, at_once), (failover_faults, failover, at_once.div_ceil(2))]
+        {
             let drawn = draw.rounds(faults, &kinds, most_at_once);
             weathers.extend(drawn.iter().map(|_| Weather::draw(&mut draw.rng)));
             resets.extend(drawn.iter().map(|_| draw.rng.u8(..3) == 0));
@@ -201,8 +210,9 @@ struct Draw {
 
 impl Draw {
     /// Every kind comes up once before any comes up again.
-    fn rounds(&mut self, faults: usize, kinds: &[Kind], most_at_once: usize) -> Vec<Vec<Fault>> {
+    fn rounds(&mut self, faults: usize, kinds: &[Kind], most_at_once: u8) -> Vec<Vec<Fault>> {
         let (mut deck, mut rounds) = (Vec::new(), Vec::<Vec<Fault>>::new());
+        let ends_one_in = most_at_once.max(Schedule::AT_ONCE);
         for _ in 0..faults {
             if deck.is_empty() {
                 deck = kinds.to_vec();
@@ -210,9 +220,10 @@ impl Draw {
             }
             let fault = self.fault(deck.pop().expect("there are kinds to draw from"));
             let has_room = |round: &[Fault]| {
-                round.len() < most_at_once && !round.iter().any(|other| other.harm.clashes_with(&fault.harm))
+                round.len() < most_at_once.into()
+                    && !round.iter().any(|other| other.harm.clashes_with(&fault.harm))
             };
-            match rounds.last_mut().filter(|round| has_room(round) && self.rng.u8(..3) > 0) {
+            match rounds.last_mut().filter(|round| has_room(round) && self.rng.u8(..ends_one_in) > 0) {
                 Some(round) => round.push(fault),
                 None => rounds.push(vec![fault]),
             }
@@ -386,7 +397,9 @@ mod tests {
 
     #[test]
     fn nothing_else_loses_data_while_a_chore_trusts_the_stores_word() {
-        for round in (0..100).flat_map(|seed| Schedule::draw(seed, 200, 50, Kind::VARIANTS).rounds) {
+        let draw =
+            |seed| [Schedule::AT_ONCE, 8].map(|it| Schedule::draw_up_to(it, seed, 200, 50, Kind::VARIANTS));
+        for round in (0..100).flat_map(draw).flat_map(|schedule| schedule.rounds) {
             let count = |kinds: &[Kind]| round.iter().filter(|fault| kinds.contains(&fault.kind)).count();
             let chores = round
                 .iter()
