@@ -18,6 +18,11 @@ pub fn sockets(workload: &Workload) -> u64 {
     u64::from(workload.terminals.clients) * 9 / 4 + heavy * u64::from(workload.hosts + 1)
 }
 
+/// The same while the cluster is slow, when most terminals dial an owner as well.
+pub fn sockets_when_slow(workload: &Workload) -> u64 {
+    sockets(workload) + u64::from(workload.terminals.clients) * 3 / 4
+}
+
 /// Enough for the height of a burst.
 pub fn terminal_threads(workload: &Workload) -> f64 {
     let terminals = &workload.terminals;
