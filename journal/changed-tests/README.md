@@ -203,6 +203,7 @@ These did not exist in release 0.1.0. They were taken from the files here and fr
 | The tests of a choked machine, in `health/overload.rs` | They count moves in the registry, with the same limit ([why](overloaded-nodes.md)) | as strict, since a deposed leader's proposal moves nothing |
 | `held_objects` and `running_copy/strays.rs` | They keep clear of the fork guard, which `forks.rs` tests ([why](forks.md)) | as strict |
 | The tests of congestion | Three bounds are looser than at first ([which](client-budget.md)) | **weaker** |
+| The two in [busy-machines](busy-machines.md) | One waits for a line of the log, and one counts periods from the first line | not yet checked |
 | Those in [byte-path](byte-path.md), [headroom](headroom.md), [http-reads](http-reads.md), [keyed-state](keyed-state.md), [resume](resume.md) and [slow-hosts](slow-hosts.md) | Lost marks, and set-ups | as strict or stricter, going by those files |
 
 The changes in [rebuild](rebuild.md) were undone with that feature. [registry](registry.md) has only a lost mark.
