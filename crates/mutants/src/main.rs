@@ -3,17 +3,20 @@
 //! The bugs exist only in a copy of the tree, so no build of Anabranch has a switch for them. A catch counts only
 //! if the same check passes without the bug, and the copy compiles with it.
 
+mod copy;
 mod manifest;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
 
-use crate::manifest::{Check, Manifest, Mutant};
+use crate::copy::{Copy, Verdict, text};
+use crate::manifest::{Manifest, Mutant};
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("this crate is in the workspace")
@@ -45,7 +48,10 @@ impl Selection {
             (self.names.is_empty() || self.names.contains(&mutant.name))
                 && changed.as_ref().is_none_or(|files| files.iter().any(|file| mutant.concerns(file)))
         };
-        Ok(mutants.iter().filter(is_wanted).skip(self.shard).step_by(self.shards).collect())
+        let mut wanted = Vec::from_iter(mutants.iter().filter(is_wanted));
+        // In this order, taking one bug out and planting the next rebuilds the fewest crates.
+        wanted.sort_by_key(|mutant| (mutant.program(), mutant.first_file()));
+        Ok(wanted.into_iter().skip(self.shard).step_by(self.shards).collect())
     }
 }
 
@@ -59,95 +65,42 @@ fn files_changed_since(revision: &str) -> Result<Vec<PathBuf>> {
 fn main() -> Result<()> {
     let (selection, manifest) = (Selection::parse(), Manifest::read(root())?);
     let mutants = selection.choose(&manifest.mutants)?;
-    let copy = Copy::make(selection.shard)?;
-    for check in mutants.iter().map(|mutant| manifest.check_of(mutant)).collect::<Result<BTreeSet<_>>>()? {
-        let output = copy.run(&check)?;
-        ensure!(output.status.success(), "`{}` fails with no bug planted:\n{}", check.run, text(&output));
-        println!("passes with no bug planted: {}", check.run);
-    }
-    let mut survivors = Vec::new();
-    for mutant in &mutants {
-        let check = &manifest.check_of(mutant)?;
-        let output = copy.run_edited(check, &mutant.edited_files(&copy.0)?)?;
-        let said = text(&output);
-        match said.lines().rfind(|line| line.contains(&check.caught)).filter(|_| !output.status.success()) {
-            Some(catch) => println!("caught   {}: {catch}", mutant.name),
-            None => {
-                println!("SURVIVED {}: {}", mutant.name, said.lines().last().unwrap_or_default());
-                survivors.push(&mutant.name);
+    let copy = Copy::make(root(), root().join(format!("target/mutants/{}/tree", selection.shard)))?;
+    let (mut baselines, mut missed) = (BTreeMap::new(), Vec::new());
+    // The checks of one test program run first with no bug planted, so that it is built that way only once.
+    for group in mutants.chunk_by(|a, b| a.program() == b.program()) {
+        for mutant in group {
+            if let Entry::Vacant(entry) = baselines.entry(manifest.check_of(mutant)?) {
+                let baseline = copy.baseline(entry.key())?;
+                entry.insert(baseline);
+            }
+        }
+        for mutant in group {
+            let check = &manifest.check_of(mutant)?;
+            let verdict = match &baselines[check] {
+                Ok(took) => copy.judge(check, &mutant.edited_files(copy.path())?, time_limit(*took))?,
+                Err(said) => Verdict::FailsWithNoBug(said.clone()),
+            };
+            println!("{}: {verdict}", mutant.name);
+            if !matches!(verdict, Verdict::Caught(_)) {
+                missed.push(&mutant.name);
             }
         }
     }
-    ensure!(survivors.is_empty(), "not caught: {survivors:?}");
+    ensure!(missed.is_empty(), "{} of {} were not caught: {missed:?}", missed.len(), mutants.len());
     println!("all {} mutants were caught", mutants.len());
     Ok(())
 }
 
-/// A copy of the tree under `target/`. Only its build is kept, for the next run.
-struct Copy(PathBuf);
-
-impl Copy {
-    fn make(shard: usize) -> Result<Self> {
-        let copy = Self(root().join(format!("target/mutants/{shard}/tree")));
-        let _ = fs::remove_dir_all(&copy.0);
-        copy_folder(root(), &copy.0)?;
-        Ok(copy)
-    }
-
-    fn run_edited(&self, check: &Check, edited: &BTreeMap<PathBuf, String>) -> Result<Output> {
-        let mut originals = Vec::new();
-        for (file, text) in edited {
-            let path = self.0.join(file);
-            originals.push((path.clone(), fs::read(&path)?));
-            fs::write(path, text)?;
-        }
-        let output = self.run(check)?;
-        originals.into_iter().try_for_each(|(path, original)| fs::write(path, original))?;
-        Ok(output)
-    }
-
-    fn run(&self, check: &Check) -> Result<Output> {
-        let built = self.shell(&check.build)?;
-        ensure!(built.status.success(), "the copy does not compile, which is no catch:\n{}", text(&built));
-        self.shell(&check.run)
-    }
-
-    fn shell(&self, command: &str) -> Result<Output> {
-        let mut shell = Command::new("sh");
-        shell
-            .args(["-c", command])
-            .current_dir(&self.0)
-            .env("CARGO_TARGET_DIR", self.0.with_file_name("build"));
-        Ok(shell.output()?)
-    }
-}
-
-impl Drop for Copy {
-    fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.0);
-    }
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir_all(to)?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let (name, kind) = (entry.file_name(), entry.file_type()?);
-        if kind.is_file() {
-            fs::copy(entry.path(), to.join(name))?;
-        } else if kind.is_dir() && name != "target" && !name.to_string_lossy().starts_with('.') {
-            copy_folder(&entry.path(), &to.join(name))?;
-        }
-    }
-    Ok(())
-}
-
-fn text(output: &Output) -> String {
-    String::from_utf8_lossy(&output.stderr).into_owned() + &String::from_utf8_lossy(&output.stdout)
+/// A bug may make a test wait out its own timeouts before it fails, so the limit is generous.
+fn time_limit(with_no_bug: Duration) -> Duration {
+    Duration::from_secs(300) + 5 * with_no_bug
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]

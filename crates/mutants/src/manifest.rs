@@ -89,6 +89,17 @@ impl Manifest {
 }
 
 impl Mutant {
+    /// Names the program that checks it: the check, or the arguments of `cargo test` without the tests' names.
+    pub fn program(&self) -> Vec<&str> {
+        let words = Vec::from_iter(self.test.iter().flat_map(|test| test.split_whitespace()));
+        let targets = words.windows(2).filter(|pair| matches!(pair, ["-p" | "--test", _] | [_, "--lib"]));
+        self.check.as_deref().into_iter().chain(targets.map(|pair| pair[1])).collect()
+    }
+
+    pub fn first_file(&self) -> Option<&Path> {
+        self.edits.first().map(|edit| &*edit.file)
+    }
+
     /// Whether it is described in `file`, or changes it.
     pub fn concerns(&self, file: &Path) -> bool {
         self.source == file || self.edits.iter().any(|edit| edit.file == file)
