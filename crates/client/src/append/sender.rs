@@ -462,3 +462,12 @@ fn failure(outcome: &Outcome) -> Option<&Error> {
         _ => None,
     }
 }
+
+#[test]
+fn a_container_that_is_short_of_room_has_not_failed() {
+    let answers = [Error::Throttled, Error::NoRoom { limit_bytes: 1 }, Error::CutOff].map(|error| {
+        let outcomes = vec![Outcome::Failed(error)];
+        judge(&Ok(Written { outcomes, stamp: Default::default(), later_stamps: Vec::new() }))
+    });
+    assert!(answers == [Answer::Throttled, Answer::Throttled, Answer::Failed]);
+}

@@ -30,6 +30,8 @@ mod retry;
 mod routing;
 mod search;
 mod store_clock;
+#[cfg(test)]
+mod tests;
 mod waits;
 mod watches;
 

@@ -70,6 +70,27 @@ fn formats_of_the_last_release_are_read_and_its_records_do_what_they_did() {
     );
 }
 
+/// The recorded replays end in no state that shows this.
+#[test]
+fn a_released_detour_keeps_its_keys() {
+    use anabranch_model::{Participant, ShadowPart, TxnId, codec};
+
+    let shadow =
+        ShadowId { txn: TxnId(1), origin: SegmentId(2), participant: Participant(3), part: ShadowPart(4) };
+    let fields = (shadow, ClientId(5), KeyRange::new(6, 7).unwrap());
+    let extent = Extent { start: 0, bytes: 8, within: ObjectNumber(9), at: 10 };
+    // These are the variants' places in the released schema.
+    let (detour, detour_in_object) = (2_u32, 15_u32);
+    for record in [codec::encode(&(detour, fields)), codec::encode(&(detour_in_object, fields, extent))] {
+        let Ok(Record::Store { target: Target::Detour { shadow, client, keys }, .. }) =
+            RELEASED.decode(&record)
+        else {
+            panic!("{record:?} is not read as a detour");
+        };
+        assert_eq!((shadow, client, keys), fields);
+    }
+}
+
 /// Pages and events lie in bodies and objects, which are never rewritten.
 #[test]
 fn formats_of_pages_and_events_are_as_the_last_release_wrote_them() {

@@ -2,7 +2,8 @@
 
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store;
-use anabranch_wire::calls::health::Verdict;
+use anabranch_wire::calls::health::{TimedProbe, Verdict};
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 
 use crate::rig::{Rig, SECOND, tiering_soon};
@@ -96,5 +97,31 @@ fn no_host_is_blamed_for_being_the_first_to_probe_a_file_store_that_is_down() {
             let hosts = rig.client.status().await.unwrap().hosts;
             assert_eq!(hosts.iter().find_map(|it| it.verdict), None);
         }
+    });
+}
+
+/// Each probes every two seconds. Left alone, the whole cluster would make about fifty requests in this time.
+#[test]
+fn idle_hosts_probe_the_storage_while_an_observer_doubts_it() {
+    World::run(0, async |world| {
+        let rig = idle_cluster(&world, 1).await;
+        let count = count_requests(&rig).await;
+        let settings = PeerSettings { cluster: None, rpc_timeout: 5 * SECOND };
+        let hosts = rig.deployment.hosts();
+        let peers =
+            Vec::from_iter(hosts.iter().map(|it| Peer::new(&world.env(), it.node.address(7400), settings)));
+        let probe = TimedProbe {
+            observer: Default::default(),
+            lateness: Default::default(),
+            doubted_storage: Some(0),
+        };
+        for _ in 0..30 {
+            for peer in &peers {
+                peer.call(&probe).await.unwrap();
+            }
+            world.sleep(SECOND).await;
+        }
+        println!("{} requests", count());
+        assert!(count() >= 14 * HOSTS as u64);
     });
 }
