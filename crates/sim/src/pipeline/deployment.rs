@@ -41,6 +41,7 @@ pub struct Deployment {
     storage: FileStore,
     /// A file store that restarts finds its disks no better.
     storage_conditions: Arc<Mutex<Conditions>>,
+    started_at: Duration,
 }
 
 impl Deployment {
@@ -69,6 +70,7 @@ impl Deployment {
             tuning,
             backend,
             storage_conditions,
+            started_at: world.elapsed(),
         });
         (0..deployment.tuning.hosts).for_each(|_| deployment.add_host());
         deployment
@@ -147,7 +149,16 @@ impl Deployment {
     pub(super) async fn credential_for(&self, client: &str, rng: &mut Rng) -> Option<Credential> {
         let (env, hosts) = (self.world().env(), self.host_addresses());
         let token = env.is_secure().then(|| draw_secret(rng))?;
-        self.finish("creating a token", create_token(&env, &hosts, &token, client)).await;
+        let is_new = self.world().elapsed() == self.started_at;
+        let create = async {
+            match create_token(&env, &hosts, &token, client).await {
+                // Hosts that have only just been started may not be listening yet.
+                Err(_) if is_new => self.world().sleep(LOOK_EVERY).await,
+                outcome => return outcome,
+            }
+            create_token(&env, &hosts, &token, client).await
+        };
+        self.finish("creating a token", create).await;
         Some(Credential::bearer(&token))
     }
 
