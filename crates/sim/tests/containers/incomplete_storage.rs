@@ -683,3 +683,23 @@ fn nothing_is_put_into_a_copy_that_lacks_an_object_behind_a_partly_truncated_pag
         assert_eq!(rig.deployment.objects().len(), before.len() + 2);
     });
 }
+
+#[test]
+#[should_panic(expected = "a false alarm")] // Known bug 312
+fn a_replaced_owner_that_is_cut_off_raises_no_alarm_over_what_its_successor_deletes() {
+    World::run(0, async |world| {
+        let (rig, _) = start(&world).await;
+        let former = rig.owner_of(rig.segments().await[0].container).await;
+        for process in rig.deployment.cluster.processes() {
+            if !process.node.name().starts_with("files") {
+                world.cut(&former.node, &process.node);
+            }
+        }
+        let retention = Retention { age: Some(SECOND), bytes: None };
+        let expire = rig.stream.configure(StreamSettings { retention, autoscale: None });
+        rig.deployment.finish("configuring", expire).await;
+        world.sleep(120 * SECOND).await;
+        assert_eq!(rig.deployment.objects().len(), 0, "the successor has deleted nothing");
+        assert_eq!(world.count("objects_missing"), 0, "a false alarm");
+    });
+}
