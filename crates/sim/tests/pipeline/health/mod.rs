@@ -12,6 +12,7 @@ mod moves;
 mod overload;
 mod partial_failures;
 mod slow_nodes;
+mod splits;
 mod trial;
 mod waits;
 mod zones;
