@@ -26,9 +26,9 @@ The simulator has one thread, so it cannot show a race between a host's threads.
 
 ## Lone writes and stepped merges
 
-A later independent reading of lone writes, stepped merges, postponed snapshots and two entries in flight found no lost, repeated or reordered event. These findings are open, and have no tests:
+A later independent reading of lone writes, stepped merges, postponed snapshots and two entries in flight found no lost, repeated or reordered event. It had four findings. None could give a wrong answer, and all are mended:
 
 - The simulator's supervisors accept `MustRestart` in every run, so a guard against forks that stops a healthy node would go unnoticed. They have since been [made strict](changed-tests/forks.md).
-- A writer's refresh can adopt an older layout than its sender has, which costs round trips.
-- A repeated deletion's urgency is worked out before its call has its turn, so it can wait on a full log.
-- A call with orders joins the queue only when it is first polled, so a later one can overtake it, and orders are then sent again.
+- A writer's refresh could adopt an older layout than its sender had. Every segment that only the older one has is sealed, and a writer's lanes never overlap, so that cost only round trips. An older layout is now ignored (`a_refresh_that_ends_late_does_not_bring_sealed_segments_back`).
+- A repeated deletion's urgency was worked out before its call had its turn, so its answer could wait on a full log. Urgency only chooses which room an entry may use. It is now worked out in the call's turn (`a_repeated_deletion_that_waited_for_its_turn_does_not_wait_for_room_too`).
+- A call with orders joined the queue only when it was first polled, so a later one could overtake it. A container takes only the next number, so those orders were only sent again. A call now joins as it arrives (`a_call_that_waits_for_its_turn_is_not_overtaken_by_one_that_is_polled_first`).

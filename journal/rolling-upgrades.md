@@ -47,6 +47,7 @@ In the second run every miss came at a restart of the leader.
 - The script restarted the controllers in order, so it often stopped the one that had just taken over. In three of four rolls, two standbys then fought for the lead, which is [bug 256](bugs/256-restarted-controller-is-deposed.md). That gave the 447 and the 259 ms.
   The runbook now restarts the leader last, so that the lead moves once. That order has been run, but not on quiet cores.
 - One plain failover gave the 265 ms. Standbys do not replay the controller's log ahead of time, as a container's successor does. Doing so is the next step.
+  It was left out of this release: a standby would have to keep following the log through rolls and truncations, and every takeover would begin from that state. Bug 256 has been fixed since these runs.
 
 ## Left for the next release
 

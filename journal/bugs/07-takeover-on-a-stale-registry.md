@@ -39,4 +39,4 @@ An independent review looked for a false "stale registry", and found none. By re
 the embedded registry shows only what it has saved, and each check notes what it expects before it reads. On real processes, with three members of etcd and five log servers,
 one or two members were frozen or killed 46 times in 150 s, mostly while another node was frozen or restarted. No node exited, and a reader got as many events as the 859 commits had.
 
-It got a takeover to go on from a stale registry when none of the running log servers was a witness. That is [bug 73](73-no-witness.md), which is open.
+It got a takeover to go on from a stale registry when none of the running log servers was a witness. That is [bug 73](73-no-witness.md), which has since been fixed.

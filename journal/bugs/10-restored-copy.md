@@ -43,7 +43,7 @@ A hello with the longest heartbeat interval and no cluster was at first taken to
 
 ## Attempt to break it
 
-An independent review showed that a copy of a running cluster still fences the original: [bug 74](74-copy-of-a-running-cluster.md), which is open. The rest it only read.
+An independent review showed that a copy of a running cluster still fences the original: [bug 74](74-copy-of-a-running-cluster.md), which has since been fixed. The rest it only read.
 The calls that still name no boot are relays, which follow the assignment, and questions that change nothing. A node that lacks the registry loses no appends by this fix,
 since a log server that has restarted already refused appends to its old ledgers. The wait for a first assignment ends on a full log too, since a container without an owner lets placements into the reserve.
 

@@ -111,7 +111,7 @@ That review only read the rule about sizes, and a restored registry's verdicts, 
 
 A fifth review ran the manifests under [power cuts and pauses of the registry](104-open-detour-keeps-objects.md#attempt-to-break-it), and only read the volumes and the headers. It found no way to delete an object that is in use.
 
-- **The manifests caused [bug 113](113-index-fills-without-the-registry.md),** which is open.
+- **The manifests caused [bug 113](113-index-fills-without-the-registry.md),** which has since been fixed.
 - By arithmetic, a container with 200 busy streams can write 70 MB of manifests an hour, which etcd keeps until it compacts. Thirty such containers would fill its default quota of 2 GB. That was [bug 115](115-manifests-fill-the-registry.md), which is fixed.
 - A manifest does not name an object's maker. So a replaced owner's leftover of the same number would pass for it, until that is collected.
 

@@ -124,7 +124,7 @@ It found three faults:
 - An old number starved behind a process that kept writing. That is fixed, as told above, and the review's twelve cases now end.
 - A lookup went on after its caller had left, however many pages it had to read, and all clients' lookups took turns as one client. It now ends with its caller or its container, and uses its own client's share
   (`a_lookup_reads_no_more_once_its_caller_has_left`, `a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_streams`). The call is now a stream of one reply. Nobody else has attacked this repair.
-- A lookup can read every page: [bug 111](111-lookups-read-every-page.md), which is open.
+- A lookup can read every page: [bug 111](111-lookups-read-every-page.md), which has since been fixed.
 
 It only read the salvage, which looks nothing up, and did not run Python. From reading: pages do not wait for the throttle, though the appends that cause them do, and a lookup that takes longer than a writer's deadline keeps nothing for the next try but what is in the cache.
 

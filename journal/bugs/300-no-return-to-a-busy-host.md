@@ -17,3 +17,10 @@ So on a cluster that was short of CPU, one drain or restart left a stand-in with
 
 The cost is that a host which is flooded for longer gets its container back, as if that had never left.
 `an_overloaded_home_delays_a_return_only_for_a_while_and_the_wait_says_so` is the test.
+
+## Attempt to break it
+
+An independent check only read the fix. It decides when a fenced move happens, so it cannot change an answer, and it keeps one entry for each container. Two things can cost time, and were left:
+
+- Only the leader's memory has the 30 s, so each new leader waits afresh.
+- They run from the first overload in the stand-in's epoch. A home that then falls sick or stops for longer, and is overloaded when it is back, gets its container with no further delay.

@@ -26,4 +26,4 @@ With the default of an hour for marks, that would take a far longer outage, or a
 A `Stale` counts as served if its writer has ended. Counting every `Stale` would reset the pause of a client whose stamps keep being refused.
 A further rule kept an ended writer's later appends from shutting the gate again. Its mutant survived: lanes take turns, so every stale writer has sent its first append before any sends a second. That rule was dropped.
 
-The tests are in `crates/client/src/writer/tests/stale_writers.rs`. Behind 200 stale writers, a sound one waited for 201 pauses, and now waits for one.
+The tests are in `crates/client/src/writer/tests/stale_writers.rs`. Behind 200 stale writers, a sound one waited for 201 pauses, and now waits for one. The command above then passed.

@@ -43,7 +43,7 @@ In the test of random links, 13 of 40 fresh seeds missed a limit before these fi
 
 - At seed 1017, two controllers that had no host in common each deposed the other once while it served, since neither had yet had a rival, and so neither wrote heartbeats. Commits waited for 8 s. A leader now writes heartbeats whenever some controller does not follow it, which ended the duel.
   Later changes drew other links at that seed, so a test makes such a split by hand. It stalled for 8 s at each of three seeds. In the one that was traced, the last move came 4 s after the split.
-  So most of the stall comes after the duel. Probably the clients keep the routes of the side that lost, whose hosts hear of no later ones. That was not confirmed.
+  So most of the stall comes after the duel. Probably the clients keep the routes of the side that lost, whose hosts hear of no later ones. [That was the cause](#the-clients-of-the-side-that-lost).
 - If no other host can take a container from one that the standby lacks, the change of leader is only put off by 30 s, and then stalls that container as before.
 - A leader that lacks both the registry and an owner for some container tells standbys only the first, so it is replaced some seconds later. This is from reading.
 
@@ -60,7 +60,7 @@ With half of all links broken, 20 of 400 runs were still stalled after 120 s. Ea
 
 In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
-Expected to fail: `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common`.
+`load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common` passes with its first limits and seed, though [not at every other](#the-second-search).
 
 These were written with the fixes:
 
@@ -126,4 +126,28 @@ A later review only read the changes to standbys, to the relay, and to moves fro
 
 A trace confirmed that clients kept routes which listed only hosts that had lost the leader. They asked one further address every 3 s, and so stalled for 11 s. Asking unlisted addresses first still left 9 s, and was not kept.
 A host that has been fenced, and has no news of it 250 ms later, now says that it is cut off, and its clients ask other hosts at once. In the test, from 3 s after the split, the longest write fell to 167 ms and the longest read to 1.6 s, where 100 ms is allowed.
-A subscription is still refused with `NotOwner` there, which probably explains the read.
+A subscription was still refused with `NotOwner` there. That was thought to explain the read, and was a wrong guess.
+
+## The second search
+
+A trace showed that clients change sides twice. The old leader first moves all containers to its own hosts, and clients leave the others. A second later a standby takes over, and moves them all back.
+A client that had searched for a sound host then had to wait 2 s for each host that it had asked. A search could also end at a host that found itself cut off a few milliseconds later.
+
+Each row gives the longest write, read or commit from 3 s after the split.
+
+| change | seeds that miss | longest wait |
+| --- | --- | --- |
+| None | 8 of 8 | 7.5 s |
+| (a) Such a host tells readers and relayed writers too that it is cut off | 8 of 8 | 6.4 s |
+| (a), and (b): it also tells those who call the controller | 8 of 8 | 7.4 s |
+| (a), and new routes end the wait between searches. Not kept, since changing routes would lift the limit on dials | 6 of 8 | 1.9 s |
+| (a), (b), and four dials on credit, with 250 ms between searches | 3 of 16 | 4.4 s |
+| (a), (b), and (c): the same with 500 ms. **Chosen** | 2 of 16, and then 4 of 24 fresh ones | 0.9 s |
+| (b) and (c) | 1 of 8 | 0.5 s |
+| (a) and (c) | 1 of 8 | 0.2 s |
+
+So the gain comes from (c). Neither (a) nor (b) shows one while the other is there, and (c) was not run alone. They are kept for clients that only read, or only call the controller.
+A client's long-run rate of dials is unchanged, but it may make four more at the start. That has not been measured with 40,000 clients.
+
+In the one miss that was traced, a client was told three times that its host was cut off before it searched again. It had probably used up its credit.
+A standby that did not replace a leader which still serves would save the second change of sides. It would have to wait for a heartbeat at every failover, so that was not tried.

@@ -129,6 +129,7 @@ None is ignored, and none of the 310 mutants has been removed.
 | `spares_that_have_been_used_are_replaced_once_the_storage_takes_puts_again` | Removed with the spares. The same test replaces it ([why](object-identity.md)) | as strict |
 | **crates/sim/tests/pipeline/health/partial_failures.rs** | | |
 | `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers` | No longer expected to fail | stricter |
+| `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common` | No longer expected to fail ([why](../bugs/67-slow-failovers.md#the-second-search)). This came after the check | stricter |
 | **crates/sim/tests/pipeline/late_datagrams.rs** | | |
 | `a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_find_some` | Has 41 seeds, and counts what is stored ([why](terminals-path.md)) | stricter |
 | **crates/sim/tests/pipeline/little_room.rs** | | |
