@@ -3,6 +3,8 @@
 //! Such a client may ruin its own transactions and groups. But every stream must stay fit to use, also once the logs
 //! have been replayed.
 
+pub mod tables;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -40,33 +42,21 @@ struct Scene<'a> {
 
 pub fn calls(dice: Dice) {
     World::run(0, async |world| {
-        let mut tuning = Tuning { hosts: 2, ..Tuning::default() };
-        (tuning.host.tier_after, tuning.host.page_extents) = (SECOND, 2);
-        tuning.controller.retention_interval = SECOND;
-        let deployment = Deployment::start(&world, tuning).await;
+        let deployment = Deployment::start(&world, tuning()).await;
         let client = deployment.client().await;
         let mut scene = Scene::new(Caller::new(&world, "host-0", dice), &client).await;
         while scene.caller.dice.has_more() {
-            scene.calls += 1;
-            match scene.caller.dice.below(16) {
-                0..5 => scene.write().await,
-                5..7 => scene.read(&world).await,
-                7..11 => scene.transact().await,
-                11..13 => scene.share().await,
-                13..15 => scene.administer().await,
-                _ => world.sleep(SECOND / 2).map(Some).await,
-            };
+            scene.step(&world).await;
         }
-        world.sleep(2 * SECOND).await;
-        for open in deployment.finish("a listing", client.transactions()).await {
-            if open.status == TxnStatus::Open || open.receipts < open.participants {
-                client.abort(open.txn).await.ok();
-            }
-        }
-        scene.caller.require_answers().await;
-        restart(deployment.hosts().iter().chain(&deployment.controllers));
-        deployment.finish("using the streams", use_every_stream(&client)).await;
+        scene.require_fit(&deployment, &client).await;
     });
+}
+
+fn tuning() -> Tuning {
+    let mut tuning = Tuning { hosts: 2, ..Tuning::default() };
+    (tuning.host.tier_after, tuning.host.page_extents) = (SECOND, 2);
+    tuning.controller.retention_interval = SECOND;
+    tuning
 }
 
 fn name<T: std::str::FromStr<Err = Error>>(text: &str) -> T {
@@ -103,6 +93,30 @@ impl<'a> Scene<'a> {
             calls: 0,
             request_id: RequestId::default(),
         }
+    }
+
+    async fn step(&mut self, world: &World) {
+        self.calls += 1;
+        match self.caller.dice.below(16) {
+            0..5 => self.write().await,
+            5..7 => self.read(world).await,
+            7..11 => self.transact().await,
+            11..13 => self.share().await,
+            13..15 => self.administer().await,
+            _ => world.sleep(SECOND / 2).map(Some).await,
+        };
+    }
+
+    async fn require_fit(&mut self, deployment: &Deployment, client: &Client) {
+        deployment.world().sleep(2 * SECOND).await;
+        for open in deployment.finish("a listing", client.transactions()).await {
+            if open.status == TxnStatus::Open || open.receipts < open.participants {
+                client.abort(open.txn).await.ok();
+            }
+        }
+        self.caller.require_answers().await;
+        restart(deployment.hosts().iter().chain(&deployment.controllers));
+        deployment.finish("using the streams", use_every_stream(client)).await;
     }
 
     async fn write(&mut self) -> Option<()> {

@@ -3,6 +3,8 @@
 //! Each request that is whole must be answered soon, as the API's document says, and the answer to an append must be
 //! true. Afterwards the pages of a stream must join up to what is in it, and all room must have been given back.
 
+pub mod tables;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -64,7 +66,14 @@ struct Attack<'a> {
     idle: Vec<Connection>,
 }
 
+/// Gives the method and path of a request that concerns a stream, and its body.
+type Draw = fn(&mut Attack, &str) -> (String, String);
+
 pub fn requests(dice: Dice) {
+    run(dice, |attack, stream| attack.draw(stream));
+}
+
+fn run(dice: Dice, draw: Draw) {
     World::run(0, async |world| {
         let gateway = Gateway::start(&world).await;
         let (deployment, client, mut positions) =
@@ -79,7 +88,10 @@ pub fn requests(dice: Dice) {
         let mut attack =
             Attack { dice, gateway, positions, generations, request_ids, sequence: 0, appends, idle };
         while attack.dice.has_more() {
-            assert!(world.env().timeout(ANSWER_WITHIN, attack.step()).await.is_some(), "there was no answer");
+            assert!(
+                world.env().timeout(ANSWER_WITHIN, attack.step(draw)).await.is_some(),
+                "there was no answer"
+            );
         }
         attack.idle.clear();
         world.sleep(ANSWER_WITHIN).await;
@@ -90,14 +102,18 @@ pub fn requests(dice: Dice) {
 }
 
 impl Attack<'_> {
-    async fn step(&mut self) {
-        let is_whole = !self.dice.one_in(4);
-        let stream = if is_whole { self.dice.pick(&[LEDGER, LEDGER, SCRATCH]) } else { SCRATCH };
-        let (target, body) = match self.dice.below(8) {
+    fn draw(&mut self, stream: &str) -> (String, String) {
+        match self.dice.below(8) {
             0..3 => self.append(stream),
             3..5 => (self.read(stream), String::new()),
             _ => self.administer(stream),
-        };
+        }
+    }
+
+    async fn step(&mut self, draw: Draw) {
+        let is_whole = !self.dice.one_in(4);
+        let stream = if is_whole { self.dice.pick(&[LEDGER, LEDGER, SCRATCH]) } else { SCRATCH };
+        let (target, body) = draw(self, stream);
         println!("{target:.300} {body:.300}");
         if !is_whole {
             return self.send_broken(request(&target, body.as_bytes())).await;

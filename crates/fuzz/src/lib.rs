@@ -15,8 +15,11 @@ pub mod gateway;
 mod http;
 mod journal;
 mod objects;
+mod released_records;
 mod rig;
 mod servers;
+mod texts;
+mod tls_records;
 mod values;
 
 pub use dice::Dice;
@@ -36,6 +39,11 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("log-server-calls", servers::log_server_calls),
     ("objects", objects::blocks_and_pages),
     ("registry-calls", servers::registry_calls),
+    ("released-records", released_records::records),
+    ("table-calls", clients::tables::calls),
+    ("table-requests", http::tables::requests),
+    ("texts", texts::texts),
+    ("tls-records", tls_records::records),
     ("values", values::values),
 ];
 

@@ -57,6 +57,10 @@ pub async fn use_every_stream(client: &Client) -> Result<()> {
     client.create_stream("afterwards", 2, Default::default()).await?;
     for summary in client.streams().await? {
         let stream = client.stream(summary.name.as_str()).await?;
+        if summary.name.as_changelog().is_some() {
+            read_all(&stream).await?;
+            continue;
+        }
         stream.configure(Default::default()).await?;
         stream.writer().write("key", "last").await?.await?;
         let events = read_all(&stream).await?;

@@ -72,3 +72,33 @@ fn no_damage_to_objects_reaches_a_reader() {
 fn no_event_token_or_record_is_misread() {
     attack("values", 20_000);
 }
+
+#[test]
+fn no_damaged_backup_is_called_whole() {
+    attack("backups", 50);
+}
+
+#[test]
+fn no_call_about_compaction_state_or_backups_harms_the_cluster() {
+    attack("table-calls", 30);
+}
+
+#[test]
+fn no_request_about_compaction_or_groups_harms_a_host() {
+    attack("table-requests", 30);
+}
+
+#[test]
+fn no_record_of_the_last_release_is_misread() {
+    attack("released-records", 50);
+}
+
+#[test]
+fn no_text_name_or_beacon_is_misread() {
+    attack("texts", 20_000);
+}
+
+#[test]
+fn no_tampering_with_tls_records_goes_unnoticed() {
+    attack("tls-records", 300);
+}
