@@ -222,3 +222,19 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
         assert!(matches!(tokens.authenticate(&secrets[1]).await, Err(Error::Denied(_))));
     });
 }
+
+#[test]
+#[should_panic(expected = "no entry found for key")] // Known bug 323
+fn an_index_that_was_changed_behind_its_checksum_causes_no_panic() {
+    World::run(1, async |world| {
+        let (site, client, _) = start(&world).await;
+        let name = back_up(&site, &client).await.name;
+        let file = &site.backend.objects()[&name.to_string()];
+        let index = anabranch_host::backup::open_file(&name.to_string(), file).unwrap();
+        for at in 0..index.len() {
+            let mut changed = index.to_vec();
+            changed[at] ^= 2;
+            Backup::decode(name, &changed).and_then(|it| it.summary()).ok();
+        }
+    });
+}
