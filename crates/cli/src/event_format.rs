@@ -50,7 +50,8 @@ impl Format<'_> {
             None => Ok(Given { payload: record.into(), ..Given::default() }),
             Some(separator) => {
                 let at = record.windows(separator.len()).position(|window| window == separator);
-                let (key, rest) = record.split_at(at.context("it has no key separator")?);
+                let lacks = || format!("it has no key separator {:?}", String::from_utf8_lossy(separator));
+                let (key, rest) = record.split_at(at.with_context(lacks)?);
                 Ok(Given {
                     key: Some(key.into()),
                     payload: rest[separator.len()..].into(),

@@ -27,13 +27,15 @@ use crate::units;
 at the end are ignored, and so are all blank lines with --json or --key-separator. Any other encoding is refused, and so are
 zero bytes and lines that end in CR alone. --zero and --raw take any bytes, and keep every one.
 
+--key-separator splits a line at the first separator. It does not parse CSV: quotes and spaces are kept, and a header is an event.
+
 With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
 null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
 So are `"headers": [{"name": "n", "value": "text"}]`, and `"tombstone": true` in place of `data`.
 
 Examples:
   echo hello | anabranch write greetings
-  anabranch write payments --key-separator , --writer import-1 --resume < payments.csv
+  anabranch write payments --key-separator , --writer import-1 --resume < payments.txt
   anabranch write photos --key cat --raw < cat.jpg"#
 )]
 pub struct Settings {
