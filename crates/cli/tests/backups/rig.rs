@@ -43,7 +43,7 @@ impl Desk {
         self.site(|plan| Plan { hosts, skips_init: true, long_term: Some(self.path(storage)), ..plan })
     }
 
-    fn site(&self, change: impl FnOnce(Plan) -> Plan) -> Result<Site> {
+    pub fn site(&self, change: impl FnOnce(Plan) -> Plan) -> Result<Site> {
         let folder = TempDir::new()?;
         let plan = Plan { secure: self.is_secure, ..Plan::new(BINARY, folder.path()) };
         let cluster = change(plan).flag(Role::LogServer, "--budget=256MiB").start()?;
