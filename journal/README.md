@@ -133,6 +133,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [audit-runs](audit-runs.md): its earlier runs, and those which show that its rules can fail.
 - [bugs](bugs.md): each bug that a test found up to 52adcb5, and why earlier tests had not.
 - [new-user](new-user.md): a model's first reading, and installs, backups and the upgrade, tried as a new user would.
+- [second-reading](second-reading.md): an independent reading of the README and the architecture by a model, and what it changed.
 - [bugs/](bugs): a file for each bug that independent reviews and checks have found since, fixed or open.
 - [review-clients](review-clients.md): what a second review of the clients ran, read and did not reach.
 - [review-connections](review-connections.md): the same for connections, TLS and tokens.
