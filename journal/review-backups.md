@@ -1,6 +1,6 @@
 # A review of backups, deletion and the migration
 
-An independent check read these parts as of 9bc8c6d6, for ways to lose data or to give a wrong answer. Each fixed bug's test failed before its fix. No one else has checked those fixes.
+An independent check read these parts as of 9bc8c6d6, for ways to lose data or to give a wrong answer. Each fixed bug's test failed before its fix. [A second check](#a-second-check) has read those fixes.
 
 ## Found
 
@@ -36,6 +36,23 @@ Only the first was run.
 - A standby that first meets a container just as its location is promoted can leave an object that no seed explains. The cluster reports that as foreign.
 - `backup verify` calls a backup whole if it was pruned during the check.
 - A backup that holds retention goes on holding it while its location is down.
+
+## A second check
+
+Another independent check read every change to the servers, the clients and the backups from 9bc8c6d6 to 3534ce43. It found no loss, wrong answer or lasting stall in the fixes of bugs 67, 256, 291, 301, 310, 311, 320, 322, 340 and 350, in the queue of calls with orders, or in a writer's choice between maps.
+It found [bug 361](bugs/361-prune-counts-a-half-written-index.md) in the prune, and [bug 362](bugs/362-tokens-of-a-try-between-two-promotions.md) beside the fix of bug 321.
+
+It also judged the five points above, by reading. All are true, and none has been changed.
+
+| point | judgement |
+| --- | --- |
+| Two promoted copies | A position from one could skip events in the other. It needs a step that the manual never gives, and now warns against. A fix needs a cluster's folder to be named apart from its id. |
+| Request ids | The old id must be sent to the new cluster once that has issued as high a number, and before it forgets it. The request can then take effect a second time. The manual now says so. |
+| The standby's stray object | Nothing is lost. But if the container's first listing has it, the host may also stop, until someone uses `--accept-foreign`. |
+| `verify` beside a prune | It is deliberate, and a test pins it: a standby deletes each index after ten more. What it passes over is needed neither by that backup, which is gone, nor by the newest. |
+| The hold on retention | It costs only room in storage. |
+
+Two refusals may be needless. After a restore, a worker whose start is a position among compacted events is refused even if its group is in the backup. And a backup whose attachment is pruned just as it is read is called damaged.
 
 ## The removal of the rebuild
 

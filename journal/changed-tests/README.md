@@ -129,7 +129,7 @@ None is ignored, and none of the 310 mutants has been removed.
 | `spares_that_have_been_used_are_replaced_once_the_storage_takes_puts_again` | Removed with the spares. The same test replaces it ([why](object-identity.md)) | as strict |
 | **crates/sim/tests/pipeline/health/partial_failures.rs** | | |
 | `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers` | No longer expected to fail | stricter |
-| `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common` | No longer expected to fail ([why](../bugs/67-slow-failovers.md#the-second-search)). This came after the check | stricter |
+| `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common` | No longer expected to fail ([why](../bugs/67-slow-failovers.md#the-second-search)). It runs one seed, and 6 of 40 miss its limit | stricter |
 | **crates/sim/tests/pipeline/late_datagrams.rs** | | |
 | `a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_find_some` | Has 41 seeds, and counts what is stored ([why](terminals-path.md)) | stricter |
 | **crates/sim/tests/pipeline/little_room.rs** | | |
@@ -204,7 +204,25 @@ These did not exist in release 0.1.0. They were taken from the files here and fr
 | The tests of a choked machine, in `health/overload.rs` | They count moves in the registry, with the same limit ([why](overloaded-nodes.md)) | as strict, since a deposed leader's proposal moves nothing |
 | `held_objects` and `running_copy/strays.rs` | They keep clear of the fork guard, which `forks.rs` tests ([why](forks.md)) | as strict |
 | The tests of congestion | Three bounds are looser than at first ([which](client-budget.md)) | **weaker** |
-| The two in [busy-machines](busy-machines.md) | One waits for a line of the log, and one counts periods from the first line | not yet checked |
+| The two in [busy-machines](busy-machines.md) | One waits for a line of the log, and one counts periods from the first line | as strict. The first now also requires its load after the restart. The second had refused a right answer |
 | Those in [byte-path](byte-path.md), [headroom](headroom.md), [http-reads](http-reads.md), [keyed-state](keyed-state.md), [resume](resume.md) and [slow-hosts](slow-hosts.md) | Lost marks, and set-ups | as strict or stricter, going by those files |
 
 The changes in [rebuild](rebuild.md) were undone with that feature. [registry](registry.md) has only a lost mark.
+
+## Changes after 9bc8c6d6
+
+A second independent check read every change to an existing test, rig or mutant from there to 3534ce43. No test was removed, and no seed was changed. It gave the verdict on [busy-machines](busy-machines.md) above, and these.
+
+| what | change | verdict |
+| --- | --- | --- |
+| `every_event_is_verified_through_faults_with_tls_…`, `a_new_server_waits_for_two_absent_ones_…` | Each has one more requirement | stricter |
+| `load_soon_settles_on_one_of_two_controllers_…` | No longer expected to fail | stricter |
+| `nothing_else_loses_data_while_a_chore_trusts_the_stores_word` | Also draws rounds of up to eight faults | stricter |
+| `await_empty_store`, and the simulator's supervisors | They excuse fewer held objects and restarts | stricter |
+| `every_log_server_can_be_replaced_in_turn` | Its waits accept the outage of storage that it has caused, and nothing else ([why](health.md)) | as strict |
+| The tests of the meter and of the container placer | They build the same reports with a constructor | as strict |
+| The `restore` storm | A first restore may have the storm, in place of the one before that site's loss | as strict. It adds a case, and an older one gets fewer seeds |
+| A simulated run's first token | Its creation is tried twice if no time has passed since the hosts were started | as strict, since no fault has come by then |
+| The audit | `--at-once` is new, and `--slowdown` slows more actors | as strict by default. A run with `--slowdown` has less load than it had |
+| Mutants that name another test | Some name one test in place of its suite. Others had survived, and now name a directed test | as strict for the rule. But no storm is now required to catch `marks-not-restored-at-takeover`, `bypass-before-its-object` or `waiting-request-forgotten` |
+| The mutant `whole-reserve-for-administrators` | It changes three lines in place of one | **weaker**. Nothing shows that a test would catch the first alone |

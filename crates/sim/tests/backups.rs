@@ -1,13 +1,20 @@
 //! What befalls a standby's location only rarely. The `restore` scenario has the storms.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_backup::{Backup, Following, Keep, Kind, Progress, Run, Target, follow, prune, verify};
+use anabranch_backup::{
+    Backup, Following, IndexName, Keep, Kind, Progress, Run, Target, follow, prune, verify,
+};
 use anabranch_client::{Client, Stream};
+use anabranch_model::Result;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_storage::file_store::FileStore;
+use anabranch_storage::{Listing, LongTerm};
 use anabranch_world::World;
+use async_trait::async_trait;
+use bytes::Bytes;
 
 /// The backups lie beside the cluster's own objects.
 async fn start(world: &World) -> (Arc<Deployment>, Client, Stream, Target) {
@@ -95,4 +102,57 @@ fn a_prune_spares_what_a_run_took_from_an_index_that_has_since_been_deleted() {
             assert_eq!(problems(&target, &third.back_up().await.unwrap().backup).await, 0);
         });
     }
+}
+
+/// It lists an index that cannot be read, as a folder does if a run was killed while it wrote that.
+struct HalfWritten(FileStore, String);
+
+#[async_trait]
+impl LongTerm for HalfWritten {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        self.0.put(name, parts).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.0.get(name, range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing> {
+        let mut listing = self.0.list(prefix).await?;
+        listing.extend(self.1.starts_with(prefix).then(|| (self.1.clone(), 0)));
+        Ok(listing)
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.0.delete(name).await
+    }
+}
+
+#[test]
+#[should_panic(expected = "three whole backups should stay")] // Known bug 361
+fn a_half_written_index_does_not_count_among_the_backups_that_a_prune_keeps() {
+    World::run(1, async |world| {
+        let ((site, client, stream, target), progress) = (start(&world).await, Progress::default());
+        let mut names = Vec::<IndexName>::new();
+        for _ in 1..=5 {
+            let mut run = Run::start(&client, &target, Kind::Single, &progress).await.unwrap();
+            names.push(run.back_up().await.unwrap().backup.name);
+            stream.writer().write("key", "event").await.unwrap().await.unwrap();
+        }
+        let (env, fourth) = (world.env(), names[3].to_string());
+        site.backend.lose(&fourth);
+        let folder = Arc::new(HalfWritten(FileStore::new(&env, &site.file_stores()), fourth));
+
+        let keep = Keep { newest: 3, ..Keep::default() };
+        prune(&Target::new(&env, folder, None), keep, &progress).await.unwrap();
+        let left = target.contents().await.unwrap().backups();
+        assert_eq!(
+            Vec::from_iter(left.clone().map(|it| it.number)),
+            [2, 3, 5],
+            "three whole backups should stay"
+        );
+        for name in left {
+            assert_eq!(problems(&target, &Backup::read(&target, name).await.unwrap().unwrap()).await, 0);
+        }
+    });
 }

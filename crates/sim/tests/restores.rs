@@ -224,6 +224,31 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
 }
 
 #[test]
+#[should_panic(expected = "a token that the backup lacks works")] // Known bug 362
+fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_brought() {
+    World::run(1, async |world| {
+        world.set_tls(Credential::node());
+        let ((old, client, _), env) = (start(&world).await, world.env());
+        let (backup, secret) = (back_up(&old, &client).await, Secret(std::array::from_fn(|_| 1)));
+        let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
+        Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
+        let of_another_backup = Tokens::export_with_quotas(&old.registry()).await.unwrap();
+
+        let site = replace(&old, Some(backup.heir()), 1).await;
+        site.hosts()[0].node.pause();
+        assert!(env.timeout(20 * SECOND, promotion(&site).run()).await.is_none());
+        // A restore from another location gets this far, and then waits for the host too.
+        Tokens::import_with_quotas(&site.registry(), of_another_backup).await.unwrap();
+        assert_eq!(Tokens::list(&site.registry()).await.unwrap().len(), 1);
+        site.hosts()[0].node.resume();
+        site.finish("the promotion", promotion(&site).run()).await;
+
+        let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
+        assert!(matches!(outcome, Err(Error::Denied(_))), "a token that the backup lacks works");
+    });
+}
+
+#[test]
 #[should_panic(expected = "no entry found for key")] // Known bug 323
 fn an_index_that_was_changed_behind_its_checksum_causes_no_panic() {
     World::run(1, async |world| {
