@@ -123,7 +123,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [simulator](simulator.md): whole clusters from one seed, and what they found.
 - [fresh-seeds](fresh-seeds.md): the last runs of the simulator under new seeds, and every failure.
 - [mutants-run](mutants-run.md): every planted bug, run again after the fixes, and the seven that survived.
-- [mutants-second-run](mutants-second-run.md): all 570 planted bugs in one build, and the 17 that had to be mended.
+- [mutants-second-run](mutants-second-run.md): all 573 planted bugs in one build, and the 17 that had to be mended.
 - [real-faults](real-faults.md): what real processes showed that the simulator cannot.
 - [partial-failure-tests](partial-failure-tests.md): requiring that a fault heals while it lasts, and dropping real packets between two nodes.
 - [power-loss](power-loss.md): cutting the power, with unsynced writes really dropped.

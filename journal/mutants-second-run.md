@@ -7,6 +7,7 @@ and again on the frozen code. No survivor showed a bug in the product. No mutant
 | --- | --- | --- | --- | --- | --- | --- |
 | 9bc8c6d6 | 555 | 538 | 13 | 3 | 1 | 0 |
 | 0203c786, with those 17 mended | 570 | 570 | 0 | 0 | 0 | 0 |
+| f0b06e6f, only those added since | 3 | 3 | 0 | 0 | 0 | 0 |
 
 ## What was mended
 
