@@ -72,8 +72,9 @@ impl Leader {
             }
         }
         // A reserved host has no segments to shed, and is a better successor than a full one even if it is a little slow.
-        for container in self.in_use_and_reserved().1 {
-            delays.remove(&self.state().placement.seats[&container].preferred_host);
+        self.hosts.spread.reserved = self.in_use_and_reserved().1;
+        for container in &self.hosts.spread.reserved {
+            delays.remove(&self.state().placement.seats[container].preferred_host);
         }
         for (host, share) in self.balancing.stragglers.step(&delays, self.now) {
             tracing::warn!(%host, delay = ?delays[&host], ?share, "a host stays slower than the others, and sheds its segments");

@@ -492,7 +492,8 @@ impl ContainerPlacer {
         for (&container, seat) in &placement.seats {
             let host = seat.successor.as_ref().unwrap_or(&seat.host);
             let (guests, load) = loads.entry(host).or_default();
-            *guests += usize::from(*host != seat.preferred_host);
+            // An empty container must not make an idle host look taken.
+            *guests += usize::from(*host != seat.preferred_host && !spread.is_kept_empty(container));
             *load += spread.load(container) as u64;
         }
         let others = || self.candidates(seat, placement).filter(|host| will_do(host));

@@ -179,3 +179,20 @@ fn a_reserved_host_that_is_a_little_slow_still_takes_a_crashed_hosts_container()
         assert!(reserved.contains(&successor.as_str()), "it went to {successor}");
     });
 }
+
+#[test]
+fn a_reserved_host_that_has_an_empty_container_of_another_still_takes_a_crashed_hosts() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, in_three_zones(30), 54).await;
+        rig.deployment.finish("a whole cluster", rig.client.wait_until_whole(3, |_| {})).await;
+        world.sleep(3 * SECOND).await;
+        let leader = rig.deployment.cluster.shape.zone_of(rig.leader().await.node.name()).unwrap();
+        let (emptied, idle) = ((leader + 1) % 3, format!("host-{}", (leader + 2) % 3));
+        for host in [emptied, 17] {
+            rig.deployment.hosts()[host].crash();
+            world.sleep(3 * SECOND).await;
+        }
+        let logs = rig.client.status().await.unwrap().logs;
+        assert_eq!(logs.iter().filter(|it| it.owner.as_str() == idle).count(), 3, "{logs:?}");
+    });
+}
