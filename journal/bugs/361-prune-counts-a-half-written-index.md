@@ -1,11 +1,11 @@
 # Bug 361: a prune counts a half-written index as a backup
 
-**Open.** It can delete an older backup that should have stayed, but never the newest.
+**Fixed.** It could delete an older backup that should have stayed, but never the newest.
 
 An independent check found it by reading, and then showed it in the simulator. A run that is killed while it writes its index to a folder leaves a file that is listed under the index's name, and cannot be read.
 `--keep-last` went by the listing. With five indexes, of which the fourth was half-written, `--keep-last 3` left only backups 3 and 5. S3 lists nothing that is half-written.
 
-The test is `a_half_written_index_does_not_count_among_the_backups_that_a_prune_keeps`.
+A prune now spares older indexes until it has read enough backups. The test is `a_half_written_index_does_not_count_among_the_backups_that_a_prune_keeps`.
 
 ## What is left
 

@@ -1,11 +1,11 @@
 # Bug 362: a promotion that is run again keeps the tokens of a try in between
 
-**Open.** It loses no event.
+**Fixed.** It lost no event.
 
 An independent check found it by reading the fix of [bug 321](321-tokens-of-an-abandoned-restore.md), and then showed it in the simulator. A promotion is given up while it waits for a host. A restore from another location into the same registry is given up too.
 The promotion is then run again. It found its own record, and so imported no tokens. The new cluster had the other backup's, which may include some that had been revoked since.
 
-The test is `a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_brought`.
+Each try of a promotion now imports its tokens. The test is `a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_brought`.
 
 ## What is left
 

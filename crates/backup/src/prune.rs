@@ -89,11 +89,18 @@ impl Plan {
         let contents = target.contents().await?;
         contents.require_unpromoted()?;
         let newest = Backup::find(target, &contents, None).await.map_err(explain_damage)?;
-        let (stay, go) = sort_out(&contents, newest.name, keep, target);
+        let (stay, mut go) = sort_out(&contents, newest.name, keep, target);
         let reads = Vec::from_iter(stay.into_iter().map(|name| Backup::read(target, name)));
         let kept: Vec<_> =
             stream::iter(reads).buffered(CONCURRENT_FILES).try_collect().await.map_err(explain_damage)?;
-        let kept = Vec::from_iter(kept.into_iter().flatten().chain([newest.clone()]));
+        let mut kept = Vec::from_iter(kept.into_iter().flatten().chain([newest.clone()]));
+        // A half-written index is listed too, and must not take the place of a backup.
+        while kept.iter().filter(|it| it.name.kind != Kind::Progress).count() < keep.newest
+            && let Some(place) = go.iter().rposition(|it| it.kind != Kind::Progress)
+        {
+            kept.extend(Backup::read(target, go.remove(place)).await.map_err(explain_damage)?);
+        }
+        kept.sort_by_key(|it| it.name);
         // A promotion that comes after this look takes the newest backup, or a later one.
         let now = target.contents().await?;
         now.require_unpromoted()?;

@@ -129,7 +129,6 @@ impl LongTerm for HalfWritten {
 }
 
 #[test]
-#[should_panic(expected = "three whole backups should stay")] // Known bug 361
 fn a_half_written_index_does_not_count_among_the_backups_that_a_prune_keeps() {
     World::run(1, async |world| {
         let ((site, client, stream, target), progress) = (start(&world).await, Progress::default());

@@ -224,7 +224,6 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
 }
 
 #[test]
-#[should_panic(expected = "a token that the backup lacks works")] // Known bug 362
 fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_brought() {
     World::run(1, async |world| {
         world.set_tls(Credential::node());

@@ -134,6 +134,8 @@ impl Restore {
     ) -> Result<(ClusterId, Restoration)> {
         let (target, cluster) = (&self.target, backup.index.heir);
         if let Some(prepared) = Restoration::of(&self.registry, cluster).await? {
+            // A try from another location may have come between.
+            self.import(backup.read_access(target).await?).await?;
             return Ok((cluster, prepared));
         }
         let missing = find_missing(target, &backup, Some(LISTING_BUDGET));
