@@ -94,6 +94,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [flat-profile](flat-profile.md): what stands between the score and its roofline, the log's extra bytes, and what binds at four times the load.
 - [guided-build](guided-build.md): profile-guided optimisation, and why the profile is checked in.
 - [speed-against-the-release](speed-against-the-release.md): three workloads timed in turn with release 0.1.0, with every run and what got worse.
+- [release-measurements](release-measurements.md): every run of the last measurements, the stalls of a lost zone, and a review of Kafka's settings.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.
 - [zones](zones.md): how copies and observers spread over zones, and what a zone's loss costs.
 - [packing](packing.md): putting a thin load on few machines, which gained 1.4 times and was not kept; and sparing the controllers' machines.
