@@ -1,7 +1,7 @@
 # The check of release 0.2.0
 
 This is the first of two independent checks of [the promises](../docs/promises.md) with [the audit](../crates/audit/README.md). The checker wrote none of the servers or clients, apart from the fix of bug 300.
-[The check of release 0.1.0](promises-checked.md) came before it.
+[The check of release 0.1.0](promises-checked.md) came before it, and [the final check](final-check.md) after it.
 
 **It judged 26 runs, with 550 faults and 33,213,384 events. No event was lost, repeated or reordered, and no answer was wrong.**
 Of the faults, 347 were on secure clusters and 114 were overloads. The aim of 2,000 faults was missed by far.
@@ -12,7 +12,7 @@ Of the faults, 347 were on secure clusters and 114 were overloads. The aim of 2,
 | runs | failure | cause |
 | --- | --- | --- |
 | 9 | `node wait` did not return | The store's: [bug 300](bugs/300-no-return-to-a-busy-host.md). It is fixed, and no run met it afterwards |
-| 5 | A client with 200 writers stored nothing for minutes | The client's: [bug 301](bugs/301-stale-writers-end-one-by-one.md), which is open |
+| 5 | A client with 200 writers stored nothing for minutes | The client's: [bug 301](bugs/301-stale-writers-end-one-by-one.md), which has been fixed since |
 | 3 | Many actors stalled before the first fault | The machine's. The kernel shared CPU by session, so four clusters in one session had about 1.3 cores in all |
 | 1 | A hasty administrator completed nothing | Probably the machine's. Its errors were missed deadlines and broken connections, with a quarter of the CPU that the load needs |
 | 2 | A reader from the head took over two minutes | Probably the machine's. Both came just after the cores fell from 24 to 10, on streams with 1,000 scales. At seed 9220 the record shows it reading steadily |
@@ -44,10 +44,10 @@ Events are those in the final read. The kill that ends a light storm is not coun
 
 | `anabranch-audit run`, or a scenario | servers | security | faults | events | outcome |
 | --- | --- | --- | --- | --- | --- |
-| `It needs` | 133446e1 | on | 0 | 213,310 | **Progress:** starved before its first fault |
-| `It needs` | 133446e1 | on | 0 | 168,170 | **Progress:** starved before its first fault |
-| `It needs` | 133446e1 | on | 0 | 223,752 | **Progress:** starved before its first fault |
-| `It needs` | 133446e1 | off | 10 | 1,171,601 | **Progress:** bug 300 |
+| `--seed 2 --faults 6 --overloads 0` | 133446e1 | on | 0 | 213,310 | **Progress:** starved before its first fault |
+| `--seed 9001 --faults 42 --overloads 0` | 133446e1 | on | 0 | 168,170 | **Progress:** starved before its first fault |
+| `--seed 9004 --faults 42 --overloads 0` | 133446e1 | on | 0 | 223,752 | **Progress:** starved before its first fault |
+| `--seed 9003 --faults 42 --overloads 0` | 133446e1 | off | 10 | 1,171,601 | **Progress:** bug 300 |
 | `--light --seed 9102 --faults 28 --overloads 8` | 133446e1 | off | 46 | 2,515,746 | Passed |
 | `--light --seed 9100 --faults 28 --overloads 8` | 133446e1 | on | 37 | 3,104,784 | **Progress:** bug 300 |
 | `--light --seed 9105 --faults 28 --overloads 8` | 133446e1 | off | 21 | 2,839,868 | **Progress:** bug 300 |
