@@ -191,3 +191,20 @@ fn a_leader_that_runs_through_a_break_leads_again_under_a_later_epoch() {
         assert_eq!(leaders_epoch(rig).await, before + 1);
     });
 }
+
+#[test]
+#[should_panic(expected = "there was a break")] // Known bug 313
+fn it_is_no_break_if_the_one_controller_that_keeps_running_has_never_heard_from_most_log_servers() {
+    World::run(0, async |world| {
+        let deployment = anabranch_sim::pipeline::Deployment::start(&world, Tuning::default()).await;
+        let (servers, controllers) = (&deployment.cluster.log_servers, &deployment.controllers);
+        servers.iter().for_each(|it| world.cut(&controllers[0].node, &it.node));
+        world.sleep(30 * SECOND).await;
+        let host = &deployment.hosts()[0].node;
+        assert_eq!(unbroken_since(&world, host).await, Some(0));
+        servers.iter().chain(&controllers[1..]).for_each(restart);
+        world.heal();
+        world.sleep(30 * SECOND).await;
+        assert_eq!(unbroken_since(&world, host).await.unwrap(), 0, "there was a break");
+    });
+}
