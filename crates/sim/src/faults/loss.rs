@@ -7,7 +7,10 @@
 //!   server's mark gives away.
 //! - An owner that never believes, as by default, waits for a machine that is gone until an operator declares it lost.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
@@ -207,10 +210,18 @@ pub async fn lost_machine(mut strike: Strike) {
 
 /// The operator outlasts the storm. A roll that names the server may still be on its way, so once may not be enough.
 async fn declare_lost(cluster: Arc<Cluster>, server: Arc<Process>) {
-    loop {
-        cluster.world.sleep(OPERATOR_DELAY).await;
-        if cluster.declare_lost(&server).await.is_ok_and(|logs| !logs.is_empty()) {
-            cluster.world.env().count("loss_declared");
+    let mut operator = pin!(async {
+        loop {
+            cluster.world.sleep(OPERATOR_DELAY).await;
+            if cluster.declare_lost(&server).await.is_ok_and(|logs| !logs.is_empty()) {
+                cluster.world.env().count("loss_declared");
+            }
         }
-    }
+    });
+    // A site that replaces this one has the same names, so not even a call that is under way may go on there.
+    poll_fn(|context| match cluster.surviving_log_servers().next() {
+        Some(_) => operator.as_mut().poll(context),
+        None => Poll::Ready(()),
+    })
+    .await
 }
