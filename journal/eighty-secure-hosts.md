@@ -206,3 +206,19 @@ Not waiting for slow storage would save the detours, but such hosts' logs took 1
 ## The release
 
 The question: what do the evening, three times running, and the other shapes give with the release's servers and clients?
+
+All seven runs had one set of machines, as it came. It was the quietest so far, so **the gain over the last set is probably more the machines' than the code's.** In the first run a bare round trip had a p99 of 17 ms, against 24 and 31, and the median client machine had 0.05 of a core stolen, against 0.12.
+
+| build | workload | verified | ack p50, p99 | commit p99 | end to end p99 | longest stall | takeovers | score |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f66b026a | `fenwick-wide`: passed | all 37.2 million | 13, 39 ms | 133 ms | 29.5 s | 2.1 s | 10 | 6,972 |
+| | **failed** | all | 15, **86 ms** | 258 ms | **40.8 s** | **20.1 s** | 10 | 6,483 |
+| | passed | all | 13, 39 ms | 126 ms | 29.5 s | 1.1 s | 10 | 6,950 |
+| | `fenwick-shapes`: **failed** | all 38.0 million | 15, **102 ms** | **978 ms** | 30.6 s | **3.9 s** | 5 | 6,513 |
+| fc0771c2 | `fenwick-wide`: passed | all 37.2 million | 13, 36 ms | 114 ms | 29.7 s | 1.2 s | 15 | 7,131 |
+| | passed | all | 13, 33 ms | 121 ms | 29.6 s | 0.8 s | 9 | 7,180 |
+| | **failed**, and could not be judged | | | | | | over 70 | |
+
+- **The stall of 20 s was a bad choice of successor.** One idle host had been found slow, and its empty container had gone to the other idle host. That one then counted as having a guest, so the frozen host's container went to a full host, which could not carry both. Since fc0771c2 an empty container is no guest.
+- **That mends the choice, and not the limit.** When no idle host is left, a failed host's load still goes whole to one other, and its segments are spread only 10 s later.
+- **In the last run a storage machine vanished for good** at about 126 s, beside the planned freeze, and a second one a minute later. Why is not known. The first had the only copy of its container's objects, so the pipeline could not drain. Every write was acknowledged in the end, but the loss began a storm of moves: [bug 292](bugs/292-a-lost-file-store-moves-sound-hosts.md).

@@ -76,3 +76,5 @@ and the last container was served 1.1 s after it. So the limit of 3 s has little
 One run of `zone-loss.toml` at 29f0ee48 had nine storage machines of four cores, 2 ms apart with an MTU of 1,500. One zone's processes were killed, and another zone was later cut off. All 2.65 million events were verified with no operator, but the longest stall was 7.5 s, the ack p99 192 ms and the commit p99 1.5 s. The stall is not traced. For each byte written, 5.9 crossed between zones.
 
 The question for the release: with [bug 291](bugs/291-takeover-waits-for-a-frozen-member.md) fixed, does the same run stay under 3 s?
+
+It did not. At fc0771c2, on machines 3 ms apart, all 2.65 million events were verified with no operator. The longest stall was 4.1 s, of a commit. The ack p99 was 72 ms, the commit p99 810 ms, and 6.2 bytes crossed between zones for each byte written.
