@@ -5,7 +5,9 @@
 `make squeeze` passes with no choke, and with a choke of an ordinary machine. With a choke of the leader's it passed one run of six. Latency was normal 2 to 14 s afterwards, where 5 s is allowed.
 That machine needs 6,200 to 6,900 of its 8,000 packets a second when the choke begins, in plus out. [The counts](../headroom.md) show that it must need about 5,000.
 
-The slow runs are those in which the leader keeps the lead through the choke. It is then deposed 4 to 9 s after the choke, when that is no longer of use, and the change adds to the backlog.
+At fc0771c2 the leader's choke passed two runs of four, on ten cores. The other two were normal after 7 s, and in both the lead had moved within 2 s of the choke's start. One run with no choke passed, and so did one with an ordinary machine's.
+
+The earlier slow runs are those in which the leader keeps the lead through the choke. It is then deposed 4 to 9 s after the choke, when that is no longer of use, and the change adds to the backlog.
 Why no standby takes over sooner in those runs is not traced. etcd's leader may be on the same machine, or the leader may count as overloaded.
 
 These have not been tried. The savings are estimates, in packets a second.
