@@ -25,7 +25,7 @@ The backup divides those by the cut. A feed that falls behind or loses its owner
 **Objects.** They lie in `cluster-HEIR/`, where the *heir* is an id drawn at the first backup. Each run of the command is a maker with its own nonce, so no two runs write one name. Segments' indexes are paged into the objects,
 so a backup's *index* grows only with the logarithm of the history, and is written whole each time. No index refers to another.
 
-**No locks.** A run writes its name, lists the target, and stops if it sees a later run or a promotion. It looks again after each index. A promotion writes its mark, and only then chooses the newest backup. A prune reads the indexes, and only then
+**No locks.** A run writes its name, lists the target, and stops if it sees a later run or a promotion. It looks again after each index. A promotion writes its mark, and then sees that its backup is still the newest. A prune reads the indexes, and only then
 looks for that mark. This needs only that a listing shows what has been written.
 
 **Restore.** It builds a first snapshot, or *seed*, for each log, stores those beside the objects, and then creates the cluster as `init` does. No log has a new kind of record. Every segment is sealed at the cut, and ids are skipped,

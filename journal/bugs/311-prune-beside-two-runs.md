@@ -23,3 +23,4 @@ The test is `a_prune_spares_what_a_run_took_from_an_index_that_has_since_been_de
 ## What is left
 
 Only a run's last index can arrive unseen. So the horizon is wrong only if each of the three newest backups is the last of a different run, and each arrived after a later run had begun.
+That has since been fixed, as [bug 505](505-prune-beside-late-backups.md).

@@ -10,3 +10,4 @@ A prune now spares older indexes until it has read enough backups. The test is `
 ## What is left
 
 A standby also goes by the listing when it chooses the first backup of each hour. If it is killed while it writes just that index to a folder, it keeps no backup of that hour.
+That has since been fixed, as [bug 506](506-standby-keeps-no-backup-of-an-hour.md).

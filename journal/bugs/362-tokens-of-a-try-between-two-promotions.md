@@ -10,3 +10,4 @@ Each try of a promotion now imports its tokens. The test is `a_promotion_that_is
 ## What is left
 
 No restore removes a quota that an earlier try has set, if its own backup has none under that key.
+That has since been fixed, as [bug 504](504-early-restore-pins-its-backup.md).

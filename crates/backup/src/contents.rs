@@ -38,7 +38,7 @@ pub struct Attachment {
     pub number: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contents {
     pub(crate) runs: BTreeSet<Uploader>,
     pub(crate) indexes: BTreeSet<IndexName>,
@@ -70,17 +70,28 @@ impl Contents {
         contents
     }
 
+    /// Whether a run or a promotion gives a file this name. Anything else in their folders is someone else's.
+    pub(crate) fn is_own(name: &str) -> bool {
+        Self::default().add(name).is_some() || Attachment::parse(name).is_some()
+    }
+
     fn add(&mut self, name: &str) -> Option<()> {
         match name.strip_prefix(FOLDER)?.split_once('-')? {
-            ("run", run) => self.runs.extend(Uploader::parse(run).filter(|it| run_file(*it) == name)),
-            ("containers", count) => self.containers = self.containers.max(count.parse::<u16>().ok()?.into()),
-            ("promoted", nonce) => self.promoters.extend(nonce.parse::<u64>().ok()),
+            ("run", run) => _ = self.runs.insert(Uploader::parse(run).filter(|it| run_file(*it) == name)?),
+            ("containers", count) => {
+                let count =
+                    count.parse::<u16>().ok().map(u32::from).filter(|it| containers_file(*it) == name)?;
+                self.containers = self.containers.max(count);
+            }
+            ("promoted", nonce) => {
+                self.promoters.insert(nonce.parse().ok().filter(|it| promotion_file(*it) == name)?);
+            }
             ("index", rest) => {
                 let index = IndexName::parse(rest).filter(|it| it.to_string() == name)?;
                 self.runs.insert(index.run);
                 self.indexes.insert(index);
             }
-            _ => {}
+            _ => return None,
         }
         Some(())
     }
@@ -124,6 +135,7 @@ impl Attachment {
     pub fn parse(name: &str) -> Option<Self> {
         let (run, number) = name.strip_prefix(ATTACHMENTS)?.split_once('-')?;
         Some(Self { run: Uploader::parse(run)?, number: number.parse().ok()? })
+            .filter(|it| it.to_string() == name)
     }
 }
 

@@ -5,17 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::Client;
-use anabranch_host::backup::BackupObject;
 use anabranch_model::{Error, Result, Timestamp};
 use anabranch_platform::{Env, HealthReport, Metric};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::contents::Kind;
+use crate::index::Backup;
+use crate::needs::{Inventory, Needed};
 use crate::progress::Progress;
-use crate::prune::{Keep, prune};
+use crate::prune::{Keep, prune_with};
 use crate::run::{Run, Saved};
 use crate::target::Target;
-use crate::tuning::STANDBY_PRUNE_INTERVAL;
+use crate::tuning::{STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
+use crate::verify::Verifier;
 
 const LAG: Metric = Metric::new(
     "backup_lag_seconds",
@@ -32,6 +35,9 @@ pub struct Following {
     /// For how long the first backup of each hour stays.
     pub keep_for: Duration,
 }
+
+/// Files that have been found missing or damaged, on which the standby would otherwise build for ever.
+type Faulty = Arc<Mutex<Vec<Needed>>>;
 
 struct Standing {
     env: Env,
@@ -61,17 +67,19 @@ pub async fn follow(
         standing.lock().newest = newest.time;
     }
     let mut run = Run::start(&connect.await?, target, Kind::Standby, progress).await?;
-    let (mut pruning, missing) = (None, Arc::new(Mutex::new(Vec::new())));
+    let (mut pruning, faulty, newest) = (None, Faulty::default(), watch::Sender::new(None));
+    let _checking = env.spawn(keep_checking(target.clone(), newest.subscribe(), faulty.clone()));
     loop {
-        run.copy_again(&std::mem::take(&mut *missing.lock()))?;
+        run.copy_again(&std::mem::take(&mut *faulty.lock()))?;
         let next = env.now() + following.interval;
         match run.back_up().await {
             Ok(saved) => {
                 standing.lock().note(&saved);
                 on_saved(&saved);
                 saved.delete_superseded(target).await?;
+                newest.send_replace(Some(Arc::new(saved.backup)));
                 pruning.get_or_insert_with(|| {
-                    env.spawn(keep_pruning(target.clone(), following.keep_for, missing.clone()))
+                    env.spawn(keep_pruning(target.clone(), following.keep_for, faulty.clone()))
                 });
             }
             Err(error) if run.can_go_on() && may_pass(&error) => {
@@ -88,18 +96,39 @@ fn may_pass(error: &Error) -> bool {
     !error.is_refusal() || matches!(error, Error::Damaged(_) | Error::Unreadable(_))
 }
 
-/// Its listings also show what is `missing`. The standby would otherwise build on that for ever.
-async fn keep_pruning(target: Target, younger_than: Duration, missing: Arc<Mutex<Vec<BackupObject>>>) {
-    loop {
-        let started = target.env.now();
-        let keep = Keep { newest: 1, younger_than, all_single: true };
-        match prune(&target, keep, &Progress::default()).await {
-            Ok(pruned) => *missing.lock() = pruned.missing,
-            Err(error) => tracing::warn!(%error, "the standby cannot prune"),
+async fn keep_checking(target: Target, mut newest: watch::Receiver<Option<Arc<Backup>>>, faulty: Faulty) {
+    while newest.changed().await.is_ok() {
+        let (started, Some(backup)) = (target.env.now(), newest.borrow_and_update().clone()) else {
+            continue;
+        };
+        match Inventory::list(&target, &backup).await {
+            Ok(inventory) => faulty.lock().extend(inventory.faults(&backup).iter().map(|it| it.file)),
+            Err(error) => tracing::warn!(%error, "the standby cannot look for missing files"),
         }
-        // So a long history keeps it busy for only a tenth of the time.
-        target.env.sleep(STANDBY_PRUNE_INTERVAL.max((target.env.now() - started) * 9)).await;
+        target.env.sleep(pause_after(target.env.now() - started)).await;
     }
+}
+
+async fn keep_pruning(target: Target, younger_than: Duration, faulty: Faulty) {
+    loop {
+        let (started, mut verifier) = (target.env.now(), Verifier::new(&target, &Progress::default()));
+        if let Err(error) =
+            prune_with(&mut verifier, Keep { newest: 1, younger_than, all_single: true }).await
+        {
+            tracing::warn!(%error, "the standby cannot prune");
+        }
+        faulty.lock().extend(verifier.faulty());
+        drop(verifier);
+        target
+            .env
+            .sleep(STANDBY_PRUNE_INTERVAL.max(pause_after(target.env.now() - started).min(STANDBY_SPACING)))
+            .await;
+    }
+}
+
+/// So a long history keeps a chore busy for only a tenth of the time.
+fn pause_after(work: Duration) -> Duration {
+    work * 9
 }
 
 impl Standing {

@@ -116,10 +116,10 @@ impl Backup {
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        let (Index { source, copies, .. }, saved) = (&self.index, &self.at_cut()?.cut);
+        let (Index { source, .. }, saved) = (&self.index, &self.at_cut()?.cut);
         let mut cut = saved.cut.clone();
         cut.positions.iter_mut().for_each(|it| it.cluster = Some(*source));
-        let event_bytes = copies.values().map(StreamCopy::event_bytes).fold(0, u64::saturating_add);
+        let event_bytes = self.event_bytes();
         Ok(Summary { source: *source, cut, groups: Catalog::decode(saved)?.group_count(), event_bytes })
     }
 
@@ -130,6 +130,10 @@ impl Backup {
 
     pub(crate) fn at_cut(&self) -> Result<&AtCut> {
         self.index.at_cut.as_ref().ok_or_else(|| Error::Damaged(format!("{} has no cut", self.name)))
+    }
+
+    pub(crate) fn event_bytes(&self) -> u64 {
+        self.index.copies.values().map(StreamCopy::event_bytes).fold(0, u64::saturating_add)
     }
 
     pub(crate) fn folder(&self) -> String {

@@ -1,28 +1,26 @@
 //! Deletes old backups, and all that only they needed. It is safe beside a run, a promotion or another prune.
 //!
-//! The *horizon* is a backup that every run which may still finish has seen, if not a later one. Such a run needs only what
-//! the horizon needs, and what was made after it. So anything older is garbage, unless a backup that stays needs it.
+//! It deletes nothing unless the newest backup is of the last run that has announced itself. Any later run then builds on
+//! that backup or a later one, and no earlier run can confirm anything more. So whatever is older than the newest backup
+//! is garbage, unless a backup that stays needs it.
 //!
-//! The horizon is the newest backup, unless a later run has begun. That run may have missed the last few, and have built on
-//! an index that is now gone.
+//! Nor does it delete a backup until it has shown that a later one, which stays, can be restored if that one could.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_controller::Catalog;
 use anabranch_host::backup::{BackupObject, visible_stream};
 use anabranch_model::{Error, Result};
-use anabranch_storage::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::contents::{ATTACHMENTS, Attachment, Contents, IndexName, Kind, run_file};
+use crate::contents::{Attachment, Contents, IndexName, Kind, run_file};
 use crate::index::Backup;
+use crate::needs::{Inventory, Needed, require_faultless};
 use crate::progress::Progress;
 use crate::target::Target;
-use crate::tuning::{
-    CONCURRENT_FILES, DELETIONS_PER_CALL, POSSIBLE_BASES, RUNS_REMEMBERED, STANDBY_NEWEST, STANDBY_SPACING,
-};
-use crate::verify::missing_from;
+use crate::tuning::{CONCURRENT_FILES, DELETIONS_PER_CALL, RUNS_REMEMBERED, STANDBY_NEWEST, STANDBY_SPACING};
+use crate::verify::Verifier;
 
 /// A backup stays if any of these says so. The newest always stays.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,27 +36,38 @@ pub struct Pruned {
     pub deleted_backups: usize,
     pub kept_backups: usize,
     pub deleted_bytes: u64,
-    /// What the newest backup needs, and the listing lacked.
-    pub missing: Vec<BackupObject>,
+    /// Nothing was deleted, since a run has begun that has no backup yet. It may have died.
+    pub is_put_off: bool,
 }
 
 pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<Pruned> {
+    prune_with(&mut Verifier::new(target, progress), keep).await
+}
+
+/// Afterwards the verifier knows of any damage that has stopped it.
+pub(crate) async fn prune_with(verifier: &mut Verifier, keep: Keep) -> Result<Pruned> {
+    let (target, progress) = (&verifier.target.clone(), verifier.progress.clone());
     progress.begin("reading the indexes", 0);
-    let Plan { contents, newest, horizon, kept, go } = loop {
+    let plan = loop {
         if let Some(plan) = Plan::read(target, keep).await? {
             break plan;
         }
     };
-    target.delete(&Vec::from_iter(go.iter().map(IndexName::to_string))).await?;
+    if plan.contents.runs.last() > Some(&plan.newest.name.run) {
+        let kept_backups = plan.contents.backups().count();
+        return Ok(Pruned { deleted_backups: 0, kept_backups, deleted_bytes: 0, is_put_off: true });
+    }
 
     progress.begin("listing the objects", 0);
-    let objects = target.list(&newest.folder()).await?;
+    let inventory = Inventory::list(target, &plan.newest).await?;
+    let checked = plan.require_survivor(&inventory, verifier).await;
     // A listing may take any time. One that ends after a promotion can have the new cluster's objects.
     target.contents().await?.require_unpromoted()?;
-    let missing = missing_from(&objects, &newest);
-    let files = (objects, target.list(ATTACHMENTS).await?);
-    let garbage =
-        horizon.map_or(Ok(Vec::new()), |horizon| find_garbage(files, &contents, &horizon, &kept))?;
+    checked.map_err(|it| nothing_pruned(it, "delete any damaged file, and take another backup"))?;
+
+    let Plan { contents, newest, kept, go } = plan;
+    target.delete(&Vec::from_iter(go.iter().map(IndexName::to_string))).await?;
+    let garbage = find_garbage(inventory, &contents, &newest, &kept)?;
     let deleted_bytes = garbage.iter().map(|(_, bytes)| bytes).sum();
     progress.begin("deleting", deleted_bytes);
     for batch in garbage.chunks(DELETIONS_PER_CALL) {
@@ -70,21 +79,19 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
         deleted_backups: go.iter().filter(|it| it.kind != Kind::Progress).count(),
         kept_backups: kept.iter().filter(|it| it.name.kind != Kind::Progress).count(),
         deleted_bytes,
-        missing,
+        is_put_off: false,
     })
 }
 
 struct Plan {
     contents: Contents,
     newest: Backup,
-    /// Without one, no object is known to be garbage.
-    horizon: Option<Backup>,
     kept: Vec<Backup>,
     go: Vec<IndexName>,
 }
 
 impl Plan {
-    /// Gives none if the indexes have changed meanwhile in a way that could move the horizon.
+    /// Gives none if a run has begun meanwhile, or the newest backup was not in the first listing.
     async fn read(target: &Target, keep: Keep) -> Result<Option<Self>> {
         let contents = target.contents().await?;
         contents.require_unpromoted()?;
@@ -105,24 +112,56 @@ impl Plan {
         let now = target.contents().await?;
         now.require_unpromoted()?;
 
-        let bases = possible_bases(&contents, newest.name);
-        if !contents.indexes.contains(&newest.name) || possible_bases(&now, newest.name) > bases {
-            return Ok(None);
+        let is_current = contents.indexes.contains(&newest.name) && now.runs.last() == contents.runs.last();
+        Ok(is_current.then_some(Self { contents, newest, kept, go }))
+    }
+
+    /// Fails if the newest backup lacks a file, or if every later backup has damage that one of those which go is free of.
+    async fn require_survivor(&self, inventory: &Inventory, verifier: &mut Verifier) -> Result<()> {
+        let target = &verifier.target.clone();
+        let mut faults = inventory.faults(&self.newest);
+        if faults.is_empty() {
+            faults = verifier.faults(&self.newest, |it| matches!(it, Needed::Attachment(_))).await?;
         }
-        let mut backups = kept.iter().filter(|it| it.name.kind != Kind::Progress && it.name <= newest.name);
-        let horizon = backups.nth_back(bases - 1).cloned();
-        Ok(Some(Self { contents, newest, horizon, kept, go }))
+        unless_superseded(require_faultless(target, self.newest.name, faults).await)?;
+
+        let going = Vec::from_iter(self.go.iter().copied().filter(|it| it.kind != Kind::Progress));
+        let between = (going.last().copied(), self.newest.name);
+        let Some(shared) = Needed::by_all(target, going).await? else { return Ok(()) };
+        // The oldest has the least to read.
+        for backup in &self.kept {
+            let name = backup.name;
+            if name.kind != Kind::Progress
+                && (between.0 < Some(name) && name < between.1)
+                && verifier.faults(backup, |it| !shared.contains(it)).await?.is_empty()
+                && target.has(&name.to_string()).await?
+            {
+                return Ok(());
+            }
+        }
+        let mut newest = self.newest.clone();
+        loop {
+            let faults = verifier.faults(&newest, |it| !shared.contains(it)).await?;
+            unless_superseded(require_faultless(target, newest.name, faults).await)?;
+            if target.has(&newest.name.to_string()).await? {
+                return Ok(());
+            }
+            newest = Backup::find(target, &target.contents().await?, None).await?;
+        }
     }
 }
 
-/// How many of the newest backups a run may still be building on.
-fn possible_bases(contents: &Contents, newest: IndexName) -> usize {
-    if contents.runs.last() > Some(&newest.run) { POSSIBLE_BASES } else { 1 }
+fn unless_superseded(outcome: Result<()>) -> Result<()> {
+    outcome.or_else(|error| (error == Error::Superseded).then_some(()).ok_or(error))
 }
 
 fn explain_damage(error: Error) -> Error {
+    nothing_pruned(error, "delete that file to give its backup up")
+}
+
+fn nothing_pruned(error: Error, advice: &str) -> Error {
     let Error::Damaged(what) = error else { return error };
-    Error::Damaged(format!("{what}, so nothing has been pruned; delete that file to give its backup up"))
+    Error::Damaged(format!("{what}, so nothing has been pruned; {advice}"))
 }
 
 /// The other indexes that stay, and those that go.
@@ -132,13 +171,11 @@ fn sort_out(
     keep: Keep,
     target: &Target,
 ) -> (Vec<IndexName>, Vec<IndexName>) {
-    let least = possible_bases(contents, newest);
     let older = contents.backups().rev().filter(|it| *it < newest);
-    let (counted, now) =
-        (BTreeSet::from_iter(older.take(keep.newest.max(least) - 1)), target.env.wall_clock());
+    let (counted, now) = (BTreeSet::from_iter(older.take(keep.newest.max(1) - 1)), target.env.wall_clock());
     let stays = |it: &IndexName| match it.kind {
         _ if *it > newest || counted.contains(it) => true,
-        Kind::Progress => least > 1,
+        Kind::Progress => false,
         Kind::Single if keep.all_single => true,
         Kind::Single | Kind::Standby => now.since(it.time) < keep.younger_than,
     };
@@ -147,27 +184,30 @@ fn sort_out(
 
 /// Names, with their sizes.
 fn find_garbage(
-    (objects, attachments): (Listing, Listing),
+    Inventory { objects, attachments }: Inventory,
     contents: &Contents,
-    horizon: &Backup,
+    newest: &Backup,
     kept: &[Backup],
 ) -> Result<Vec<(String, u64)>> {
-    let (folder, run, at_cut) = (horizon.folder(), horizon.name.run, horizon.at_cut()?);
+    let (folder, run, at_cut) = (newest.folder(), newest.name.run, newest.at_cut()?);
     let (living, last_stream) = Catalog::decode(&at_cut.cut)?.streams();
-    let is_older =
-        |object: &BackupObject| match horizon.index.copies.get(&(object.container, object.stream)) {
-            _ if object.uploader != run => object.uploader < run,
-            Some(copy) => object.number < copy.numbers().end,
-            None => Some(visible_stream(object.stream))
-                .is_some_and(|it| it <= last_stream && !living.contains(&it)),
-        };
+    let is_older = |object: &BackupObject| match newest.index.copies.get(&(object.container, object.stream)) {
+        _ if object.uploader != run => object.uploader < run,
+        Some(copy) => object.number < copy.numbers().end,
+        None => {
+            Some(visible_stream(object.stream)).is_some_and(|it| it <= last_stream && !living.contains(&it))
+        }
+    };
     // A run's file tells a promoted cluster whose objects it may collect, so it goes only once they are gone.
     let mut present = BTreeSet::from_iter(contents.indexes.iter().map(|it| it.run));
     let mut garbage = Vec::new();
     for (name, bytes) in objects {
         let Some(object) = name.strip_prefix(&folder).and_then(BackupObject::parse) else { continue };
         present.insert(object.uploader);
-        if is_older(&object) && !kept.iter().any(|it| it.needs(&object)) {
+        if name == format!("{folder}{object}")
+            && is_older(&object)
+            && !kept.iter().any(|it| it.needs(&object))
+        {
             garbage.push((name, bytes));
         }
     }
@@ -194,7 +234,12 @@ pub(crate) fn superseded_by(newest: IndexName, contents: &Contents) -> Vec<Index
     let mut standby = Vec::from_iter(older.clone().filter(|it| it.kind == Kind::Standby));
     standby.truncate(standby.len().saturating_sub(STANDBY_NEWEST - 1));
     let mut spans = BTreeSet::new();
-    standby.retain(|it| !spans.insert(u128::from(it.time.0) / STANDBY_SPACING.as_micros()));
+    // A run's last index may be half-written, so it cannot be the only one of its span.
+    let last_of_run = BTreeMap::from_iter(contents.indexes.iter().map(|it| (it.run, *it)));
+    standby.retain(|it| {
+        let span = u128::from(it.time.0) / STANDBY_SPACING.as_micros();
+        if last_of_run[&it.run] == *it { spans.contains(&span) } else { !spans.insert(span) }
+    });
     older.filter(|it| it.kind == Kind::Progress).chain(standby).collect()
 }
 
@@ -215,5 +260,18 @@ mod tests {
             superseded_by(name, &contents).iter().for_each(|it| assert!(contents.indexes.remove(it)));
         }
         assert!(contents.indexes.iter().map(|it| it.number).eq([0, 7, 60, 120].into_iter().chain(140..150)));
+    }
+
+    #[test]
+    fn the_last_index_of_a_run_is_never_the_only_one_that_is_kept_of_its_hour() {
+        let mut contents = Contents::default();
+        for number in 0..100 {
+            let run = Uploader { number: 1 + u64::from(number > 60), nonce: 1 };
+            let time = Timestamp(0) + Duration::from_secs(60 * number);
+            let name = IndexName { run, number, kind: Kind::Standby, time };
+            contents.indexes.insert(name);
+            superseded_by(name, &contents).iter().for_each(|it| assert!(contents.indexes.remove(it)));
+        }
+        assert!(contents.indexes.iter().map(|it| it.number).eq([0, 60, 61].into_iter().chain(90..100)));
     }
 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anabranch_client::Client;
 use anabranch_controller::Catalog;
-use anabranch_host::backup::{BackupObject, Uploader, Wanted, cluster_folder, visible_stream};
+use anabranch_host::backup::{Uploader, Wanted, cluster_folder, visible_stream};
 use anabranch_model::{Checksum, ClusterId, Error, Result, Timestamp};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_wire::calls::backup::{Access, GetAccess};
@@ -19,11 +19,12 @@ use futures::future::try_join_all;
 use crate::contents::{Attachment, Contents, FOLDER, IndexName, Kind, containers_file, run_file};
 use crate::copy::{AllWanted, Copier, missing_bytes};
 use crate::index::{AtCut, Backup, Index, encode};
+use crate::needs::{Inventory, Needed};
 use crate::progress::Progress;
+use crate::prune;
 use crate::target::Target;
 use crate::tuning::{ACCESS_REFRESH, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
 use crate::writers::{Extent, Feeds};
-use crate::{prune, verify};
 
 /// A run's number has so many random bits, so that two that begin together are still in some order.
 const RANDOM_BITS: u32 = 20;
@@ -88,9 +89,14 @@ impl Run {
         let is_first = base.as_ref().is_none_or(|it| it.name.kind == Kind::Progress);
         let (missing, index) = match base {
             Some(base) => {
-                let missing =
-                    verify::find_missing(target, &base, (kind == Kind::Standby).then_some(LISTING_BUDGET));
-                (missing.await?.unwrap_or_default(), Index { at_cut: None, ..base.index })
+                let listing = Inventory::list(target, &base);
+                // A standby lists again as soon as it has a backup.
+                let inventory = match kind {
+                    Kind::Standby => env.timeout(LISTING_BUDGET, listing).await.transpose()?,
+                    _ => Some(listing.await?),
+                };
+                let missing = inventory.iter().flat_map(|it| it.faults(&base)).map(|it| it.file);
+                (missing.collect(), Index { at_cut: None, ..base.index })
             }
             None => {
                 let heir = ClusterId(env.secret().max(1));
@@ -124,15 +130,27 @@ impl Run {
         Ok(run)
     }
 
-    /// Has the next backup do without these objects, and without any attachment, which may have gone the same way.
-    pub(crate) fn copy_again(&mut self, missing: &[BackupObject]) -> Result<()> {
-        let Some(first) = missing.first() else { return Ok(()) };
-        tracing::warn!(%first, count = missing.len(), "objects of the last backup are missing or cut short, and are copied again");
-        self.feeds.begin_again();
-        self.access = None;
-        for object in missing {
-            if let Some(copy) = self.index.copies.get_mut(&(object.container, object.stream)) {
-                copy.trim_to(&BTreeMap::new())?;
+    /// Has the next backup do without these files, which are missing or damaged.
+    pub(crate) fn copy_again(&mut self, faulty: &[Needed]) -> Result<()> {
+        for file in faulty {
+            match *file {
+                Needed::Object(object) => {
+                    let copy = self.index.copies.get_mut(&(object.container, object.stream));
+                    if let Some(copy) =
+                        copy.filter(|it| it.uploader_of(object.number) == Some(object.uploader))
+                    {
+                        tracing::warn!(%object, "an object is missing or damaged, so its events are copied again");
+                        copy.trim_to(&BTreeMap::new())?;
+                        self.feeds.begin_again();
+                    }
+                }
+                Needed::Attachment(attachment) => {
+                    if self.access.take_if(|it| it.attachment == attachment).is_some()
+                        || self.feeds.do_without(attachment)
+                    {
+                        tracing::warn!(%attachment, "an attachment is missing or damaged, and is written again");
+                    }
+                }
             }
         }
         Ok(())
@@ -340,7 +358,7 @@ fn require_newest(contents: &Contents, run: Uploader) -> Result<()> {
     }
 }
 
-/// Any index will do to go on from, so one that is damaged is passed over.
+/// One that is damaged is passed over. An earlier one then gives none of its objects, since a prune may be deleting them.
 async fn newest_index(client: &Client, target: &Target, contents: &Contents) -> Result<Option<Backup>> {
     let mut damage = None;
     for &name in contents.indexes.iter().rev() {
@@ -351,8 +369,12 @@ async fn newest_index(client: &Client, target: &Target, contents: &Contents) -> 
             }
             Ok(None) => {}
             Err(error @ Error::Damaged(_)) => {
-                tracing::warn!(%error, "going on from an earlier backup");
+                tracing::warn!(%error, "an index is damaged, so all events are copied again");
                 damage = Some(error);
+            }
+            Ok(Some(mut earlier)) if damage.is_some() => {
+                earlier.index.copies.values_mut().try_for_each(|it| it.trim_to(&BTreeMap::new()))?;
+                return Ok(Some(earlier));
             }
             found => return found,
         }

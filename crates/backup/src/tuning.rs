@@ -23,7 +23,7 @@ pub const PROGRESS_SAVED_EVERY: Duration = Duration::from_secs(20);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A call to the target that has had no answer for so long is made again, with twice the time. Its connection may be dead.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// A standby and a promotion look for missing objects only for so long, since a listing grows with the history.
+/// A standby that starts, and a promotion, spend only so long on checks that grow with the whole history.
 pub const LISTING_BUDGET: Duration = Duration::from_secs(5);
 
 /// So much news of a container's named writers stays in the index. More goes into an attachment.
@@ -41,8 +41,6 @@ pub const STANDBY_NEWEST: usize = 10;
 pub const STANDBY_SPACING: Duration = Duration::from_secs(3600);
 /// A standby prunes no more often than this, since that lists every object.
 pub const STANDBY_PRUNE_INTERVAL: Duration = Duration::from_secs(600);
-/// A run that has written no index yet builds on one of so many newest backups: an older run stops at its next index.
-pub const POSSIBLE_BASES: usize = 3;
 /// So many runs keep their files though they have no objects, since one that has been superseded may still be uploading.
 pub const RUNS_REMEMBERED: usize = 64;
 

@@ -1,106 +1,95 @@
 //! Shows whether a backup could be restored, and changes nothing.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use anabranch_host::backup::BackupObject;
 use anabranch_model::{Error, Result};
-use anabranch_storage::Listing;
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::contents::{Contents, IndexName};
+use crate::contents::Contents;
 use crate::index::Backup;
+use crate::needs::{Fault, Needed};
 use crate::progress::Progress;
 use crate::restore::Seeds;
 use crate::target::Target;
 use crate::tuning::CONCURRENT_OBJECTS;
 
 /// Reads every byte of the backup, and builds all that a restore would. Gives what is wrong with it.
+///
+/// It fails with `Error::NotFound` if the backup is pruned meanwhile.
 pub async fn verify(target: &Target, backup: &Backup, progress: &Progress) -> Result<Vec<String>> {
-    progress.begin("listing the objects", 0);
-    let (folder, objects) = (backup.folder(), backup.objects());
-    let listing = target.list(&folder).await?;
-    progress.begin("verifying", objects.iter().filter_map(|it| listing.get(&format!("{folder}{it}"))).sum());
-
-    let mut problems = Vec::new();
-    let mut note = |outcome: Result<()>| match outcome {
-        Err(Error::Damaged(what) | Error::Malformed(what) | Error::Unreadable(what)) => {
-            problems.push(what);
-            Ok(())
-        }
-        Err(Error::Superseded) => Ok(()),
-        other => other,
-    };
-    note(Seeds::build(target, &Contents::default(), backup).await.map(drop))?;
-    let read = |object| {
-        let (target, name, folder) = (target.clone(), backup.name, folder.clone());
-        target.env.clone().spawn(async move { read_object(&target, name, &folder, object).await })
-    };
-    let mut reads = stream::iter(objects).map(read).buffered(CONCURRENT_OBJECTS);
-    while let Some(read) = reads.next().await {
-        note(read.map(|bytes| progress.advance(bytes.len())))?;
-    }
-    Ok(problems)
+    Verifier::new(target, progress).problems(backup).await
 }
 
-/// Fails with `Error::Damaged` unless it is there and intact, or as [`require_unpruned`] does.
-pub(crate) async fn read_object(
-    target: &Target,
-    backup: IndexName,
-    folder: &str,
-    object: BackupObject,
-) -> Result<Bytes> {
-    match target.get(&format!("{folder}{object}")).await {
-        Err(Error::NotFound(_)) => {
-            require_unpruned(target, backup, object).await?;
-            Err(Error::Damaged(format!("{folder}{object} is missing")))
+/// As [`verify`], but it goes on with a later backup if one is pruned meanwhile.
+pub async fn verify_newest(target: &Target, progress: &Progress) -> Result<(Backup, Vec<String>)> {
+    let mut verifier = Verifier::new(target, progress);
+    loop {
+        let contents = target.contents().await?;
+        contents.require_unpromoted()?;
+        let backup = Backup::find(target, &contents, None).await?;
+        match verifier.problems(&backup).await {
+            Err(Error::NotFound(_)) => {}
+            problems => return Ok((backup, problems?)),
         }
-        Ok(bytes) if object.verify(&bytes).is_err() => {
-            Err(Error::Damaged(format!("{folder}{object} is not intact")))
-        }
-        read => read,
     }
 }
 
-/// Fails with `Error::Superseded` if the object has rightly gone with its backup, as happens beside a standby.
-async fn require_unpruned(target: &Target, backup: IndexName, missing: BackupObject) -> Result<()> {
-    let contents = target.contents().await?;
-    let is_needed =
-        contents.indexes.contains(&backup) || Backup::find(target, &contents, None).await?.needs(&missing);
-    is_needed.then_some(()).ok_or(Error::Superseded)
+/// It reads no file twice, so it can catch up with a standby that replaces its backups every second.
+pub(crate) struct Verifier {
+    pub target: Target,
+    pub progress: Progress,
+    /// What is wrong with each file that has been read, if anything is.
+    verdicts: BTreeMap<Needed, Option<String>>,
 }
 
-/// Those that a listing shows to be missing or cut short, or `None` if the listing takes longer than `budget`.
-pub(crate) async fn find_missing(
-    target: &Target,
-    backup: &Backup,
-    budget: Option<Duration>,
-) -> Result<Option<Vec<BackupObject>>> {
-    let folder = backup.folder();
-    let listing = match budget {
-        Some(budget) => target.env.timeout(budget, target.list(&folder)).await,
-        None => Some(target.list(&folder).await),
-    };
-    Ok(listing.transpose()?.map(|it| missing_from(&it, backup)))
+impl Verifier {
+    pub fn new(target: &Target, progress: &Progress) -> Self {
+        Self { target: target.clone(), progress: progress.clone(), verdicts: BTreeMap::new() }
+    }
+
+    /// Reads those of the backup's files that are `chosen`.
+    pub async fn faults(&mut self, backup: &Backup, chosen: impl Fn(&Needed) -> bool) -> Result<Vec<Fault>> {
+        let (mut files, folder, target) = (Needed::by(backup), backup.folder(), self.target.clone());
+        let mean_bytes = backup.event_bytes() / files.len().max(1) as u64;
+        files.retain(chosen);
+        let unread = Vec::from_iter(files.iter().copied().filter(|it| !self.verdicts.contains_key(it)));
+        self.progress.begin("verifying", mean_bytes * unread.len() as u64);
+        let read = |file: Needed| {
+            let (target, folder) = (target.clone(), folder.clone());
+            target.env.clone().spawn(async move { (file, file.read(&target, &folder).await.map(drop)) })
+        };
+        let mut reads = stream::iter(unread).map(read).buffered(CONCURRENT_OBJECTS);
+        while let Some((file, read)) = reads.next().await {
+            self.verdicts.insert(file, problem_in(read)?);
+            self.progress.advance(mean_bytes as usize);
+        }
+        Ok(files
+            .into_iter()
+            .filter_map(|file| Some(Fault { file, what: self.verdicts[&file].clone()? }))
+            .collect())
+    }
+
+    /// All that it has found to be missing or damaged.
+    pub fn faulty(&self) -> impl Iterator<Item = Needed> {
+        self.verdicts.iter().filter(|(_, verdict)| verdict.is_some()).map(|(file, _)| *file)
+    }
+
+    async fn problems(&mut self, backup: &Backup) -> Result<Vec<String>> {
+        let mut problems = Vec::from_iter(self.faults(backup, |_| true).await?.into_iter().map(|it| it.what));
+        let unbuilt = problem_in(Seeds::build(&self.target, &Contents::default(), backup).await.map(drop))?;
+        problems.extend(unbuilt.filter(|it| !problems.contains(it)));
+        match self.target.has(&backup.name.to_string()).await? {
+            true => Ok(problems),
+            false => {
+                Err(Error::NotFound(format!("backup {} has been pruned meanwhile, and", backup.name.number)))
+            }
+        }
+    }
 }
 
-pub(crate) fn missing_from(listing: &Listing, backup: &Backup) -> Vec<BackupObject> {
-    let (folder, mut objects) = (backup.folder(), backup.objects());
-    objects.retain(|it| {
-        !listing.get(&format!("{folder}{it}")).is_some_and(|it| BackupObject::may_be_whole(*it))
-    });
-    objects
-}
-
-pub(crate) async fn require_none_missing(
-    target: &Target,
-    backup: &Backup,
-    missing: &[BackupObject],
-) -> Result<()> {
-    let Some(first) = missing.first() else { return Ok(()) };
-    require_unpruned(target, backup.name, *first).await?;
-    let (number, count, folder) = (backup.name.number, missing.len(), backup.folder());
-    Err(Error::Damaged(format!(
-        "backup {number} is incomplete: {count} of its objects are missing or cut short, such as {folder}{first}"
-    )))
+fn problem_in(outcome: Result<()>) -> Result<Option<String>> {
+    match outcome {
+        Err(Error::Damaged(what) | Error::Malformed(what) | Error::Unreadable(what)) => Ok(Some(what)),
+        other => other.map(|()| None),
+    }
 }

@@ -58,16 +58,18 @@ impl Init {
 
     /// It takes as long as it must. `waiting` is told what for.
     pub async fn run(&self, env: &Env, registry: &Registry, waiting: impl Fn(String)) -> Result<Initialised> {
-        self.run_with_seeds(env, registry, None, waiting).await
+        self.run_with_seeds(env, registry, None, waiting, async { Ok(()) }).await
     }
 
     /// A restore gives the nonce of its `seeds`. No cluster is then created until a host has found them.
+    /// `last_step` runs once the nodes have answered, and no cluster is created if it fails.
     pub async fn run_with_seeds(
         &self,
         env: &Env,
         registry: &Registry,
         seeds: Option<u64>,
         waiting: impl Fn(String),
+        last_step: impl Future<Output = Result<()>>,
     ) -> Result<Initialised> {
         for round in 0.. {
             // Listed first, so that these cannot be the logs of a cluster that someone else is creating.
@@ -90,6 +92,7 @@ impl Init {
                 let task = seeds.map_or("list", |_| "find the backup in its");
                 waiting(format!("a host to {task} long-term storage; {doubt}"));
             } else {
+                last_step.await?;
                 return self.create(registry, attendance.servers, members).await;
             }
         }
@@ -152,15 +155,15 @@ impl Init {
         let storage_doubt = if self.shares_storage && call.seeds.is_none() {
             None
         } else {
-            self.find_storage_doubt(registry).await?
+            self.find_storage_doubt(registry, call).await?
         };
         Ok(Attendance { has_every_server: servers.len() == expected, servers, storage_doubt })
     }
 
-    async fn find_storage_doubt(&self, registry: &Registry) -> Result<Option<String>> {
+    async fn find_storage_doubt(&self, registry: &Registry, call: RollCall) -> Result<Option<String>> {
         let hosts = registry.list_patiently::<Waiting<HostAnswer>>().await?.entries.into_iter();
-        let answers =
-            hosts.filter_map(|(name, it)| Some((name, it.value.0.filter(|it| it.0.cluster == self.id)?.1)));
+        let is_asked = |to: &RollCall| (to.cluster, to.seeds) == (self.id, call.seeds);
+        let answers = hosts.filter_map(|(name, it)| Some((name, it.value.0.filter(|it| is_asked(&it.0))?.1)));
         let mut doubt = Some("none has answered".to_owned());
         for (host, answer) in answers {
             match answer {

@@ -3,7 +3,7 @@
 //! `anabranch restore` writes this before it creates the cluster, so no log of that cluster can begin empty. Only an owner
 //! that finds its log new reads it.
 
-use anabranch_model::{ClusterId, LogId, Result, Timestamp};
+use anabranch_model::{ClusterId, ContainerId, LogId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Record, Registry, Swap};
@@ -34,6 +34,17 @@ impl Restoration {
         Ok(registry.get_patiently::<Self>(&cluster).await?.map(|it| it.value))
     }
 
+    /// Each with its cluster's id. There are several only if restores have raced.
+    pub async fn all(registry: &Registry) -> Result<Vec<(String, Self)>> {
+        Ok(registry
+            .list_patiently::<Self>()
+            .await?
+            .entries
+            .into_iter()
+            .map(|(id, it)| (id, it.value))
+            .collect())
+    }
+
     /// Gives the one that the cluster then has, which is this one unless another was there first.
     pub async fn record(self, registry: &Registry, cluster: ClusterId) -> Result<Self> {
         first_of(registry, &cluster, self).await
@@ -47,6 +58,16 @@ impl Restoration {
     /// Within the cluster's folder.
     pub fn seed_name(log: LogId, nonce: u64) -> String {
         format!("{}{log}-{nonce:016x}", Self::SEEDS)
+    }
+
+    /// Whether [`Restoration::seed_name`] gives such names.
+    pub fn is_seed(name: &str) -> bool {
+        let mut parts = name.rsplit('-');
+        let nonce = parts.next().and_then(|it| u64::from_str_radix(it, 16).ok());
+        let container = parts.next().and_then(|it| it.parse().ok()).map(ContainerId);
+        nonce.is_some_and(|it| {
+            Self::seed_name(container.map_or(LogId::Controller, LogId::Container), it) == name
+        })
     }
 }
 

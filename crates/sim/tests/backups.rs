@@ -8,7 +8,8 @@ use anabranch_backup::{
     Backup, Following, IndexName, Keep, Kind, Progress, Run, Target, follow, prune, verify,
 };
 use anabranch_client::{Client, Stream};
-use anabranch_model::Result;
+use anabranch_model::{Error, Result};
+use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_storage::file_store::FileStore;
 use anabranch_storage::{Listing, LongTerm};
@@ -56,7 +57,7 @@ fn a_running_standby_finds_that_an_object_is_missing_and_copies_its_events_again
 }
 
 #[test]
-fn a_backup_that_is_pruned_while_it_is_verified_is_not_called_damaged() {
+fn a_backup_that_is_pruned_while_it_is_verified_is_called_neither_whole_nor_damaged() {
     World::run(1, async |world| {
         let ((_site, client, stream, target), progress) = (start(&world).await, Progress::default());
         let mut run = Run::start(&client, &target, Kind::Standby, &progress).await.unwrap();
@@ -64,7 +65,8 @@ fn a_backup_that_is_pruned_while_it_is_verified_is_not_called_damaged() {
         stream.delete().await.unwrap();
         run.back_up().await.unwrap();
         assert!(prune(&target, Keep::default(), &progress).await.unwrap().deleted_bytes > 0);
-        assert_eq!(problems(&target, &first).await, 0);
+        let verdict = verify(&target, &first, &progress).await;
+        assert!(matches!(verdict, Err(Error::NotFound(_))), "{verdict:?}");
     });
 }
 
@@ -100,6 +102,61 @@ fn a_prune_spares_what_a_run_took_from_an_index_that_has_since_been_deleted() {
 
             prune(&target, Keep::default(), &progress).await.unwrap();
             assert_eq!(problems(&target, &third.back_up().await.unwrap().backup).await, 0);
+        });
+    }
+}
+
+#[test]
+fn a_prune_spares_what_a_run_builds_on_however_many_indexes_arrive_late() {
+    World::run(1, async |world| {
+        let ((_site, client, stream, target), progress) = (start(&world).await, Progress::default());
+        let start_run = async || Run::start(&client, &target, Kind::Single, &progress).await.unwrap();
+        start_run().await.back_up().await.unwrap();
+        stream.writer().write("key", "event").await.unwrap().await.unwrap();
+        let (mut first, mut late) = (start_run().await, Vec::new());
+        for _ in 0..5 {
+            late.push(start_run().await);
+        }
+        assert!(first.back_up().await.is_err());
+        let mut last = start_run().await;
+        for mut run in late {
+            assert!(run.back_up().await.is_err());
+        }
+        prune(&target, Keep::default(), &progress).await.unwrap();
+        assert_eq!(problems(&target, &last.back_up().await.unwrap().backup).await, 0);
+        assert_eq!(prune(&target, Keep::default(), &progress).await.unwrap().kept_backups, 1);
+    });
+}
+
+#[test]
+fn a_running_standby_replaces_an_attachment_that_is_lost_or_damaged() {
+    for (is_lost, mended_within) in [(true, 45), (false, 630)] {
+        World::run(1, async |world| {
+            world.set_tls(Credential::node());
+            let ((site, client, _, target), progress) = (start(&world).await, Progress::default());
+            let following =
+                Following { interval: Duration::from_secs(20), keep_for: Duration::from_secs(86_400) };
+            let spoil = async {
+                world.sleep(Duration::from_secs(5)).await;
+                let name = site
+                    .backend
+                    .objects()
+                    .into_keys()
+                    .find(|it| it.starts_with("backup-attachments/"))
+                    .unwrap();
+                match is_lost {
+                    true => site.backend.lose(&name),
+                    false => site.backend.damage(&name, |bytes| bytes[0] ^= 1),
+                }
+                assert_eq!(problems(&target, &newest(&target).await).await, 1);
+                world.sleep(Duration::from_secs(mended_within)).await;
+                assert_eq!(problems(&target, &newest(&target).await).await, 0);
+            };
+            tokio::select! {
+                biased;
+                () = spoil => {}
+                Err(error) = follow(async { Ok(client) }, &target, following, &progress, |_| {}) => panic!("{error}"),
+            }
         });
     }
 }

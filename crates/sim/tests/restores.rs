@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune};
+use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
 use anabranch_client::{Client, Compactor, ReadOptions, Start, Stream};
 use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret};
-use anabranch_registry::{RestoreNonce, Tokens};
+use anabranch_registry::{Restoration, RestoreNonce, Tokens};
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_sim::{Cluster, Credential};
 use anabranch_storage::file_store::FileStore;
@@ -76,7 +76,7 @@ fn promotion(site: &Deployment) -> Restore {
         target: target(site),
         backup: None,
         storage: None,
-        choice: 0,
+        is_unverified: false,
         registry,
         copies: 3,
         client,
@@ -89,6 +89,29 @@ async fn promote(old: &Deployment, backup: &Backup, hosts: usize) -> (Arc<Deploy
     site.finish("the promotion", promotion(&site).run()).await;
     let client = site.client().await;
     (site, client)
+}
+
+/// Another location in the same storage.
+struct Subfolder(FileStore, &'static str);
+
+#[async_trait]
+impl LongTerm for Subfolder {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        self.0.put(&format!("{}{name}", self.1), parts).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.0.get(&format!("{}{name}", self.1), range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing> {
+        let listing = self.0.list(&format!("{}{prefix}", self.1)).await?;
+        Ok(listing.into_iter().map(|(name, bytes)| (name[self.1.len()..].into(), bytes)).collect())
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.0.delete(&format!("{}{name}", self.1)).await
+    }
 }
 
 /// It lists no cluster's objects until it is mended.
@@ -207,15 +230,14 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
         }
 
         let site = replace(&old, None, 1).await;
-        // With a `choice` of 0, the restore then comes to the id that the simulator has drawn.
+        // The restore then comes to the id that the simulator has drawn.
         site.registry().put("nonce", &RestoreNonce(heir.0 ^ site.cluster.id.0)).await.unwrap();
-        let restore =
-            |backup, choice| Restore { backup, choice, storage: Some(target(&site)), ..promotion(&site) };
+        let restore = |backup| Restore { backup, storage: Some(target(&site)), ..promotion(&site) };
         site.hosts()[0].node.pause();
-        assert!(env.timeout(20 * SECOND, restore(None, 1).run()).await.is_none());
-        assert_eq!(Tokens::list(&site.registry()).await.unwrap().len(), 2);
+        assert!(env.timeout(20 * SECOND, restore(None).run()).await.is_none());
+        assert_eq!(Tokens::list(&site.registry()).await.unwrap().len(), 0);
         site.hosts()[0].node.resume();
-        site.finish("the restore", restore(Some(1), 0).run()).await;
+        site.finish("the restore", restore(Some(1)).run()).await;
 
         let tokens = Tokens::follow(&env, site.registry());
         assert!(tokens.authenticate(&secrets[0]).await.is_ok());
@@ -231,20 +253,150 @@ fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_b
         let (backup, secret) = (back_up(&old, &client).await, Secret(std::array::from_fn(|_| 1)));
         let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
         Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
-        let of_another_backup = Tokens::export_with_quotas(&old.registry()).await.unwrap();
+        let elsewhere =
+            |site: &Deployment| Target::new(&env, Arc::new(Subfolder(storage(site), "elsewhere/")), None);
+        let mut run =
+            Run::start(&client, &elsewhere(&old), Kind::Single, &Progress::default()).await.unwrap();
+        run.back_up().await.unwrap();
 
         let site = replace(&old, Some(backup.heir()), 1).await;
         site.hosts()[0].node.pause();
         assert!(env.timeout(20 * SECOND, promotion(&site).run()).await.is_none());
-        // A restore from another location gets this far, and then waits for the host too.
-        Tokens::import_with_quotas(&site.registry(), of_another_backup).await.unwrap();
-        assert_eq!(Tokens::list(&site.registry()).await.unwrap().len(), 1);
+        let between = Restore { target: elsewhere(&site), storage: Some(target(&site)), ..promotion(&site) };
+        assert!(env.timeout(20 * SECOND, between.run()).await.is_none());
         site.hosts()[0].node.resume();
         site.finish("the promotion", promotion(&site).run()).await;
 
         let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
         assert!(matches!(outcome, Err(Error::Denied(_))), "a token that the backup lacks works");
     });
+}
+
+/// New nodes, and the restore that makes a cluster of them.
+async fn restore_of(old: &Deployment, backup: &Backup, is_in_place: bool) -> (Arc<Deployment>, Restore) {
+    let site = replace(old, is_in_place.then_some(backup.heir()), 1).await;
+    if !is_in_place {
+        site.registry().put("nonce", &RestoreNonce(backup.heir().0 ^ site.cluster.id.0)).await.unwrap();
+    }
+    let restore = Restore { storage: (!is_in_place).then(|| target(&site)), ..promotion(&site) };
+    (site, restore)
+}
+
+#[test]
+fn a_restore_that_was_tried_before_the_last_backup_takes_the_last_backup() {
+    for (is_in_place, gives_up) in [(false, true), (true, true), (true, false)] {
+        World::run(1, async |world| {
+            let ((old, client, stream), env) = (start(&world).await, world.env());
+            write(&stream, "early").await;
+            back_up(&old, &client).await;
+            write(&stream, "late").await;
+            let last = back_up(&old, &client).await;
+            let name = last.name.to_string();
+            let index = old.backend.objects()[&name].clone();
+            old.backend.lose(&name);
+
+            let (site, restore) = restore_of(&old, &last, is_in_place).await;
+            site.hosts()[0].node.pause();
+            let mut running = Box::pin(restore.run());
+            assert!(env.timeout(20 * SECOND, &mut running).await.is_none());
+            if gives_up {
+                running = Box::pin(restore.run());
+            }
+            storage(&site).put(&name, vec![index]).await.unwrap();
+            site.hosts()[0].node.resume();
+            assert_eq!(site.finish("the restore", running).await.from.backup.0, 2);
+            let stream = site.client().await.stream("payments").await.unwrap();
+            assert_eq!(keys_from(&stream, Start::Head).await.unwrap().len(), 2);
+        });
+    }
+}
+
+#[test]
+fn a_registry_that_is_bound_to_one_backup_refuses_another() {
+    World::run(1, async |world| {
+        let (old, client, _) = start(&world).await;
+        let (first, last) = (back_up(&old, &client).await.name, back_up(&old, &client).await);
+        let (site, restore) = restore_of(&old, &last, true).await;
+        let bound = Restoration {
+            source: old.cluster.id,
+            backup: (first.number, first.time),
+            containers: 1,
+            nonce: 1,
+        };
+        bound.record(&site.registry(), site.cluster.id).await.unwrap();
+        let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
+        assert!(
+            matches!(&outcome, Some(Err(Error::Invalid(why))) if why.contains("to backup 1")),
+            "{outcome:?}"
+        );
+        target(&site).contents().await.unwrap().require_unpromoted().unwrap();
+    });
+}
+
+#[test]
+fn a_promotion_deletes_only_the_files_of_its_own_backups() {
+    World::run(1, async |world| {
+        let (old, client, _) = start(&world).await;
+        let backup = back_up(&old, &client).await;
+        let (nested, notes) =
+            (format!("backups/{}", backup.name), format!("cluster-{}/seeds/notes", backup.heir()));
+        let others =
+            [&nested, &notes, "backups/run-book", "backups/containers-01", "backup-attachments/2024-1"];
+        for name in others {
+            storage(&old).put(name, vec![Bytes::from("theirs")]).await.unwrap();
+        }
+        let left = promote(&old, &backup, 1).await.0.backend.objects();
+        others.iter().for_each(|name| assert!(left.contains_key(*name), "{name} is gone"));
+        assert!(!left.contains_key(&backup.name.to_string()));
+        assert_eq!(left.keys().filter(|it| it.contains("/seeds/")).count(), 1);
+    });
+}
+
+#[test]
+fn no_command_passes_a_backup_with_a_spoilt_file_or_deletes_the_whole_one_before_it() {
+    type Spoiler = fn(&mut Vec<u8>);
+    let spoilers: [Option<Spoiler>; 3] = [None, Some(|it| it[2] ^= 1), Some(|it| _ = it.pop())];
+    let cases =
+        ["cluster-", "backup-attachments/", "backups/index-"].map(|kind| spoilers.map(|it| (kind, it)));
+    // Without its index there is no backup to judge.
+    for (kind, spoil) in cases.into_iter().flatten().filter(|it| it.0 != "backups/index-" || it.1.is_some()) {
+        World::run(1, async |world| {
+            world.set_tls(Credential::node());
+            let ((old, client, stream), progress) = (start(&world).await, Progress::default());
+            write(&stream, "early").await;
+            let whole = back_up(&old, &client).await;
+            write(&stream, "late").await;
+            let spoilt = back_up(&old, &client).await;
+            let is_chosen =
+                |name: &String| name.starts_with(kind) && name.contains(&spoilt.name.run.to_string());
+            let name = old.backend.objects().into_keys().find(is_chosen).unwrap();
+            match spoil {
+                None => old.backend.lose(&name),
+                Some(spoil) => old.backend.damage(&name, spoil),
+            }
+
+            let (site, promotion) = restore_of(&old, &whole, true).await;
+            let target = target(&site);
+            let verdict = async {
+                verify(&target, &Backup::find(&target, &target.contents().await?, None).await?, &progress)
+                    .await
+            };
+            assert_ne!(verdict.await, Ok(Vec::new()), "{name}");
+            let pruned = prune(&target, Keep::default(), &progress).await.map(drop);
+            let promoted = promotion.run().await.map(drop);
+            let copied = Restore { storage: Some(target.clone()), ..promotion }.run().await.map(drop);
+            for outcome in [pruned, promoted, copied] {
+                assert!(
+                    matches!(&outcome, Err(Error::Damaged(why)) if why.contains(&name)),
+                    "{name}: {outcome:?}"
+                );
+            }
+            let contents = target.contents().await.unwrap();
+            contents.require_unpromoted().unwrap();
+            let first = Backup::find(&target, &contents, Some(1)).await.unwrap();
+            assert_eq!(verify(&target, &first, &progress).await, Ok(Vec::new()), "{name}");
+        });
+    }
 }
 
 #[test]

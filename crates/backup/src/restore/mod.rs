@@ -2,8 +2,12 @@
 //!
 //! All that the cluster begins with is stored before the one write that creates it. So a restore that is interrupted leaves
 //! either no cluster, or one that finishes starting by itself. Run again, it goes on where it stopped.
+//!
+//! Until the new nodes have answered, a restore decides nothing: it claims no location, and gives the registry no token.
+//! Its [`Restoration`] then binds the registry to one backup for good.
 
 mod objects;
+mod promotion;
 mod seeds;
 
 use std::collections::BTreeSet;
@@ -11,21 +15,21 @@ use std::collections::BTreeSet;
 use anabranch_client::Client;
 use anabranch_host::backup::{cluster_folder, seal_file};
 use anabranch_ledger::{Init, Initialised};
-use anabranch_model::{ClusterId, ContainerId, Cut, Error, Result};
+use anabranch_model::{ClusterId, ContainerId, Cut, Error, LogId, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{Registry, Restoration, RestoreNonce, Tokens};
-use anabranch_wire::calls::backup::AccessRecords;
 use anabranch_wire::calls::orders::Phase;
 use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use seeds::Seeds;
 
-use crate::contents::{ATTACHMENTS, Contents, FOLDER, promotion_file};
+use crate::contents::Contents;
 use crate::index::Backup;
+use crate::needs::{Inventory, require_faultless};
 use crate::progress::Progress;
 use crate::target::Target;
-use crate::tuning::{CONCURRENT_FILES, LISTING_BUDGET, STATUS_TIMEOUT};
-use crate::verify::{find_missing, missing_from, require_none_missing};
+use crate::tuning::{CONCURRENT_FILES, STATUS_TIMEOUT};
+use crate::verify::Verifier;
 
 pub struct Restore {
     pub target: Target,
@@ -33,8 +37,8 @@ pub struct Restore {
     pub backup: Option<u64>,
     /// The new cluster's long-term storage. With `None` it is a *promotion*: the cluster takes the target itself.
     pub storage: Option<Target>,
-    /// Differs with `storage` and `backup`, so that a restore whose flags have been corrected begins afresh, under another id.
-    pub choice: u64,
+    /// A promotion checks no object, and so may use up whole backups for the sake of a damaged one.
+    pub is_unverified: bool,
     pub registry: Registry,
     /// As for `anabranch init`.
     pub copies: usize,
@@ -63,7 +67,9 @@ impl Restore {
         let existing = self.registry.find_cluster().await?;
         let (cluster, from) = match existing {
             Some(cluster) => {
-                (cluster, Restoration::of(&self.registry, cluster).await?.ok_or_else(|| is_taken(cluster))?)
+                let from = Restoration::of(&self.registry, cluster).await?;
+                let from = from.filter(|it| self.backup.is_none_or(|number| number == it.backup.0));
+                (cluster, from.ok_or_else(|| is_taken(cluster))?)
             }
             None => self.create().await?,
         };
@@ -74,89 +80,93 @@ impl Restore {
     }
 
     async fn create(&self) -> Result<(ClusterId, Restoration)> {
-        let (cluster, from) = loop {
-            match self.prepare().await {
-                Err(Error::Superseded) => {
-                    tracing::info!("that backup has been pruned meanwhile; what was copied stays")
+        let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
+        let mut verifier = Verifier::new(&self.target, &self.progress);
+        loop {
+            match self.try_to_create(nonce, &mut verifier).await {
+                Ok(cluster) => {
+                    let from = Restoration::of(&self.registry, cluster).await?;
+                    return Ok((cluster, from.ok_or_else(|| is_taken(cluster))?));
                 }
-                prepared => break prepared?,
+                Err(Error::Superseded) => {
+                    tracing::info!("the backups have changed meanwhile; what was copied stays")
+                }
+                // The older backups can be restored only from a location that nobody claims.
+                Err(error @ Error::Damaged(_)) if self.storage.is_none() => {
+                    if Restoration::all(&self.registry).await?.is_empty() {
+                        promotion::withdraw(&self.target, nonce).await?;
+                    }
+                    return Err(error);
+                }
+                Err(error) => return Err(error),
             }
+        }
+    }
+
+    async fn try_to_create(&self, nonce: u64, verifier: &mut Verifier) -> Result<ClusterId> {
+        let (target, is_in_place) = (&self.target, self.storage.is_none());
+        self.progress.begin("checking the backup", 0);
+        let contents = target.contents().await?;
+        contents.require_no_promoter_but(is_in_place.then_some(nonce))?;
+        let backup = Backup::find(target, &contents, self.backup).await?;
+        let cluster = if is_in_place { backup.heir() } else { ClusterId((backup.heir().0 ^ nonce).max(1)) };
+        self.require_no_other_backup(cluster, &backup).await?;
+
+        let seeds = match &self.storage {
+            Some(storage) => {
+                let (seeds, inventory) =
+                    (self.build_seeds(&contents, &backup).await, Inventory::list(target, &backup).await?);
+                require_faultless(target, backup.name, inventory.faults(&backup)).await?;
+                let seeds = seeds?;
+                objects::copy((target, &backup, &inventory.objects), (storage, cluster), &self.progress)
+                    .await?;
+                seeds
+            }
+            None => {
+                let seeds = self.build_seeds(&contents, &backup).await?;
+                if !self.is_unverified {
+                    promotion::check(verifier, &contents, &backup).await?;
+                }
+                seeds
+            }
+        };
+        let from = Restoration {
+            source: backup.index.source,
+            backup: (backup.name.number, backup.name.time),
+            containers: seeds.containers(),
+            nonce: target.env.secret(),
+        };
+        self.plant(cluster, from.nonce, seeds.logs).await?;
+
+        let decide = async {
+            self.progress.begin("creating the cluster", 0);
+            self.require_no_other_backup(cluster, &backup).await?;
+            if is_in_place {
+                promotion::claim(target, nonce, contents).await?;
+            }
+            from.clone().record(&self.registry, cluster).await?;
+            self.require_no_other_backup(cluster, &backup).await?;
+            Tokens::import_with_quotas(&self.registry, seeds.access.unwrap_or_default()).await
         };
         let init = Init { id: cluster, copies: self.copies, shares_storage: true };
         let waiting = |what| self.progress.wait_for(what);
-        self.progress.begin("creating the cluster", 0);
-        match init.run_with_seeds(&self.target.env, &self.registry, Some(from.nonce), waiting).await? {
+        match init.run_with_seeds(&target.env, &self.registry, Some(from.nonce), waiting, decide).await? {
             Initialised::Already(other) if other != cluster => Err(is_taken(other)),
-            _ => Ok((cluster, from)),
+            Initialised::Already(_) => self.require_no_other_backup(cluster, &backup).await.map(|()| cluster),
+            Initialised::Created(_) => Ok(cluster),
         }
     }
 
-    async fn prepare(&self) -> Result<(ClusterId, Restoration)> {
-        self.progress.begin("checking the backup", 0);
-        let contents = self.target.contents().await?;
-        let nonce = RestoreNonce::find(&self.registry).await?.filter(|_| self.storage.is_none());
-        contents.require_no_promoter_but(nonce.map(|it| it.0))?;
-        let backup = Backup::find(&self.target, &contents, self.backup).await?;
-        match &self.storage {
-            Some(storage) => self.prepare_copy(storage, &contents, backup).await,
-            None => self.prepare_in_place(&contents, backup).await,
+    async fn require_no_other_backup(&self, cluster: ClusterId, backup: &Backup) -> Result<()> {
+        let own = (cluster.to_string(), backup.index.source, (backup.name.number, backup.name.time));
+        let mut all = Restoration::all(&self.registry).await?.into_iter();
+        match all.find(|(id, it)| (id.clone(), it.source, it.backup) != own) {
+            None => Ok(()),
+            Some((_, Restoration { source, backup: (number, _), .. })) => Err(Error::Invalid(format!(
+                "another restore has bound this registry to backup {number} of cluster {source}; finish that one, with \
+                 --number {number} if it was copying, or else start the new nodes again on an empty registry"
+            ))),
         }
-    }
-
-    async fn prepare_copy(
-        &self,
-        storage: &Target,
-        contents: &Contents,
-        backup: Backup,
-    ) -> Result<(ClusterId, Restoration)> {
-        let seeds = self.build_seeds(contents, &backup).await?;
-        let listing = self.target.list(&backup.folder()).await?;
-        require_none_missing(&self.target, &backup, &missing_from(&listing, &backup)).await?;
-
-        let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
-        let cluster = ClusterId((backup.index.heir.0 ^ nonce ^ self.choice).max(1));
-        let from = match Restoration::of(&self.registry, cluster).await? {
-            // A try with other flags may have come between.
-            Some(prepared) => self.import(seeds.access).await.map(|()| prepared)?,
-            None => {
-                objects::copy((&self.target, &backup, &listing), (storage, cluster), &self.progress).await?;
-                self.plant(storage, cluster, &backup, seeds).await?
-            }
-        };
-        Ok((cluster, from))
-    }
-
-    /// Claims the target, and only then chooses the backup. So no run or prune can go on to delete what it needs.
-    async fn prepare_in_place(
-        &self,
-        contents: &Contents,
-        backup: Backup,
-    ) -> Result<(ClusterId, Restoration)> {
-        let (target, cluster) = (&self.target, backup.index.heir);
-        if let Some(prepared) = Restoration::of(&self.registry, cluster).await? {
-            // A try from another location may have come between.
-            self.import(backup.read_access(target).await?).await?;
-            return Ok((cluster, prepared));
-        }
-        let missing = find_missing(target, &backup, Some(LISTING_BUDGET));
-        let (missing, _) = futures::try_join!(missing, self.build_seeds(contents, &backup))?;
-        match missing {
-            Some(missing) => require_none_missing(target, &backup, &missing).await?,
-            None => tracing::warn!(
-                "there are too many objects to list now; the cluster will report any that are missing"
-            ),
-        }
-
-        let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
-        target.write_file(&promotion_file(nonce), Vec::new()).await?;
-        let contents = target.contents().await?;
-        if let Err(error) = contents.require_no_promoter_but(Some(nonce)) {
-            target.delete(&[promotion_file(nonce)]).await?;
-            return Err(error);
-        }
-        let backup = Backup::find(target, &contents, None).await?;
-        let seeds = self.build_seeds(&contents, &backup).await?;
-        Ok((backup.index.heir, self.plant(target, backup.index.heir, &backup, seeds).await?))
     }
 
     async fn build_seeds(&self, contents: &Contents, backup: &Backup) -> Result<Seeds> {
@@ -172,30 +182,16 @@ impl Restore {
         }
     }
 
-    async fn plant(
-        &self,
-        storage: &Target,
-        cluster: ClusterId,
-        backup: &Backup,
-        seeds: Seeds,
-    ) -> Result<Restoration> {
+    async fn plant(&self, cluster: ClusterId, nonce: u64, seeds: Vec<(LogId, Vec<u8>)>) -> Result<()> {
         self.progress.begin("storing the cluster's first state", 0);
-        let (nonce, containers, mut puts) = (self.target.env.secret(), seeds.containers(), Vec::new());
-        for (log, seed) in seeds.logs {
+        let (storage, mut puts) = (self.storage.as_ref().unwrap_or(&self.target), Vec::new());
+        for (log, seed) in seeds {
             let name = Restoration::seed_name(log, nonce);
             puts.push(async move {
                 storage.put(&(cluster_folder(cluster) + &name), seal_file(&name, seed)).await
             });
         }
-        stream::iter(puts).buffer_unordered(CONCURRENT_FILES).try_collect::<()>().await?;
-        self.import(seeds.access).await?;
-        let (source, backup) = (backup.index.source, (backup.name.number, backup.name.time));
-        Restoration { source, backup, containers, nonce }.record(&self.registry, cluster).await
-    }
-
-    async fn import(&self, access: Option<AccessRecords>) -> Result<()> {
-        let Some(records) = access else { return Ok(()) };
-        Tokens::import_with_quotas(&self.registry, records).await
+        stream::iter(puts).buffer_unordered(CONCURRENT_FILES).try_collect().await
     }
 
     async fn await_containers(&self, cluster: ClusterId, containers: u32) -> Result<Client> {
@@ -227,18 +223,15 @@ impl Restore {
         }
     }
 
-    /// Every log has its seed by now. A promoted target keeps only the file that says so.
+    /// Every log has its seed by now.
     async fn tidy(&self, cluster: ClusterId) -> Result<()> {
-        let storage = self.storage.as_ref().unwrap_or(&self.target);
-        let seeds = storage.list(&(cluster_folder(cluster) + Restoration::SEEDS)).await?;
-        storage.delete(&Vec::from_iter(seeds.into_keys())).await?;
-        let Some(RestoreNonce(nonce)) = RestoreNonce::find(&self.registry).await? else { return Ok(()) };
-        let mut files = self.target.list(FOLDER).await?;
-        if files.remove(&promotion_file(nonce)).is_some() {
-            files.extend(self.target.list(ATTACHMENTS).await?);
-            self.target.delete(&Vec::from_iter(files.into_keys())).await?;
+        let (storage, folder) = (self.storage.as_ref().unwrap_or(&self.target), cluster_folder(cluster));
+        let files = storage.list(&format!("{folder}{}", Restoration::SEEDS)).await?.into_keys();
+        storage.delete(&Vec::from_iter(files.filter(|it| Restoration::is_seed(&it[folder.len()..])))).await?;
+        match RestoreNonce::find(&self.registry).await? {
+            Some(RestoreNonce(nonce)) if self.storage.is_none() => promotion::tidy(&self.target, nonce).await,
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 

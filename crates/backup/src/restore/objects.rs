@@ -1,15 +1,15 @@
 //! Copies a backup's objects into a new cluster's long-term storage, and verifies each on its way.
 
 use anabranch_host::backup::cluster_folder;
-use anabranch_model::{ClusterId, Result};
+use anabranch_model::{ClusterId, Error, Result};
 use anabranch_storage::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::index::Backup;
+use crate::needs::{Fault, Needed, require_faultless};
 use crate::progress::Progress;
 use crate::target::Target;
 use crate::tuning::CONCURRENT_OBJECTS;
-use crate::verify::read_object;
 
 /// `listing` is of the backup's folder. What an earlier try has copied is left as it is.
 pub async fn copy(
@@ -28,7 +28,13 @@ pub async fn copy(
         let (index, is_listed) = (backup.name, copied.get(&name) == Some(&bytes));
         target.env.clone().spawn(async move {
             if !(is_listed && storage.has(&name).await?) {
-                storage.put(&name, read_object(&target, index, &old_folder, object).await?).await?;
+                let file = Needed::Object(object);
+                match file.read(&target, &old_folder).await {
+                    Err(Error::Damaged(what)) => {
+                        require_faultless(&target, index, vec![Fault { file, what }]).await?
+                    }
+                    read => storage.put(&name, read?).await?,
+                }
             }
             progress.advance(bytes as usize);
             Ok(())

@@ -89,6 +89,12 @@ impl Feeds {
         self.feeds.values_mut().for_each(|it| it.next = None);
     }
 
+    /// Begins again the feed that has this attachment, and tells whether there is one.
+    pub fn do_without(&mut self, attachment: Attachment) -> bool {
+        let feed = self.feeds.values_mut().find(|it| it.saved.attachments.contains(&attachment));
+        feed.and_then(|it| it.next.take()).is_some()
+    }
+
     /// The containers whose feeds have been lost since this was last asked.
     pub fn take_lost(&mut self) -> BTreeSet<ContainerId> {
         self.feeds.iter_mut().filter_map(|(id, feed)| take(&mut feed.was_lost).then_some(*id)).collect()

@@ -220,11 +220,17 @@ async fn list(target: &Target, output: Output) -> Result<()> {
 }
 
 async fn verify(target: &Target, number: Option<u64>, output: Output, progress: &Progress) -> Result<()> {
-    let contents = target.contents().await?;
-    contents.require_unpromoted()?;
-    let backup = Backup::find(target, &contents, number).await?;
-    let (IndexName { number, time: at, .. }, problems) =
-        (backup.name, anabranch_backup::verify(target, &backup, progress).await?);
+    let (backup, problems) = match number {
+        None => anabranch_backup::verify_newest(target, progress).await?,
+        Some(_) => {
+            let contents = target.contents().await?;
+            contents.require_unpromoted()?;
+            let backup = Backup::find(target, &contents, number).await?;
+            let problems = anabranch_backup::verify(target, &backup, progress).await?;
+            (backup, problems)
+        }
+    };
+    let IndexName { number, time: at, .. } = backup.name;
     problems.iter().for_each(note);
     if !problems.is_empty() {
         let advice = "delete any damaged objects and take another backup, or restore an earlier one";
@@ -237,9 +243,14 @@ async fn verify(target: &Target, number: Option<u64>, output: Output, progress: 
 }
 
 async fn prune(target: &Target, keep: Keep, output: Output, progress: &Progress) -> Result<()> {
-    let Pruned { deleted_backups, kept_backups, deleted_bytes, .. } =
+    let Pruned { deleted_backups, kept_backups, deleted_bytes, is_put_off } =
         anabranch_backup::prune(target, keep, progress).await?;
-    let json = json!({ "deleted": deleted_backups, "kept": kept_backups, "freed_bytes": deleted_bytes });
+    let json = json!({ "deleted": deleted_backups, "kept": kept_backups, "freed_bytes": deleted_bytes, "put_off": is_put_off });
+    if is_put_off {
+        note(
+            "nothing can be pruned while a backup is unfinished; let it end, or take another if it has died",
+        );
+    }
     output.confirm(
         &json,
         format!(

@@ -1,7 +1,7 @@
 //! `anabranch restore`.
 
 use anabranch_backup::{Progress, Restore, Restored};
-use anabranch_model::{Checksum, Error, Token};
+use anabranch_model::{Error, Token};
 use anabranch_platform::Env;
 use anabranch_storage::Location;
 use anyhow::{Result, ensure};
@@ -34,10 +34,16 @@ pub struct Settings {
 
     /// Promote a standby: copy nothing, since the new hosts have the backups' location as their --long-term. That location
     /// then holds no backups any more
-    // It takes seconds, however long the history. It is off because it uses the backups up. Use it when the site is
+    // It reads only what is newer than the oldest backup. It is off because it uses the backups up. Use it when the site is
     // lost and time matters most (journal/backups.md).
     #[arg(long)]
     in_place: bool,
+
+    /// Promote without checking the backup's objects. If one is damaged, its events are lost, and so are the older backups
+    // It takes seconds, however much is there. It is off because it can destroy the last whole backup. Use it just after
+    // `backup verify`, or if no backup is whole (journal/bugs/503-promotion-of-a-damaged-backup.md).
+    #[arg(long, requires = "in_place")]
+    unverified: bool,
 
     #[command(flatten)]
     copies: CopiesArg,
@@ -62,7 +68,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             target: open_existing(&env, location, client)?,
             backup: settings.number,
             storage: storage.map(|it| open(&env, it, client, Some(client.patience()))).transpose()?,
-            choice: Checksum::of(format!("{storage:?} {:?}", settings.number).as_bytes()).0.into(),
+            is_unverified: settings.unverified,
             registry: settings.registry.connect(&env.with_tls(certs.clone())),
             copies: settings.copies.copies,
             client: anabranch_client::Settings {

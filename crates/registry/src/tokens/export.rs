@@ -1,7 +1,5 @@
 //! Takes tokens and quotas out of a registry for a backup, and puts them into another.
 
-use std::collections::BTreeSet;
-
 use anabranch_model::{Checksum, Error, QuotaTable, Result, codec};
 use anabranch_wire::calls::backup::AccessRecords;
 use bytes::Bytes;
@@ -9,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{TokenRecord, Tokens};
 use crate::quotas::QuotaRecord;
-use crate::{Record, Registry, Versioned, migration};
+use crate::{Record, Registry, migration};
 
 const CONCURRENT_IMPORTS: usize = 256;
 
@@ -32,21 +30,9 @@ impl Tokens {
     }
 
     /// Waits for the registry for as long as it takes. It does nothing once that has a cluster.
-    ///
-    /// A restore that was given up may have left another backup's tokens. Those that this one lacks are revoked, since a
-    /// node that has heard of a token would not notice its deletion.
     pub async fn import_with_quotas(registry: &Registry, records: AccessRecords) -> Result<()> {
-        let earlier = registry.list_patiently::<TokenRecord>().await?.entries;
         if registry.find_cluster().await?.is_some() {
             return Ok(());
-        }
-        let wanted =
-            BTreeSet::from_iter(records.iter().filter_map(|it| it.0.strip_prefix(TokenRecord::FOLDER)));
-        for (key, Versioned { value: mut token, .. }) in earlier {
-            if token.belongs_at(&key) && !wanted.contains(key.as_str()) {
-                token.description.revoked = true;
-                registry.put(&token.hash.id(), &token).await?;
-            }
         }
         let imports = stream::iter(records).map(|(key, value)| import(registry, key, value));
         imports.buffer_unordered(CONCURRENT_IMPORTS).try_collect().await

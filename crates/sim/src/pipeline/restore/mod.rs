@@ -214,7 +214,7 @@ fn add_restorer(site: &Deployment, backup: Option<u64>, is_in_place: bool) -> Ar
         let storage = (!is_in_place).then(|| vault::target_at(&env, &file_stores));
         let (target, client, progress) = (Vault::target(&env), Default::default(), Progress::default());
         let (restore, outcome) = (
-            Restore { target, backup, storage, choice: 0, registry, copies, client, progress },
+            Restore { target, backup, storage, is_unverified: false, registry, copies, client, progress },
             reported.clone(),
         );
         async move {
