@@ -76,12 +76,20 @@ fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
         ("registry", 6, 0x63f40f3ddc736fbb),
         ("registry-file", 1, 0x7c7230c1916d536e),
         ("cut", 2, 0x30d607114567ce69),
+        // Release 0.2.0.
+        ("protocol", 19, 0xa842bf9974d5105d),
+        ("controller-log", 12, 0x65085891cfdb9147),
+        ("container-log", 7, 0x28160ef9a61f51fd),
+        ("objects", 5, 0xea9336248fda78df),
+        ("registry", 7, 0x5ee158ce666eba27),
+        ("backup", 1, 0xb3bfc092a78f3194),
     ];
     let folder = records_folder().join("released");
-    for (id, version, expected) in released {
+    let found = released.map(|(id, version, _)| {
         let text = fs::read_to_string(folder.join(format!("{id}-{version}.schema"))).unwrap();
-        assert_eq!(fingerprint(&text.parse().unwrap(), version), expected, "version {version} of {id}");
-    }
+        (id, version, fingerprint(&text.parse().unwrap(), version))
+    });
+    assert!(found == released, "{found:x?}");
     assert_eq!(fs::read_dir(folder).unwrap().count(), released.len());
 }
 

@@ -111,7 +111,10 @@ impl Registry {
         let cluster = Cluster { id, founding, level, raising_to: None, versions };
         Ok(match self.swap(Cluster::KEY, None, &cluster).await? {
             Swap::Conflict(Some(existing)) => existing.value.id,
-            Swap::Written(_) | Swap::Conflict(None) => id,
+            Swap::Written(_) | Swap::Conflict(None) => {
+                self.env.level().raise(level);
+                id
+            }
         })
     }
 

@@ -64,6 +64,7 @@ impl ReleasedCluster {
             )));
         }
         cluster.level = registry.env.level().build.level;
+        registry.env.level().raise(cluster.level);
         cluster.versions = STORED.map(|format| format.version);
         match registry.swap(Cluster::KEY, Some(revision), &cluster).await? {
             Swap::Written(_) => Ok(()),

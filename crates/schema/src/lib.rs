@@ -8,6 +8,8 @@ mod migration;
 mod shape;
 mod text;
 mod trace;
+mod versions;
 
-pub use migration::{Changes, Direction, Migration, Root};
+pub use migration::{Changes, Direction, Migration, Part, Root};
 pub use shape::{Item, Scalar, Schema, Shape};
+pub use versions::Versions;

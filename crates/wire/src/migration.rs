@@ -2,10 +2,19 @@
 
 use std::sync::LazyLock;
 
+use anabranch_model::formats::OLDEST_LEVEL;
+use anabranch_schema::Changes;
+
 use crate::protocol::Translator;
 
-/// Release 0.1.0 cannot run beside a later one.
-pub static RELEASED: Option<&LazyLock<Translator>> = None;
+pub static RELEASED: Option<&LazyLock<Translator>> = Some(&TRANSLATOR);
+
+static TRANSLATOR: LazyLock<Translator> = LazyLock::new(|| Translator::new(changes(), OLDEST_LEVEL));
+
+/// Since release 0.2.0.
+fn changes() -> Changes {
+    Changes::since(include_str!("../../../formats/released/protocol-19.schema"))
+}
 
 #[test]
 fn formats_of_the_last_release_are_spoken_if_this_build_can_run_beside_it() {

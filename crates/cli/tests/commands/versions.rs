@@ -13,7 +13,8 @@ use anabranch_registry::Location;
 
 use crate::shell::{Shell, numbers};
 
-const OLDER: u8 = PROTOCOL.version - 1;
+/// The newest that this build does not speak.
+const OLDER: u8 = PROTOCOL.version - 2;
 const HELLO_BYTES: usize = 24;
 const NODES: [(Role, usize); 3] = [(Role::Host, 1), (Role::Controller, 3), (Role::LogServer, 3)];
 

@@ -27,7 +27,7 @@ impl StateMachine for State {
     }
 
     fn migration(version: u8) -> Option<&'static Migration> {
-        (version == migration::RELEASED_VERSION).then(|| &*migration::RELEASED)
+        migration::VERSIONS.migration(version)
     }
 
     /// A record of a few bytes can begin a transaction, or make thousands of segments.

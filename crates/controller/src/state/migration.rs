@@ -1,29 +1,40 @@
-//! How the controller's records and snapshots differ from those of release 0.1.0. See `formats/README.md`.
+//! How the controller's records and snapshots differ from those of each release. See `formats/README.md`.
 
 use std::sync::LazyLock;
 
 use anabranch_model::KeyRange;
-use anabranch_schema::{Changes, Migration, fields};
+use anabranch_model::formats::{CONTROLLER_LOG, OLDEST_LEVEL};
+use anabranch_schema::Part::{Constant, Field, Variant};
+use anabranch_schema::{Changes, Migration, Versions};
 
+use super::catalog::OwnedSavedState;
 use super::{Record, State};
 
-pub const RELEASED_VERSION: u8 = 11;
+pub static VERSIONS: Versions = Versions::new(CONTROLLER_LOG, &[&RELEASED, &RELEASE_0_1]);
 
 /// What a constant is derived from.
 #[derive(serde::Deserialize)]
 struct NoFields {}
 
-pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+/// From release 0.2.0 to today's types.
+static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../../formats/released/controller-log-12.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .build_reversible(OLDEST_LEVEL)
+});
+
+/// From release 0.1.0 to 0.2.0.
+static RELEASE_0_1: LazyLock<Migration> = LazyLock::new(|| {
+    let one_id = vec![Variant("Record", "RequestIdsIssued"), Constant(vec![1]), Field("memory_bytes")];
     Changes::since(include_str!("../../../../formats/released/controller-log-11.schema"))
+        .up_to(&RELEASED)
         .reads::<Record>("Record")
         .reads::<State>("State")
         .renamed("ContainerAssignment", "home", "preferred_host")
         .renamed("Queue", "last_relief", "last_reclaim")
-        .converted(
-            "Record",
-            "NewRequestId",
-            fields!(|memory_bytes: u64| Record::RequestIdsIssued { count: 1, memory_bytes }),
-        )
+        .spliced("Record", "NewRequestId", one_id)
         .added("Stream", "compacted")
         .added("Stream", "base_of")
         .added("Streams", "deleting_bases")
@@ -50,7 +61,7 @@ pub static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
 fn formats_of_the_last_release_are_read_and_its_records_do_what_they_did() {
     anabranch_fingerprint::Released::load("controller-log-11").assert_replays(
         include_bytes!("../../../../formats/fixtures/0.1.0/controller-log-11.replays"),
-        &RELEASED,
+        &RELEASE_0_1,
         |state: &mut State, record, _| state.apply(record),
     );
 }

@@ -1,20 +1,31 @@
-//! How a container's records and snapshots differ from those of release 0.1.0. See `formats/README.md`.
+//! How a container's records and snapshots differ from those of each release. See `formats/README.md`.
 
 use std::sync::LazyLock;
 
-use anabranch_model::{ClientId, KeyRange, Offset, SegmentId, ShadowId};
-use anabranch_schema::{Changes, Migration, fields};
-use anabranch_wire::calls::events::PieceId;
+use anabranch_model::formats::{CONTAINER_LOG, OLDEST_LEVEL};
+use anabranch_model::{Offset, codec};
+use anabranch_schema::Part::{Constant, Field, Variant};
+use anabranch_schema::{Changes, Migration, Versions, fields};
 
-use super::marks::MarkUpdate;
-use super::run::{Extent, ObjectNumber};
-use super::time_index::TimeIndex;
-use super::{Record, State, Target};
+use super::time_index::{TimeIndex, UNKNOWN};
+use super::{Record, State};
+use crate::backup::StreamCopy;
 
-pub(super) const RELEASED_VERSION: u8 = 6;
+pub(crate) static VERSIONS: Versions = Versions::new(CONTAINER_LOG, &[&RELEASED, &RELEASE_0_1]);
 
-pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
-    one_store_record(Changes::since(include_str!("../../../../formats/released/container-log-6.schema")))
+/// From release 0.2.0 to today's types.
+static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../../formats/released/container-log-7.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .reads::<StreamCopy>("StreamCopy")
+        .build_reversible(OLDEST_LEVEL)
+});
+
+/// From release 0.1.0 to 0.2.0.
+static RELEASE_0_1: LazyLock<Migration> = LazyLock::new(|| {
+    let changes = Changes::since(include_str!("../../../../formats/released/container-log-6.schema"));
+    one_store_record(changes.up_to(&RELEASED))
         .reads::<Record>("Record")
         .reads::<State>("State")
         .derived("Run", "times", fields!(|length: u64| TimeIndex::unknown(length)))
@@ -26,35 +37,26 @@ pub(super) static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
 
 /// The release had a record for each target in the log, and another for each in an object.
 fn one_store_record(changes: Changes) -> Changes {
-    type InObject = Extent<ObjectNumber>;
-    let append = fields!(|segment: SegmentId, mark: MarkUpdate| Target::Segment { segment, mark }.in_log());
-    let append_in_object =
-        fields!(|segment: SegmentId, mark: MarkUpdate, object: ObjectNumber, at: u32, bytes: u32| {
-            Target::Segment { segment, mark }.in_object(Extent { start: 0, bytes, within: object, at })
-        });
-    let shadow = fields!(|shadow: ShadowId, client: ClientId| Target::Shadow { shadow, client }.in_log());
-    let bypassed = fields!(|shadow: ShadowId, client: ClientId, extent: InObject| {
-        Target::Shadow { shadow, client }.in_object(extent)
-    });
-    let detour = fields!(|shadow: ShadowId, client: ClientId, keys: KeyRange| {
-        Target::Detour { shadow, client, keys }.in_log()
-    });
-    let detour_in_object = fields!(|shadow: ShadowId, client: ClientId, keys: KeyRange, extent: InObject| {
-        Target::Detour { shadow, client, keys }.in_object(extent)
-    });
-    let pulled = fields!(|piece: PieceId, through: Offset| Target::Piece { piece, through }.in_log());
-    let pulled_into_object = fields!(|piece: PieceId, through: Offset, extent: InObject| {
-        Target::Piece { piece, through }.in_object(extent)
-    });
-    changes
-        .converted("Record", "Append", append)
-        .converted("Record", "AppendInObject", append_in_object)
-        .converted("Record", "Shadow", shadow)
-        .converted("Record", "Bypassed", bypassed)
-        .converted("Record", "Detour", detour)
-        .converted("Record", "DetourInObject", detour_in_object)
-        .converted("Record", "Pulled", pulled)
-        .converted("Record", "PulledIntoObject", pulled_into_object)
+    let targets: [(_, _, _, &[_]); 4] = [
+        ("Append", "AppendInObject", "Segment", &["segment", "mark"]),
+        ("Shadow", "Bypassed", "Shadow", &["shadow", "client"]),
+        ("Detour", "DetourInObject", "Detour", &["shadow", "client", "keys"]),
+        ("Pulled", "PulledIntoObject", "Piece", &["piece", "through"]),
+    ];
+    targets.into_iter().fold(changes, |changes, (in_log, in_object, target, fields)| {
+        let store = |data, extent: Vec<_>| {
+            let mut parts = vec![Variant("Record", "Store"), Variant("Target", target)];
+            parts.extend(fields.iter().copied().map(Field).chain([Variant("Data", data)]).chain(extent));
+            parts.push(Constant(codec::encode(&UNKNOWN)));
+            parts
+        };
+        let extent = match target {
+            "Segment" => vec![Constant(vec![0]), Field("bytes"), Field("object"), Field("at")],
+            _ => vec![Field("extent")],
+        };
+        let changes = changes.spliced("Record", in_log, store("InLog", Vec::new()));
+        changes.spliced("Record", in_object, store("InObject", extent))
+    })
 }
 
 #[test]
@@ -63,7 +65,7 @@ fn formats_of_the_last_release_are_read_and_its_records_do_what_they_did() {
 
     anabranch_fingerprint::Released::load("container-log-6").assert_replays(
         include_bytes!("../../../../formats/fixtures/0.1.0/container-log-6.replays"),
-        &RELEASED,
+        &RELEASE_0_1,
         |state: &mut State, record, (lsn, offset, bytes)| {
             state.apply(record, BodyPlace { lsn, offset, bytes })
         },
@@ -73,7 +75,10 @@ fn formats_of_the_last_release_are_read_and_its_records_do_what_they_did() {
 /// The recorded replays end in no state that shows this.
 #[test]
 fn a_released_detour_keeps_its_keys() {
-    use anabranch_model::{Participant, ShadowPart, TxnId, codec};
+    use anabranch_model::{ClientId, KeyRange, Participant, SegmentId, ShadowId, ShadowPart, TxnId};
+
+    use super::Target;
+    use super::run::{Extent, ObjectNumber};
 
     let shadow =
         ShadowId { txn: TxnId(1), origin: SegmentId(2), participant: Participant(3), part: ShadowPart(4) };
@@ -83,7 +88,7 @@ fn a_released_detour_keeps_its_keys() {
     let (detour, detour_in_object) = (2_u32, 15_u32);
     for record in [codec::encode(&(detour, fields)), codec::encode(&(detour_in_object, fields, extent))] {
         let Ok(Record::Store { target: Target::Detour { shadow, client, keys }, .. }) =
-            RELEASED.decode(&record)
+            RELEASE_0_1.decode(&record)
         else {
             panic!("{record:?} is not read as a detour");
         };
@@ -97,6 +102,7 @@ fn formats_of_pages_and_events_are_as_the_last_release_wrote_them() {
     use anabranch_fingerprint::{Layout, Released};
 
     use super::log_pages::InLog;
+    use super::run::Extent;
     use super::{NumberPage, Page};
 
     Released::load("objects-4")

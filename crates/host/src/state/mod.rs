@@ -230,7 +230,7 @@ impl StateMachine for State {
     }
 
     fn migration(version: u8) -> Option<&'static Migration> {
-        (version == migration::RELEASED_VERSION).then(|| &*migration::RELEASED)
+        migration::VERSIONS.migration(version)
     }
 
     fn deletable(&self) -> u64 {

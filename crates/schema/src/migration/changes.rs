@@ -40,6 +40,17 @@ pub struct Changes {
     pub(super) roots: Vec<(Value, Option<(&'static str, Shape)>)>,
     pub(super) rules: Vec<Rule>,
     pub(super) written_at: Option<Level>,
+    pub(super) next: Option<&'static Migration>,
+}
+
+/// A piece of a [spliced](Changes::spliced) value.
+#[derive(Clone)]
+pub enum Part {
+    /// The tag of an enum's variant, by their names in the next release's schema.
+    Variant(&'static str, &'static str),
+    /// One of the released fields, byte for byte.
+    Field(&'static str),
+    Constant(Vec<u8>),
 }
 
 pub(super) enum Value {
@@ -61,6 +72,7 @@ pub(super) enum Change {
     AddedEmpty,
     Derived(Conversion),
     Converted(Conversion),
+    Spliced(Vec<Part>),
     Dispensable,
     Reverted(Conversion),
 }
@@ -75,18 +87,32 @@ impl Changes {
     /// Takes the text of a file in `formats/released`.
     pub fn since(released: &str) -> Self {
         let released = released.parse().expect("a released schema parses");
-        Self { released, today: Schema::default(), roots: Vec::new(), rules: Vec::new(), written_at: None }
+        let (today, roots, rules) = Default::default();
+        Self { released, today, roots, rules, written_at: None, next: None }
+    }
+
+    /// These rules lead only as far as the next release's schema, and `next` goes on from there. So they need no change
+    /// when today's types do. Call it first.
+    pub fn up_to(self, next: &'static Migration) -> Self {
+        assert!(self.roots.is_empty() && self.rules.is_empty(), "`up_to` comes before any rule");
+        Self { today: next.released.clone(), next: Some(next), ..self }
     }
 
     /// One of the schema's values is now a `T`.
     pub fn reads<T: DeserializeOwned>(mut self, value: &'static str) -> Self {
-        self.roots.push((Value::Named(value), Some((type_name::<T>(), self.today.trace::<T>()))));
+        self.add_root::<T>(Value::Named(value));
         self
     }
 
     /// The same, for a value that is known by its place among the schema's items.
     pub fn reads_item<T: DeserializeOwned>(&mut self, item: usize) {
-        self.roots.push((Value::Item(item), Some((type_name::<T>(), self.today.trace::<T>()))));
+        self.add_root::<T>(Value::Item(item));
+    }
+
+    fn add_root<T: DeserializeOwned>(&mut self, value: Value) {
+        let shape =
+            self.next.and_then(Migration::released_shape::<T>).unwrap_or_else(|| self.today.trace::<T>());
+        self.roots.push((value, Some((type_name::<T>(), shape))));
     }
 
     /// The place of a sample among the schema's items.
@@ -135,6 +161,12 @@ impl Changes {
     ) -> Self {
         let conversion = self.conversion(convert);
         self.with(owner, member, Change::Converted(conversion))
+    }
+
+    /// A variant becomes a value of the whole enum, which is these parts in a row. It stands for `converted` after
+    /// [`Changes::up_to`], where the result has no type in the code.
+    pub fn spliced(self, owner: &'static str, variant: &'static str, parts: Vec<Part>) -> Self {
+        self.with(owner, variant, Change::Spliced(parts))
     }
 
     /// A type is converted as a whole, wherever it occurs.

@@ -19,8 +19,9 @@ use anabranch_model::{Error, Level, Result, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::changes::Changes;
+pub use self::changes::{Changes, Part};
 use self::steps::{Fault, StepId, Steps};
+use crate::{Item, Schema, Shape};
 
 /// Reads one released version of one format, and perhaps writes it too.
 pub struct Migration {
@@ -30,12 +31,16 @@ pub struct Migration {
     /// By the name of today's type.
     by_type: BTreeMap<&'static str, Root>,
     written_at: Option<Level>,
+    released: Schema,
+    /// See [`Changes::up_to`].
+    next: Option<&'static Self>,
 }
 
 /// One of the released schema's values.
 #[derive(Clone, Copy)]
 pub struct Root {
     today: &'static str,
+    item: usize,
     read: StepId,
     write: Option<StepId>,
     /// Both versions have the same values in the same bytes.
@@ -102,10 +107,27 @@ impl Migration {
         bytes: &mut &[u8],
         out: &mut Vec<u8>,
     ) -> Result<()> {
-        let step = match direction {
-            Direction::FromRelease => root.read,
-            Direction::ToRelease => root.write.expect("only a reversible migration writes"),
+        if direction == Direction::ToRelease {
+            return self.run(root, root.write.expect("only a reversible migration writes"), bytes, out);
+        }
+        let Some((next, rest)) = self.next.and_then(|next| Some((next, *next.by_type.get(root.today)?)))
+        else {
+            return self.run(root, root.read, bytes, out);
         };
+        let mut between = Vec::new();
+        self.run(root, root.read, bytes, &mut between)?;
+        next.convert_next(rest, direction, &mut &between[..], out)
+    }
+
+    /// What the release had for a `T`.
+    fn released_shape<T>(&self) -> Option<Shape> {
+        match &self.released.items[self.root_of::<T>().ok()?.item] {
+            Item::Value(shape) => Some(shape.clone()),
+            Item::Sample(_) => None,
+        }
+    }
+
+    fn run(&self, root: Root, step: StepId, bytes: &mut &[u8], out: &mut Vec<u8>) -> Result<()> {
         self.steps.run(step, bytes, out, 0).map_err(|fault| match fault {
             Fault::Malformed(error) => {
                 Error::Malformed(format!("not an earlier release's {}: {error}", root.today))

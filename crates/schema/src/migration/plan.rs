@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::changes::{Change, Changes, Conversion, Rule, Value};
+use anabranch_model::codec;
+
+use super::changes::{Change, Changes, Conversion, Part, Rule, Value};
 use super::steps::{Source, Step, StepId, Steps, zero_bytes};
 use super::{Migration, Root};
 use crate::text::Names;
@@ -50,7 +52,7 @@ pub(super) fn plan(changes: &Changes) -> Result<Migration, Vec<String>> {
             let write = changes.written_at.map(|_| planner.plan_reverse(&name, old, new));
             let is_unchanged =
                 write.into_iter().chain([read]).all(|step| planner.steps.changes_nothing(step));
-            let root = Root { today, read, write, is_unchanged };
+            let root = Root { today, item: index, read, write, is_unchanged };
             roots.insert(index, root);
             by_type.insert(*today, root);
         }
@@ -61,7 +63,14 @@ pub(super) fn plan(changes: &Changes) -> Result<Migration, Vec<String>> {
         ));
     }
     match planner.problems.is_empty() {
-        true => Ok(Migration { steps: planner.steps, roots, by_type, written_at: changes.written_at }),
+        true => Ok(Migration {
+            steps: planner.steps,
+            roots,
+            by_type,
+            written_at: changes.written_at,
+            released: changes.released.clone(),
+            next: changes.next,
+        }),
         false => Err(planner.problems.into_iter().collect()),
     }
 }
@@ -196,6 +205,13 @@ impl<'a> Planner<'a> {
                 let call = self.call(&place, contents, conversion, new, Reading::Whole);
                 return (None, self.steps.add(call));
             }
+            let spliced = self.rule(owner, reading, |member, change| match change {
+                Change::Spliced(parts) if member == name => Some(parts),
+                _ => None,
+            });
+            if let Some(parts) = spliced {
+                return (None, self.splice(&place, contents, parts));
+            }
             let new_name = self.new_name(owner, &name, &today, reading);
             let Some(index) = today.iter().position(|(it, _)| *it == new_name) else {
                 self.object(format!(
@@ -206,6 +222,23 @@ impl<'a> Planner<'a> {
             (Some(index), self.plan(&place, contents, today[index].1, reading))
         });
         Step::Variants(variants.collect())
+    }
+
+    fn splice(&mut self, place: &str, old: &'a Shape, parts: &[Part]) -> StepId {
+        let position = |shape, name: &str| {
+            let position = members(shape).iter().position(|(it, _)| it == name);
+            position.unwrap_or_else(|| panic!("`{place}` is spliced from `{name}`, which no schema has"))
+        };
+        let sources = parts.iter().map(|part| match part {
+            Part::Variant(owner, name) => {
+                Source::Constant(codec::encode(&position(&self.changes.today.types[*owner], name)))
+            }
+            Part::Field(name) => Source::Field(position(old, name)),
+            Part::Constant(bytes) => Source::Constant(bytes.clone()),
+        });
+        let sources = sources.collect();
+        let steps = old.parts().into_iter().map(|it| self.plan(place, it, it, Reading::Skipped)).collect();
+        self.steps.add(Step::fields(steps, sources, Vec::new()))
     }
 
     fn fields(&mut self, owner: &str, old: &'a Shape, new: &'a Shape, reading: Reading) -> Step {
