@@ -1,15 +1,21 @@
-# 360: A secure cluster cannot be backed up without its registry
+# 360: A secure cluster could not be backed up without its registry
 
-**Open.** It gives no wrong answer. It was found by [trying the runbook as a new user would](../new-user.md), after the release's servers had been frozen.
+**Fixed.** It was found by [trying the runbook as a new user would](../new-user.md).
 
-Writes, commits, cuts and reads go on while the registry is away, and so do the backups of a cluster without security. A secure cluster's backup also needs the tokens and quotas, which `access`, in
-[host/backup](../../crates/host/src/backup.rs), reads from the registry. So a single backup fails when its `--wait` is over, with a warning that wrongly says that no controller leads. A standby reads them again every minute, and stalls there.
+Writes, commits, cuts and reads go on while the registry is away. But a secure cluster's backup read the tokens and quotas from the registry, so a single backup failed, and a standby stalled within a minute.
+If etcd was lost for good, so was all that had been confirmed since the last backup.
 
-This matters most when etcd is lost for good, since a last backup is the only way to keep groups' positions and named writers' numbers up to that moment.
+## Fix
 
-| a fix | its price |
-| --- | --- |
-| Hosts answer from the copies that they follow. | It changes the servers, and each host must have every record whole. |
-| The backup keeps the last one's tokens and quotas, and warns. | It lacks later changes to them, and cannot help at an empty location. |
+Hosts keep whole records of tokens in memory. After 3 s without the registry, a backup asks every host for its copy, and merges those that answer. A revocation wins, and so do the latest quotas.
+That is sound, since a revocation succeeds only once every host has it. A host that has yet to read either table does not answer. The backup is marked, and its restore warns.
 
-The test is `a_secure_cluster_that_has_lost_its_registry_is_backed_up_and_restored_whole`.
+Keeping the last backup's tokens instead would lack later revocations, and could not help at an empty location.
+
+## Tests
+
+`a_secure_cluster_that_has_lost_its_registry_is_backed_up_and_restored_whole`, which is no longer expected to fail, and `a_backup_without_the_registry_has_the_tokens_and_revocations_that_hosts_know`.
+
+## Cost
+
+A new call. Each backup takes 3 s longer while the registry is away. 0.2.0 cannot restore a marked backup, so this works only once an upgrade is finalised.

@@ -3,10 +3,13 @@
 //! A backup reads the cluster as a privileged client. It writes the events in the format of the cluster's own long-term
 //! objects, and then an *index*, which alone makes them a backup. So one that is interrupted leaves no half backup.
 
+mod access;
 mod contents;
 mod copy;
+mod cut;
 #[cfg(test)]
 mod fingerprint;
+mod folder;
 mod follow;
 mod index;
 mod needs;
@@ -20,6 +23,7 @@ mod verify;
 mod writers;
 
 pub use contents::{Contents, IndexName, Kind};
+pub use folder::Folder;
 pub use follow::{Following, follow};
 pub use index::{Backup, Summary, list};
 pub use progress::{Progress, Step};

@@ -5,26 +5,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
 
 use anabranch_client::Client;
 use anabranch_controller::Catalog;
 use anabranch_host::backup::{Uploader, Wanted, cluster_folder, visible_stream};
-use anabranch_model::{Checksum, ClusterId, Error, Result, Timestamp};
+use anabranch_model::{ClusterId, Error, Result, Timestamp};
 use anabranch_platform::{Backoff, Env, Task};
-use anabranch_wire::calls::backup::{Access, GetAccess};
-use anabranch_wire::calls::control::{BackupCut, CatalogSegment, HoldForBackup, TakeBackupCut};
+use anabranch_wire::calls::control::{BackupCut, CatalogSegment, HoldForBackup};
 use futures::future::try_join_all;
 
+use crate::access::SavedAccess;
 use crate::contents::{Attachment, Contents, FOLDER, IndexName, Kind, containers_file, run_file};
 use crate::copy::{AllWanted, Copier, missing_bytes};
+use crate::folder::Folder;
 use crate::index::{AtCut, Backup, Index, encode};
 use crate::needs::{Inventory, Needed};
 use crate::progress::Progress;
-use crate::prune;
 use crate::target::Target;
-use crate::tuning::{ACCESS_REFRESH, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
+use crate::tuning::{LISTING_BUDGET, PROGRESS_SAVED_EVERY};
 use crate::writers::{Extent, Feeds};
+use crate::{cut, prune};
 
 /// A run's number has so many random bits, so that two that begin together are still in some order.
 const RANDOM_BITS: u32 = 20;
@@ -41,18 +41,12 @@ pub struct Run {
     progress_time: Timestamp,
     containers: u32,
     feeds: Feeds,
-    access: Option<SavedAccess>,
+    access: SavedAccess,
+    /// The location, until the cluster has noted that it has backups.
+    unnoted: Option<Arc<Folder>>,
     next_attachment: u64,
     /// A write to the target has failed.
     is_broken: bool,
-}
-
-#[derive(Clone, Copy)]
-struct SavedAccess {
-    attachment: Attachment,
-    checksum: Checksum,
-    digest: Checksum,
-    read_at: Instant,
 }
 
 pub struct Saved {
@@ -73,9 +67,15 @@ impl Run {
         let env = target.env.clone();
         progress.begin("looking at the earlier backups", 0);
         // A run at the wrong location must not stop the one that belongs there.
-        let before = target.contents().await?;
+        let files = target.list(FOLDER).await?;
+        let before = Contents::of(files.keys());
         before.require_unpromoted()?;
         newest_index(client, target, &before).await?;
+        if let Some(folder) = &target.folder
+            && !before.runs.iter().any(|run| files.contains_key(&run_file(*run)))
+        {
+            folder.require_new(client).await?;
+        }
 
         let ordinal = before.runs.last().map_or(0, |it| it.number >> RANDOM_BITS) + 1;
         let number = ordinal << RANDOM_BITS | env.secret() >> (u64::BITS - RANDOM_BITS);
@@ -115,7 +115,8 @@ impl Run {
             progress_time: Timestamp(0),
             containers: contents.containers,
             feeds: Feeds::new(env.secret()),
-            access: None,
+            access: SavedAccess::default(),
+            unnoted: target.folder.clone(),
             next_attachment: 0,
             is_broken: false,
             env,
@@ -145,9 +146,7 @@ impl Run {
                     }
                 }
                 Needed::Attachment(attachment) => {
-                    if self.access.take_if(|it| it.attachment == attachment).is_some()
-                        || self.feeds.do_without(attachment)
-                    {
+                    if self.access.do_without(attachment) || self.feeds.do_without(attachment) {
                         tracing::warn!(%attachment, "an attachment is missing or damaged, and is written again");
                     }
                 }
@@ -164,6 +163,11 @@ impl Run {
     /// If this is dropped before it ends, the run must be dropped too.
     pub async fn back_up(&mut self) -> Result<Saved> {
         assert!(self.can_go_on(), "a run ends with its first failed write");
+        if let Some(folder) = &self.unnoted
+            && folder.note_used(&self.copier.client).await?
+        {
+            self.unnoted = None;
+        }
         let (mut backoff, mut hold, mut copied_bytes) = (Backoff::default(), None, 0);
         loop {
             self.copier.progress.begin("taking a cut", 0);
@@ -195,7 +199,7 @@ impl Run {
     async fn take_cut(&mut self) -> Result<Option<(BackupCut, AllWanted)>> {
         let client = self.copier.client.clone();
         self.feeds.catch_up(&client).await?;
-        let cut = client.query(&TakeBackupCut).await?;
+        let Some(cut) = cut::take(&client).await? else { return Ok(None) };
         let catalog = Catalog::decode(&cut)?;
         let segments = catalog.segments();
 
@@ -208,7 +212,8 @@ impl Run {
             return Ok(None);
         }
         // After the cut, so that every client that it knows has its token.
-        self.refresh_access().await?;
+        let name = || next_attachment(self.copier.uploader, &mut self.next_attachment);
+        self.access.refresh(&client, &self.copier.target, name).await?;
 
         let mut wanted = AllWanted::new();
         for CatalogSegment { stream, segment, kept, successors, .. } in segments {
@@ -230,26 +235,6 @@ impl Run {
         }
         self.copier.doubt(&self.feeds.take_lost(), &wanted);
         Ok(Some((cut, wanted)))
-    }
-
-    async fn refresh_access(&mut self) -> Result<()> {
-        let (read_at, Copier { client, target, uploader, .. }) = (self.env.now(), &*self.copier);
-        let known = self.access.filter(|it| read_at < it.read_at + ACCESS_REFRESH).map(|it| it.digest);
-        let Access::Records { digest, records } = client.query(&GetAccess { known }).await? else {
-            return Ok(());
-        };
-        let contents = encode(&records);
-        let checksum = Checksum::of(&contents);
-        let attachment = match self.access.filter(|it| (it.checksum, it.digest) == (checksum, digest)) {
-            Some(same) => same.attachment,
-            None => {
-                let attachment = next_attachment(*uploader, &mut self.next_attachment);
-                target.write_file(&attachment.to_string(), contents).await?;
-                attachment
-            }
-        };
-        self.access = Some(SavedAccess { attachment, checksum, digest, read_at });
-        Ok(())
     }
 
     async fn copy(&mut self, wanted: &AllWanted) -> Result<()> {
@@ -300,7 +285,7 @@ impl Run {
     }
 
     async fn finish(&mut self, cut: BackupCut, time: Timestamp, copied_bytes: u64) -> Result<Saved> {
-        let (writers, access) = (self.feeds.saved(), self.access.map(|it| it.attachment));
+        let (writers, access) = (self.feeds.saved(), self.access.attachment());
         let at_cut = Some(AtCut { cut, writers, access, next_attachment: self.next_attachment });
         let index = Index { at_cut, ..self.index.clone() };
         let (name, superseded) = self.write_index(self.kind, time, encode(&index)).await?;

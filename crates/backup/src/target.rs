@@ -10,6 +10,7 @@ use anabranch_storage::{Listing, LongTerm, get_whole};
 use bytes::Bytes;
 
 use crate::contents::{Contents, FOLDER};
+use crate::folder::Folder;
 use crate::tuning::{CALL_TIMEOUT, DELETIONS_PER_CALL, LONGEST_RETRY_PAUSE};
 
 #[derive(Clone)]
@@ -17,12 +18,17 @@ pub struct Target {
     pub(crate) env: Env,
     storage: Arc<dyn LongTerm>,
     patience: Option<Duration>,
+    pub(crate) folder: Option<Arc<Folder>>,
 }
 
 impl Target {
     /// With no `patience`, calls are repeated for ever.
     pub fn new(env: &Env, storage: Arc<dyn LongTerm>, patience: Option<Duration>) -> Self {
-        Self { env: env.clone(), storage, patience }
+        Self { env: env.clone(), storage, patience, folder: None }
+    }
+
+    pub fn in_folder(self, folder: Folder) -> Self {
+        Self { folder: Some(folder.into()), ..self }
     }
 
     pub async fn contents(&self) -> Result<Contents> {

@@ -34,6 +34,8 @@ pub const NEWS_PER_IMAGE: usize = 4;
 pub const LEAST_NEWS_BYTES: usize = 1 << 20;
 /// Tokens and quotas are read again after this time, even if no host has heard of a change.
 pub const ACCESS_REFRESH: Duration = Duration::from_secs(60);
+/// A backup waits so long for the registry's tokens and quotas, and then takes the hosts' copies.
+pub const ACCESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A standby keeps so many of its newest backups, so that one that a restore has just listed can still be read.
 pub const STANDBY_NEWEST: usize = 10;

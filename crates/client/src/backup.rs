@@ -14,7 +14,14 @@ impl Client {
         self.hosts.query(request).await
     }
 
-    /// The same for a container's owner. `request` is told whether it goes there directly.
+    /// Asks each host once.
+    pub async fn query_each_host<C: Call + Sync>(&self, request: &C) -> Vec<Result<C::Reply>> {
+        self.hosts.fetch_routes().await.ok();
+        let peers = self.hosts.peers_of_all();
+        futures::future::join_all(Vec::from_iter(peers.iter().map(|peer| peer.call(request)))).await
+    }
+
+    /// As [`Client::query`], for a container's owner. `request` is told whether it goes there directly.
     pub async fn query_owner<C: Call + Sync>(
         &self,
         container: ContainerId,

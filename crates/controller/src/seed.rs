@@ -7,7 +7,8 @@ use anabranch_platform::Backoff;
 use anabranch_registry::Restoration;
 use anabranch_registry::first_start::{HostAnswer, Waiting};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::backup::GetControllerSeed;
+use anabranch_wire::calls::backup::{GetControllerSeed, GetControllerSeedPart};
+use anabranch_wire::rpc::Peer;
 
 use crate::leader::ControllerContext;
 use crate::state::State;
@@ -36,7 +37,7 @@ async fn fetch(ControllerContext { env, registry, peers, .. }: &ControllerContex
     loop {
         for (_, host) in registry.list_patiently::<HostRecord>().await?.entries {
             let peer = peers.node(&host.value.name, &host.value.address);
-            match peer.expect_boot(host.value.boot).call(&GetControllerSeed).await {
+            match fetch_from(peer.expect_boot(host.value.boot)).await {
                 Ok(seed) => return codec::decode_versioned(CONTROLLER_LOG, &seed),
                 Err(error) => {
                     tracing::warn!(host = %host.value.name, %error, "cannot get the backup's state yet")
@@ -45,6 +46,14 @@ async fn fetch(ControllerContext { env, registry, peers, .. }: &ControllerContex
         }
         backoff.wait(env).await;
     }
+}
+
+async fn fetch_from(host: &Peer) -> Result<Vec<u8>> {
+    let mut parts = vec![host.call(&GetControllerSeed).await?];
+    while parts.last().is_some_and(|it| it.len() == GetControllerSeedPart::BYTES) {
+        parts.push(host.call(&GetControllerSeedPart(parts.len() as u32)).await?);
+    }
+    Ok(parts.concat())
 }
 
 /// Those that were waiting for the cluster get a moment to register, or the quickest would be given every container.

@@ -60,6 +60,8 @@ pub struct Settings {
     pub host_calls_per_s: u32,
     /// Past this rate, records wait to be logged in larger batches.
     pub log_writes_per_s: u32,
+    /// So much of a backup's catalog goes in one reply, which leaves room for its cut.
+    pub catalog_part_bytes: usize,
     pub limits: Limits,
     pub log: LogSettings,
 }
@@ -170,6 +172,7 @@ impl Default for Settings {
             master_key_interval: Duration::from_secs(3600),
             host_calls_per_s: 2000,
             log_writes_per_s: 500,
+            catalog_part_bytes: 24 << 20,
             limits: Limits::default(),
             log: LogSettings::default(),
         }

@@ -131,9 +131,9 @@ pub const LAG_SAMPLES: usize = 64;
 
 // Backups.
 
-/// A catalog goes in one reply, beside its cut.
-pub const MAX_CATALOG_BYTES: usize = 24 << 20;
 /// Each backup's cut that waits keeps its catalog in memory. Beyond so many, the oldest caller is dropped.
 pub const MOST_BACKUP_CUTS: usize = 4;
+/// So many folders of backups are remembered, which is ten years of a new one each day.
+pub const MOST_BACKUP_FOLDERS: usize = 4096;
 /// For hosts that were waiting for a restored cluster, and have yet to register. They need one round trip to the registry.
 pub const RESTORE_HOSTS_AWAITED_FOR: Duration = Duration::from_secs(2);

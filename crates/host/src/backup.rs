@@ -4,8 +4,12 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, LogId, Result};
 use anabranch_registry::Tokens;
-use anabranch_wire::calls::backup::{Access, BackupCall, CopyEvents, FollowWriters, GetAccess};
+use anabranch_wire::calls::backup::{
+    Access, BackupCall, CopyEvents, FollowWriters, GetAccess, GetControllerSeedPart, GetKnownAccess,
+    KnownAccess,
+};
 use anabranch_wire::rpc::Inbound;
+use bytes::Bytes;
 
 pub use crate::container::backup::copy::{Copied, NewObject, StreamCopy, Wanted};
 pub use crate::container::backup::objects::{BackupObject, Uploader, cluster_folder, open_file, seal_file};
@@ -31,13 +35,22 @@ pub(crate) fn take_call(host: &Arc<Host>, call: BackupCall) {
         BackupCall::GetAccess(Inbound { request, responder, .. }) => {
             host.answer(responder, |host| async move { access(&host, request).await })
         }
+        BackupCall::GetKnownAccess(Inbound { request, responder, .. }) => {
+            responder.finish(known_access(host, request))
+        }
         BackupCall::GetControllerSeed(Inbound { responder, .. }) => {
-            host.answer(responder, |host| async move {
-                let seed = seed::read(&host.context, host.logs.cluster(), LogId::Controller).await?;
-                seed.ok_or_else(|| Error::Invalid("this cluster has not been restored".into()))
-            })
+            host.answer(responder, |host| seed_part(host, 0))
+        }
+        BackupCall::GetControllerSeedPart(Inbound { request, responder, .. }) => {
+            host.answer(responder, move |host| seed_part(host, request.0))
         }
     }
+}
+
+async fn seed_part(host: Arc<Host>, number: u32) -> Result<Bytes> {
+    let seed = seed::read(&host.context, host.logs.cluster(), LogId::Controller).await?;
+    let seed = seed.ok_or_else(|| Error::Invalid("this cluster has not been restored".into()))?;
+    Ok(seed.slice_ref(seed.chunks(GetControllerSeedPart::BYTES).nth(number as usize).unwrap_or_default()))
 }
 
 async fn copy(host: Arc<Host>, Inbound { request, responder, .. }: Inbound<CopyEvents>) {
@@ -61,13 +74,21 @@ async fn copy(host: Arc<Host>, Inbound { request, responder, .. }: Inbound<CopyE
 
 /// The digest is taken first, so the records are no older than it.
 async fn access(host: &Host, GetAccess { known }: GetAccess) -> Result<Access> {
-    let (Some(quotas), registry) = (&host.context.quotas, &host.context.registry) else {
+    if !host.env.is_secure() {
         return Ok(Access::Insecure);
-    };
-    let quotas = quotas.borrow().clone();
-    let digest = Tokens::follow(&host.env, registry.clone()).digest_with(&quotas);
+    }
+    let registry = &host.context.registry;
+    let digest = Tokens::follow(&host.env, registry.clone()).confirmed_digest().await?;
     if known == Some(digest) {
         return Ok(Access::Unchanged);
     }
     Ok(Access::Records { digest, records: Tokens::export_with_quotas(registry).await? })
+}
+
+fn known_access(host: &Host, GetKnownAccess { known }: GetKnownAccess) -> Result<Option<KnownAccess>> {
+    host.env.level().require_finalised("a secure backup without the registry")?;
+    if !host.env.is_secure() {
+        return Err(Error::Invalid("the cluster has no security, so it has no tokens or quotas".into()));
+    }
+    Tokens::follow(&host.env, host.context.registry.clone()).known_access(&known)
 }

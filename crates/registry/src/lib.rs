@@ -40,6 +40,6 @@ pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;
 pub use registry::{Record, Registry};
 pub use restoration::{Restoration, RestoreNonce};
-pub use tokens::{Gossip, Tokens};
+pub use tokens::{Gossip, MergedAccess, Tokens};
 pub use upgrade::{FoundCluster, ReleasedCluster};
 pub use watched::{View, WatchState, Watched};

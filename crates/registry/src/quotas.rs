@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::{Record, Registry, Revision, Swap, Watched};
 
-const KEY: &str = "table";
+pub(crate) const KEY: &str = "table";
 const REMEMBERED_CHANGES: usize = 256;
 
 #[derive(Serialize, Deserialize)]

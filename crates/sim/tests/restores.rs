@@ -400,6 +400,74 @@ fn no_command_passes_a_backup_with_a_spoilt_file_or_deletes_the_whole_one_before
 }
 
 #[test]
+fn a_catalog_that_needs_many_replies_is_backed_up_and_restored() {
+    World::run(1, async |world| {
+        let mut tuning = tuning(1);
+        tuning.controller.catalog_part_bytes = 64;
+        let old = Deployment::start(&world, tuning).await;
+        let client = old.client().await;
+        write(&client.create_stream("payments", 32, Default::default()).await.unwrap(), "old").await;
+        let (_site, client) = promote(&old, &back_up(&old, &client).await, 1).await;
+        assert_eq!(
+            keys_from(&client.stream("payments").await.unwrap(), Start::Head).await.unwrap(),
+            [b"old"]
+        );
+    });
+}
+
+#[test]
+fn a_backup_without_the_registry_has_the_tokens_and_revocations_that_hosts_know() {
+    World::run(1, async |world| {
+        world.set_tls(Credential::node());
+        let ((old, client, stream), env) = (start(&world).await, world.env());
+        let secrets = [1, 2].map(|byte| Secret(std::array::from_fn(|_| byte)));
+        let tokens = Tokens::follow(&env, old.registry());
+        for secret in &secrets {
+            let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
+            tokens.create(secret.hash(), principal, None).await.unwrap();
+        }
+        tokens.revoke(secrets[1].hash().id()).await.unwrap();
+        drop(tokens);
+        write(&stream, "old").await;
+        world.sleep(5 * SECOND).await;
+        let processes = old.cluster.processes();
+        processes.iter().find(|it| it.node.name().starts_with("registry")).unwrap().lose_for_good();
+        let backup = env.timeout(60 * SECOND, back_up(&old, &client)).await.expect("no backup was taken");
+
+        let (site, _) = promote(&old, &backup, 1).await;
+        let tokens = Tokens::follow(&env, site.registry());
+        assert!(tokens.authenticate(&secrets[0]).await.is_ok());
+        assert!(matches!(tokens.authenticate(&secrets[1]).await, Err(Error::Denied(_))));
+    });
+}
+
+#[test]
+fn a_backup_has_a_token_that_only_one_host_has_heard_of() {
+    for deaf_host in 0..2 {
+        World::run(1, async |world| {
+            world.set_tls(Credential::node());
+            let (old, env) = (Deployment::start(&world, tuning(2)).await, world.env());
+            let (client, secret) = (old.client().await, Secret(std::array::from_fn(|_| 1)));
+            let mut run =
+                Run::start(&client, &target(&old), Kind::Standby, &Progress::default()).await.unwrap();
+            world.sleep(5 * SECOND).await;
+            run.back_up().await.unwrap();
+            let processes = old.cluster.processes();
+            let registry = processes.iter().find(|it| it.node.name().starts_with("registry")).unwrap();
+            world.cut(&old.hosts()[deaf_host].node, &registry.node);
+            let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
+            Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
+            world.sleep(SECOND).await;
+
+            let backup = run.back_up().await.unwrap().backup;
+            world.heal();
+            let (site, _) = promote(&old, &backup, 1).await;
+            assert!(Tokens::follow(&env, site.registry()).authenticate(&secret).await.is_ok());
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "no entry found for key")] // Known bug 323
 fn an_index_that_was_changed_behind_its_checksum_causes_no_panic() {
     World::run(1, async |world| {

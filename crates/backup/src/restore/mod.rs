@@ -23,6 +23,7 @@ use anabranch_wire::calls::orders::Phase;
 use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use seeds::Seeds;
 
+use crate::access;
 use crate::contents::Contents;
 use crate::index::Backup;
 use crate::needs::{Inventory, require_faultless};
@@ -146,7 +147,8 @@ impl Restore {
             }
             from.clone().record(&self.registry, cluster).await?;
             self.require_no_other_backup(cluster, &backup).await?;
-            Tokens::import_with_quotas(&self.registry, seeds.access.unwrap_or_default()).await
+            Tokens::import_with_quotas(&self.registry, access::to_import(seeds.access.unwrap_or_default()))
+                .await
         };
         let init = Init { id: cluster, copies: self.copies, shares_storage: true };
         let waiting = |what| self.progress.wait_for(what);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_backup::{
-    Backup, Following, IndexName, Keep, Kind, Progress, Pruned, Run, Saved, Summary, Target,
+    Backup, Folder, Following, IndexName, Keep, Kind, Progress, Pruned, Run, Saved, Summary, Target,
 };
 use anabranch_http::{Guard, monitor};
 use anabranch_model::{Address, Error, Token};
@@ -39,6 +39,12 @@ pub struct Settings {
     // it arrives. Use it when a lost site may cost only seconds of events (journal/backups.md).
     #[arg(long)]
     follow: bool,
+
+    /// Begin again in a folder whose earlier backups you have removed. Otherwise it is taken to be unmounted
+    // It lets a path be used again. It is off because backups could then go to the disk beneath a mount point. Use it
+    // once, by hand (journal/bugs/507-backups-beneath-a-mount-point.md).
+    #[arg(long, conflicts_with = "follow")]
+    afresh: bool,
 
     /// How often a standby begins a backup
     #[arg(long, value_parser = units::duration, default_value = "1s", value_name = "DURATION")]
@@ -123,7 +129,13 @@ pub(super) fn open_existing(env: &Env, location: &Location, client: &ClientArgs)
 
 impl Settings {
     fn target(&self, env: &Env, patience: Option<Duration>) -> Result<Target> {
-        open(env, self.to.as_ref().context("--to is needed")?, &self.client, patience)
+        let location = self.to.as_ref().context("--to is needed")?;
+        let target = open(env, location, &self.client, patience)?;
+        let Location::Directory(path) = location else { return Ok(target) };
+        Ok(target.in_folder(Folder {
+            path: std::path::absolute(path)?,
+            may_be_emptied: self.afresh && !self.follow,
+        }))
     }
 
     async fn back_up(&self, env: &Env, output: Output, progress: &Progress) -> Result<()> {

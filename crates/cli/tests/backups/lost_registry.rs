@@ -1,11 +1,9 @@
 //! The runbook's way out of a cluster whose registry is gone for good.
 
-use anabranch_processes::{Plan, Role, known_bug, runbook};
-use anyhow::{Context, Result};
+use anabranch_processes::{Plan, Role, runbook};
+use anyhow::Result;
 
 use crate::rig::Desk;
-
-const NO_BACKUP: &str = "no backup was taken";
 
 #[test]
 fn a_cluster_that_has_lost_its_registry_is_backed_up_and_restored_whole() -> Result<()> {
@@ -14,7 +12,7 @@ fn a_cluster_that_has_lost_its_registry_is_backed_up_and_restored_whole() -> Res
 
 #[test]
 fn a_secure_cluster_that_has_lost_its_registry_is_backed_up_and_restored_whole() -> Result<()> {
-    known_bug(360, NO_BACKUP, || move_without_the_registry(&Desk::new(true)?))
+    move_without_the_registry(&Desk::new(true)?)
 }
 
 fn move_without_the_registry(desk: &Desk) -> Result<()> {
@@ -28,7 +26,7 @@ fn move_without_the_registry(desk: &Desk) -> Result<()> {
     old.cluster.node(Role::Registry, 0).process.kill()?;
     old.run(&write(2000))?;
     assert_eq!(old.payments()?, 2000);
-    old.run(&back_up).context(NO_BACKUP)?;
+    old.run(&back_up)?;
 
     let new = desk.waiting_site(1, "storage")?;
     new.run("anabranch restore $BACKUPS --registry $NEW_REGISTRY --long-term $NEW_STORAGE")?;

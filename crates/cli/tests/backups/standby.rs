@@ -59,3 +59,15 @@ fn a_standby_whose_location_is_emptied_stops_and_leaves_no_hollow_backup() -> Re
     site.refuses("anabranch backup verify standby", "holds no backups");
     Ok(())
 }
+
+#[test]
+fn no_backup_goes_to_the_empty_folder_beneath_a_location_until_the_operator_says_so() -> Result<()> {
+    let desk = Desk::new(false)?;
+    let site = desk.first_site()?;
+    site.run("anabranch backup --to standby; mv standby unmounted")?;
+    for flags in ["--to standby", "--to ./standby/", "--follow --to standby"] {
+        site.refuses(&format!("anabranch backup {flags}"), "emptied or unmounted");
+    }
+    site.run("anabranch backup --to standby --afresh; anabranch backup --to standby")?;
+    Ok(())
+}

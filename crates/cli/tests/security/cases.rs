@@ -2,7 +2,9 @@
 
 use anabranch_client::{Client, Stream};
 use anabranch_model::*;
-use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess, GetControllerSeed};
+use anabranch_wire::calls::backup::{
+    CopyEvents, FollowWriters, GetAccess, GetControllerSeed, GetControllerSeedPart, GetKnownAccess,
+};
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetRoutes,
@@ -356,6 +358,11 @@ impl Scene {
             (Request::of(FollowWriters { no_relay: false, container, follower: 1, from: None }), &[Root]),
             (Request::of(GetAccess { known: None }), &[Root]),
             (Request::of(GetControllerSeed), &[]),
+            (Request::of(GetControllerSeedPart(1)), &[]),
+            (Request::of(GetKnownAccess { known: Vec::new() }), &[Root]),
+            (Request::of(BeginBackupCut), &[Root]),
+            (Request::of(GetCatalogPart { id: 0, offset: 0 }), &[Root]),
+            (Request::of(NoteBackupFolder { folder: anabranch_model::Checksum(0), is_used: true }), &[Root]),
             (Request::of(GetAncestors { stream: self.stream.id() }), USERS),
         ]
     }

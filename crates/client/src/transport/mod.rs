@@ -479,6 +479,11 @@ impl Hosts {
         state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone()
     }
 
+    /// Connections of their own to every host that is known.
+    pub fn peers_of_all(&self) -> Vec<Peer> {
+        self.state.lock().routing.hosts().map(|address| self.peer(address)).collect()
+    }
+
     /// A connection of its own, which closes when it is dropped.
     fn peer(&self, address: &Address) -> Peer {
         Peer::pinned(&self.env, address.clone(), self.settings.patience, &self.cluster)

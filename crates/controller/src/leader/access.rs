@@ -126,6 +126,9 @@ impl Rules<'_> {
             C::GetMap(call) => self.sight(call.request.stream),
             C::GetSegments(call) => self.sight(call.request.stream),
             C::GetAncestors(call) => self.sight(call.request.stream),
+            C::BeginBackupCut(_) | C::GetCatalogPart(_) | C::NoteBackupFolder(_) => {
+                principal.require_cluster_admin()
+            }
             C::TakeBackupCut(_) | C::HoldForBackup(_) => principal.require_cluster_admin(),
             C::SetCompaction(call) => self.stream(Right::Admin, call.request.stream),
             C::GetBase(call) => self.stream(Right::Read, call.request.stream),

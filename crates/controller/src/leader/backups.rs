@@ -1,21 +1,25 @@
-//! The leader's part in a backup. It logs nothing but an ordinary cut, so a backup that dies leaves nothing behind.
+//! The leader's part in a backup. A backup that dies leaves nothing in the log but an ordinary cut.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anabranch_model::{Cut, Error, KeyRange, Result};
-use anabranch_wire::calls::control::{BackupCut, ControlCall, GetAncestors, HoldForBackup, TakeBackupCut};
-use anabranch_wire::rpc::{Inbound, Responder};
+use anabranch_wire::calls::control::{
+    BackupCut, BegunBackupCut, ControlCall, GetAncestors, GetCatalogPart, HoldForBackup, NoteBackupFolder,
+};
+use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 
 use super::Leader;
-use crate::state::{CutId, Stream};
-use crate::tuning::{MAX_CATALOG_BYTES, MOST_BACKUP_CUTS};
+use crate::state::{CutId, Record, Stream};
+use crate::tuning::MOST_BACKUP_CUTS;
 
 #[derive(Default)]
 pub struct Backups {
-    /// Each with its catalog.
-    waiting: BTreeMap<CutId, (Responder<TakeBackupCut>, Bytes)>,
+    /// Each call for a cut, with its catalog.
+    waiting: BTreeMap<CutId, (ControlCall, Bytes)>,
+    /// The catalogs whose later parts have yet to be fetched.
+    unfetched: BTreeMap<u64, Bytes>,
     held_until: Option<Instant>,
 }
 
@@ -31,15 +35,43 @@ impl Backups {
     }
 
     /// The cut's record is durable, since containers have obeyed it, and so is all that the catalog has.
-    pub fn on_cut(&mut self, id: CutId, cut: &Result<Cut>) {
-        match (self.waiting.remove(&id), cut) {
-            (Some((responder, catalog)), Ok(cut)) => {
-                responder.reply(&BackupCut { cut: cut.clone(), catalog })
+    pub fn on_cut(&mut self, id: CutId, cut: &Result<Cut>, part_bytes: usize) {
+        let Some((call, catalog)) = self.waiting.remove(&id) else { return };
+        let Ok(cut) = cut else {
+            return call.fail(&Error::Unavailable("a stream was deleted during the cut".into()));
+        };
+        let first_part =
+            BackupCut { cut: cut.clone(), catalog: catalog.slice(..part_bytes.min(catalog.len())) };
+        match call {
+            ControlCall::BeginBackupCut(call) => {
+                call.responder.reply(&BegunBackupCut {
+                    first_part,
+                    catalog_bytes: catalog.len() as u64,
+                    id: id.0,
+                });
+                self.unfetched.extend((catalog.len() > part_bytes).then_some((id.0, catalog)));
+                if self.unfetched.len() > MOST_BACKUP_CUTS {
+                    self.unfetched.pop_first();
+                }
             }
-            (Some((responder, _)), Err(_)) => {
-                responder.fail(&Error::Unavailable("a stream was deleted during the cut".into()))
-            }
-            (None, _) => {}
+            ControlCall::TakeBackupCut(call) => call.responder.reply(&first_part),
+            _ => unreachable!("only those calls take a backup's cut"),
+        }
+    }
+
+    pub fn send_part(
+        &mut self,
+        Inbound { request, responder, .. }: Inbound<GetCatalogPart>,
+        part_bytes: usize,
+    ) {
+        let Some(catalog) = self.unfetched.get(&request.id).filter(|it| request.offset < it.len() as u64)
+        else {
+            return responder.fail(&Error::NotFound("that part of a backup's catalog".into()));
+        };
+        let rest = catalog.slice(request.offset as usize..);
+        responder.reply(&rest.slice(..part_bytes.min(rest.len())));
+        if rest.len() <= part_bytes {
+            self.unfetched.remove(&request.id);
         }
     }
 
@@ -48,36 +80,59 @@ impl Backups {
     }
 }
 
-pub(super) fn take_cut(leader: &mut Leader, call: Inbound<TakeBackupCut>) {
+pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
     let state = leader.journal.state();
     if let Some(scaling) = state.streams.iter().find(|it| !it.is_published()) {
-        return leader.waits.hold(scaling.id(), ControlCall::TakeBackupCut(call));
+        return leader.waits.hold(scaling.id(), call);
     }
     let streams = Vec::from_iter(state.streams.iter().map(Stream::id));
     if streams.is_empty() {
         let empty = BackupCut { cut: Cut { positions: Vec::new() }, catalog: state.encode_catalog().into() };
-        return leader.journal.answer_freshly(call.responder, Ok(empty));
+        return match call {
+            ControlCall::BeginBackupCut(call) => {
+                let begun =
+                    BegunBackupCut { catalog_bytes: empty.catalog.len() as u64, first_part: empty, id: 0 };
+                leader.journal.answer_freshly(call.responder, Ok(begun))
+            }
+            ControlCall::TakeBackupCut(call) => leader.journal.answer_freshly(call.responder, Ok(empty)),
+            _ => unreachable!("only those calls take a backup's cut"),
+        };
     }
     let admitted = state.admit_cut_of(&streams, KeyRange::ALL, &leader.bounds()).and_then(|record| {
         let catalog = state.encode_catalog();
-        Error::require_size(
-            "for a backup, a catalog of streams and groups",
-            catalog.len(),
-            MAX_CATALOG_BYTES,
-        )?;
+        if let ControlCall::TakeBackupCut(_) = call {
+            let what =
+                "until every node and the backup's program are upgraded, a catalog of streams and groups";
+            Error::require_size(what, catalog.len(), leader.context.settings.catalog_part_bytes)?;
+        }
         Ok((record, catalog))
     });
     match admitted {
         Ok((record, catalog)) => {
             leader.propose(record);
             let (id, waiting) = (leader.journal.state().cuts.last(), &mut leader.backups.waiting);
-            waiting.insert(id, (call.responder, catalog.into()));
+            waiting.insert(id, (call, catalog.into()));
             if waiting.len() > MOST_BACKUP_CUTS {
                 waiting.pop_first();
             }
         }
-        Err(error) => leader.journal.answer(call.responder, Err(error)),
+        Err(error) => leader.journal.when_confirmed(move || call.fail(&error)),
     }
+}
+
+pub(super) fn note_folder(
+    leader: &mut Leader,
+    Inbound { request, responder, .. }: Inbound<NoteBackupFolder>,
+) {
+    if let Err(error) = leader.context.env.level().require_finalised("remembering a folder of backups") {
+        return leader.journal.answer(responder, Err(error));
+    }
+    let folders = &leader.state().backup_folders;
+    let is_known = folders.contains(request.folder);
+    if request.is_used && !folders.is_latest(request.folder) {
+        leader.propose(Record::BackupFolder(request.folder));
+    }
+    leader.journal.answer_freshly(responder, Ok(is_known));
 }
 
 pub(super) fn get_ancestors(leader: &mut Leader, Inbound { request, responder, .. }: Inbound<GetAncestors>) {

@@ -23,7 +23,7 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         }
         C::GetOutcome(_) | C::AwaitMerges(_) | C::ListTxns(_) | C::Poll(_) | C::ListGroups(_) => None,
         C::GetStatus(_) | C::GetCheckedStatus(_) => None,
-        C::HoldForBackup(_) | C::GetAncestors(_) => None,
+        C::HoldForBackup(_) | C::GetAncestors(_) | C::GetCatalogPart(_) => None,
         C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
         C::GetBase(_) | C::GetCompactionWork(_) => None,
 
@@ -38,7 +38,7 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
 pub fn adds_to_state(call: &ControlCall) -> bool {
     use ControlCall as C;
     matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
-        || matches!(call, C::TakeBackupCut(_))
+        || matches!(call, C::TakeBackupCut(_) | C::BeginBackupCut(_) | C::NoteBackupFolder(_))
         || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_))
         || matches!(call, C::Commit(_) | C::CommitAndBegin(_))
         || matches!(call, C::FinishPart(_) | C::OpenChangelog(_) | C::ResetGroup(_))

@@ -421,7 +421,13 @@ impl Leader {
             ControlCall::Scale(call) => self.scale(call),
             ControlCall::GetHead(call) => self.get_head(call),
             ControlCall::TakeCut(call) => self.take_cut(call),
-            ControlCall::TakeBackupCut(call) => backups::take_cut(self, call),
+            call @ (ControlCall::BeginBackupCut(_) | ControlCall::TakeBackupCut(_)) => {
+                backups::take_cut(self, call)
+            }
+            ControlCall::GetCatalogPart(call) => {
+                self.backups.send_part(call, self.context.settings.catalog_part_bytes)
+            }
+            ControlCall::NoteBackupFolder(call) => backups::note_folder(self, call),
             ControlCall::HoldForBackup(call) => self.backups.hold(call, self.now),
             ControlCall::GetAncestors(call) => backups::get_ancestors(self, call),
             ControlCall::GetSegments(call) => self.get_segments(call),
@@ -501,7 +507,7 @@ impl Leader {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => {
-                    self.backups.on_cut(id, &cut);
+                    self.backups.on_cut(id, &cut, self.context.settings.catalog_part_bytes);
                     self.answer_cut(id, cut);
                 }
                 Change::Complete(txn) => self.decide(txn),

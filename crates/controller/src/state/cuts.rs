@@ -24,7 +24,7 @@ const PLACE_BYTES: u64 = 64;
 const CUTS_SHARE: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CutId(u64);
+pub struct CutId(pub u64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Cuts {

@@ -22,6 +22,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .added("State", "backup_folders")
         .build_reversible(OLDEST_LEVEL)
 });
 

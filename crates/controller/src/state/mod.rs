@@ -5,6 +5,7 @@
 
 mod accounts;
 mod advances;
+mod backup_folders;
 mod begun;
 pub mod catalog;
 mod changelogs;
@@ -99,6 +100,8 @@ pub enum Record {
         keys: KeyRange,
     },
     Retain(StreamId),
+    /// A run has begun to keep backups in this folder.
+    BackupFolder(anabranch_model::Checksum),
 
     Begin(Begin, Owner),
     JoinTxn(JoinTxn),
@@ -176,6 +179,7 @@ pub struct State {
     pub requests: requests::Requests,
     pub accounts: accounts::Accounts,
     pub ancestry: catalog::Ancestry,
+    pub backup_folders: backup_folders::BackupFolders,
     /// Made by the latest record.
     #[serde(skip)]
     pub changes: Vec<Change>,
@@ -219,6 +223,7 @@ impl State {
                 self.begin_cut(&streams, keys, retention_cuts, owner)
             }
             Record::Compaction(stream, step) => self.step_compaction(stream, step),
+            Record::BackupFolder(folder) => self.backup_folders.note(folder),
             Record::Retain(stream) => self.retain(stream),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
 

@@ -1,6 +1,6 @@
 //! Takes tokens and quotas out of a registry for a backup, and puts them into another.
 
-use anabranch_model::{Checksum, Error, QuotaTable, Result, codec};
+use anabranch_model::{Error, Result};
 use anabranch_wire::calls::backup::AccessRecords;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,13 +12,6 @@ use crate::{Record, Registry, migration};
 const CONCURRENT_IMPORTS: usize = 256;
 
 impl Tokens {
-    /// Changes when this node hears of a new token, a revocation or other quotas. It asks the registry nothing.
-    pub fn digest_with(&self, quotas: &QuotaTable) -> Checksum {
-        let ids = Vec::from_iter(self.0.known.issued.borrow().keys().copied());
-        let tokens = Vec::from_iter(ids.into_iter().map(|id| (id, self.gossip().is_revoked(id))));
-        Checksum::of(&codec::encode(&(tokens, quotas)))
-    }
-
     pub async fn export_with_quotas(registry: &Registry) -> Result<AccessRecords> {
         let mut records = AccessRecords::new();
         for folder in [TokenRecord::FOLDER, QuotaRecord::FOLDER] {

@@ -5,6 +5,7 @@
 
 mod export;
 mod gossip;
+mod known_access;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -20,9 +21,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use self::gossip::Gossip;
+pub use self::known_access::MergedAccess;
 use crate::registry::decode_all;
 use crate::watched::keep_following;
-use crate::{Record, Registry, Swap, Update};
+use crate::{Record, Registry, Revision, Swap, Update};
 
 /// Anyone can show an unknown token, so a node asks the registry about one at most this often.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
@@ -66,6 +68,7 @@ type Issued = BTreeMap<TokenId, IssuedToken>;
 struct IssuedToken {
     hash: TokenHash,
     principal: Arc<Principal>,
+    created: Timestamp,
     expires: Option<Timestamp>,
 }
 
@@ -76,6 +79,8 @@ struct Known {
     issued: watch::Sender<Issued>,
     /// Changes whenever all of those have been replaced, which is the only way for one to go.
     relisted: watch::Sender<()>,
+    /// `issued` has every write up to this one. It is `None` until the registry has been read.
+    revision: Mutex<Option<Revision>>,
     gossip: Gossip,
     next_lookup: Mutex<Instant>,
 }
@@ -89,6 +94,7 @@ impl Tokens {
                 registry: registry.clone(),
                 issued: Default::default(),
                 relisted: Default::default(),
+                revision: Default::default(),
                 gossip: Gossip::new(env, registry.clone()),
                 next_lookup: Mutex::new(env.now()),
             });
@@ -229,9 +235,11 @@ impl Known {
     }
 
     fn apply(&self, Update { is_whole, listing }: Update) -> Result<()> {
+        let revision = listing.revision;
         let records = decode_all::<TokenRecord>(listing)?.entries;
         let tokens = self.sift(records.into_iter().map(|(key, record)| (key, record.value)));
         self.issued.send_modify(|issued| if is_whole { *issued = tokens } else { issued.extend(tokens) });
+        *self.revision.lock() = Some(revision);
         self.relisted.send_if_modified(|()| is_whole);
         Ok(())
     }
@@ -273,9 +281,10 @@ impl Known {
         let records = records.into_iter().filter(|(key, record)| record.belongs_at(key));
         let records = Vec::from_iter(records.map(|(_, record)| record));
         self.gossip.note_revoked(records.iter().filter(|it| it.description.revoked).map(|it| it.hash.id()));
-        let entry = |TokenRecord { hash, description: TokenDescription { principal, expires, .. } }| {
-            (hash.id(), IssuedToken { hash, principal: Arc::new(principal), expires })
-        };
+        let entry =
+            |TokenRecord { hash, description: TokenDescription { principal, created, expires, .. } }| {
+                (hash.id(), IssuedToken { hash, principal: Arc::new(principal), created, expires })
+            };
         records.into_iter().map(entry).collect()
     }
 }

@@ -37,6 +37,8 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         tokens::ListTokens,
         tokens::RevokeToken,
         tokens::SetQuotas,
+        control::BeginBackupCut,
+        control::NoteBackupFolder,
         file_store::SetConditions
     )
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::events::Stretch;
+use super::registry::Versioned;
 use crate::input_digest::RecordedInputs;
 use crate::used_numbers::{Series, UsedNumbers};
 
@@ -18,6 +19,8 @@ crate::service! {
         2: FollowWriters -> WriterNews,
         3: GetAccess -> Access,
         4: GetControllerSeed -> Bytes,
+        5: GetControllerSeedPart -> Bytes,
+        6: GetKnownAccess -> Option<KnownAccess>,
     }
 }
 
@@ -134,6 +137,28 @@ pub enum Access {
 /// Each with its key, as the registry stores them. Tokens are only hashes there.
 pub type AccessRecords = Vec<(String, Bytes)>;
 
+/// Asks for the tokens and quotas as one host last heard of them. It needs no registry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetKnownAccess {
+    /// A host whose digest is among these sends nothing.
+    pub known: Vec<Checksum>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownAccess {
+    pub digest: Checksum,
+    pub tokens: AccessRecords,
+    pub quotas: Option<Versioned<Bytes>>,
+}
+
 /// Only for the first leader of a restored cluster, which cannot reach long-term storage itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetControllerSeed;
+
+/// A part of the seed by its number. [`GetControllerSeed`] gives part 0, and the first short part is the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetControllerSeedPart(pub u32);
+
+impl GetControllerSeedPart {
+    pub const BYTES: usize = 24 << 20;
+}

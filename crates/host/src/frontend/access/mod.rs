@@ -15,7 +15,7 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
-use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess};
+use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess, GetKnownAccess};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
@@ -247,7 +247,7 @@ impl Gate for Access {
                 let caller = OnBehalfOf { token, principal: principal.clone(), quotas };
                 call.set_body(codec::encode(&caller).into());
             }
-            CopyEvents::METHOD | FollowWriters::METHOD | GetAccess::METHOD => {
+            CopyEvents::METHOD | FollowWriters::METHOD | GetAccess::METHOD | GetKnownAccess::METHOD => {
                 principal.require_cluster_admin()?
             }
             ExchangeRevocations::METHOD | TellHosts::METHOD => return Err(only_for_nodes()),

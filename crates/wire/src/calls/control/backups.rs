@@ -3,11 +3,39 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Cut, Offset, Place, Segment, StreamId, StreamName};
+use anabranch_model::{Checksum, ClusterId, Cut, Offset, Place, Segment, StreamId, StreamName};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Takes one cut of every stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginBackupCut;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BegunBackupCut {
+    /// With as much of the catalog as fits a reply.
+    pub first_part: BackupCut,
+    pub catalog_bytes: u64,
+    pub id: u64,
+}
+
+/// Only the leader that took the cut has its catalog, until the last part is fetched. Otherwise it is `Error::NotFound`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCatalogPart {
+    pub id: u64,
+    pub offset: u64,
+}
+
+/// Asks whether the cluster has had backups in a folder. If that is now empty, it is probably only a mount point.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteBackupFolder {
+    /// Of its absolute path.
+    pub folder: Checksum,
+    /// It has backups now, which the cluster is to remember.
+    pub is_used: bool,
+}
+
+/// As [`BeginBackupCut`], for a cluster in the middle of its upgrade. It is refused unless the catalog fits one reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeBackupCut;
 

@@ -85,6 +85,9 @@ crate::service! {
         90: TakeBackupCut -> BackupCut,
         91: HoldForBackup -> (),
         92: GetAncestors -> Vec<Ancestor>,
+        93: BeginBackupCut -> BegunBackupCut,
+        94: GetCatalogPart -> bytes::Bytes,
+        95: NoteBackupFolder -> bool,
 
         100: SetCompaction -> (),
         101: GetBase -> Option<Base>,

@@ -1,0 +1,44 @@
+//! Keeps a run from taking the empty mount point beneath its location for a new location.
+
+use std::path::PathBuf;
+
+use anabranch_client::Client;
+use anabranch_model::{Checksum, Error, Result};
+use anabranch_wire::calls::control::NoteBackupFolder;
+
+/// A location that can be unmounted.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    /// It is absolute.
+    pub path: PathBuf,
+    /// The operator has said that its earlier backups are gone on purpose.
+    pub may_be_emptied: bool,
+}
+
+impl Folder {
+    /// For a folder in which no run has announced itself.
+    pub(crate) async fn require_new(&self, client: &Client) -> Result<()> {
+        if self.may_be_emptied || self.ask(client, false).await? != Some(true) {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "{} has had this cluster's backups, and has none now, as if it had been emptied or unmounted; mount it, or \
+             begin there again by taking one backup with --afresh",
+            self.path.display()
+        )))
+    }
+
+    /// Tells whether the cluster now remembers the folder.
+    pub(crate) async fn note_used(&self, client: &Client) -> Result<bool> {
+        Ok(self.ask(client, true).await?.is_some())
+    }
+
+    /// `None` from a cluster whose upgrade has not been finalised, which remembers no folder.
+    async fn ask(&self, client: &Client, is_used: bool) -> Result<Option<bool>> {
+        let folder = Checksum::of(PathBuf::from_iter(self.path.components()).as_os_str().as_encoded_bytes());
+        match client.query(&NoteBackupFolder { folder, is_used }).await {
+            Err(Error::Invalid(_)) => Ok(None),
+            is_known => is_known.map(Some),
+        }
+    }
+}
