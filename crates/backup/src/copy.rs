@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use anabranch_client::Client;
 use anabranch_host::backup::{Copied, NewObject, StreamCopy, Uploader, Wanted, visible_stream};
-use anabranch_model::{ContainerId, Error, Offset, Result, SegmentId, StreamId};
+use anabranch_model::{ContainerId, Error, EventHeader, Offset, Result, SegmentId, StreamId};
 use anabranch_platform::Task;
-use anabranch_wire::calls::backup::CopyEvents;
+use anabranch_wire::calls::backup::{CopyEvents, TailDigest};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -47,6 +47,13 @@ fn rests(copy: &StreamCopy, wanted: &BTreeMap<SegmentId, Wanted>) -> Vec<Rest> {
     wanted.iter().filter_map(rest).filter(|it| it.from < it.until).collect()
 }
 
+fn are_intact(mut events: &[u8]) -> bool {
+    while let Ok(header) = EventHeader::verify(events) {
+        events = &events[header.event_bytes()..];
+    }
+    events.is_empty()
+}
+
 pub fn missing_bytes(copies: &Copies, wanted: &AllWanted) -> u64 {
     wanted.iter().flat_map(|(key, wanted)| rests(&copies[key], wanted)).map(|it| it.until - it.from).sum()
 }
@@ -79,6 +86,47 @@ impl Copier {
         self.confirmed
             .lock()
             .retain(|(container, segment)| !containers.contains(container) && segments.contains(segment));
+    }
+
+    /// Compares the ends of the segments that have not grown, as a read does for the others. Of the sealed ones it takes only
+    /// each copy's newest, since they may be any number.
+    pub async fn confirm_unchanged(&self, copies: &Copies, wanted: &AllWanted) -> Result<()> {
+        let mut checks = Vec::new();
+        for (&key, wanted) in wanted.iter().filter(|((_, stream), _)| *stream == visible_stream(*stream)) {
+            let mut is_newest = true;
+            for (&segment, Wanted { range, is_sealed }) in wanted.iter().rev() {
+                let Some((kept, Some(tail))) = copies[&key].copied(segment) else { continue };
+                let is_chosen = std::mem::take(&mut is_newest) || !is_sealed;
+                if is_chosen && kept.end == range.end && !self.confirmed.lock().contains(&(key.0, segment)) {
+                    checks.push(self.confirm(key.0, segment, kept.end, tail));
+                }
+            }
+        }
+        try_join_all(checks).await.map(drop)
+    }
+
+    async fn confirm(
+        &self,
+        container: ContainerId,
+        segment: SegmentId,
+        end: Offset,
+        tail: TailDigest,
+    ) -> Result<()> {
+        let _turn = self.readers.acquire().await.expect("it is never closed");
+        let ask = |follows| {
+            let request =
+                move |no_relay| CopyEvents { no_relay, container, segment, range: end..end, follows };
+            self.client.query_owner(container, request)
+        };
+        match ask(Some(tail)).await {
+            // A host that has yet to be upgraded refuses every empty range.
+            Err(Error::Invalid(_)) if matches!(ask(None).await, Err(Error::Invalid(_))) => {}
+            // The backup's copy is then the only one.
+            Err(Error::Damaged(_) | Error::Unreadable(_)) => {}
+            compared => drop(compared?),
+        }
+        self.confirmed.lock().insert((container, segment));
+        Ok(())
     }
 
     /// Begins no read after `deadline`. `copies` then has only what has been stored.
@@ -122,7 +170,7 @@ impl Copier {
         let (mut parts, mut uploads, mut all_read) = (Vec::new(), Vec::new(), Ok(()));
         let mut goes_on = self.target.env.now() < deadline;
         while goes_on {
-            let reads = rests.iter_mut().take(CONCURRENT_SEGMENTS).map(|rest| self.read(key.0, &copy, rest));
+            let reads = rests.iter_mut().take(CONCURRENT_SEGMENTS).map(|rest| self.read(key, &copy, rest));
             for read in join_all(Vec::from_iter(reads)).await {
                 all_read = all_read.and(read.map(|part| parts.push(part)));
             }
@@ -139,13 +187,24 @@ impl Copier {
         Ok((copy, all_read))
     }
 
-    async fn read(&self, container: ContainerId, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
+    async fn read(&self, (container, stream): Key, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
         let &mut Rest { segment, from, until } = rest;
         let is_confirmed = self.confirmed.lock().contains(&(container, segment));
         let follows =
             copy.copied(segment).filter(|(kept, _)| kept.end == from && !is_confirmed).and_then(|it| it.1);
         let request = |no_relay| CopyEvents { no_relay, container, segment, range: from..until, follows };
         let (events, bytes) = self.client.query_owner(container, request).await?;
+
+        // No checksum covers a reply's body. So what its events' own checksums do not vouch for is fetched twice, as are
+        // pages of numbers and the markers of lost events.
+        if stream != visible_stream(stream) || !are_intact(&bytes) {
+            let again = self.client.query_owner(container, request).await?.1;
+            if again != bytes {
+                return Err(Error::Unavailable(format!(
+                    "bytes of segment {segment} were damaged on their way to the backup"
+                )));
+            }
+        }
 
         let mut stretches = events.stretches.iter();
         let end = stretches.try_fold(from, |end, it| (it.offset == end).then(|| end + u64::from(it.bytes)));
@@ -167,5 +226,19 @@ impl Copier {
             drop(room);
             Ok(())
         })
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_in_a_reply_is_noticed() {
+    let encode = |key| {
+        anabranch_model::Event::encode(&mut Default::default(), key, b"paid", anabranch_model::Timestamp(1))
+    };
+    let reply = [b"a", b"b"].map(|key| encode(key).unwrap().encoded().clone()).concat();
+    assert!(are_intact(&reply));
+    for bit in 0..reply.len() * 8 {
+        let mut damaged = reply.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(!are_intact(&damaged), "bit {bit}");
     }
 }

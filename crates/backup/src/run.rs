@@ -240,6 +240,7 @@ impl Run {
     async fn copy(&mut self, wanted: &AllWanted) -> Result<()> {
         let copier = self.copier.clone();
         copier.progress.begin("copying events", missing_bytes(&self.index.copies, wanted));
+        copier.confirm_unchanged(&self.index.copies, wanted).await?;
         let containers = wanted.keys().last().map_or(0, |(container, _)| container.0 + 1);
         if containers > self.containers {
             copier.target.write_file(&containers_file(containers), Vec::new()).await?;

@@ -8,7 +8,8 @@ use anabranch_backup::{
     Backup, Following, IndexName, Keep, Kind, Progress, Run, Target, follow, prune, verify,
 };
 use anabranch_client::{Client, Stream};
-use anabranch_model::{Error, Result};
+use anabranch_host::backup::{open_file, seal_file};
+use anabranch_model::{Checksum, Error, Result, codec};
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_storage::file_store::FileStore;
@@ -210,5 +211,26 @@ fn a_half_written_index_does_not_count_among_the_backups_that_a_prune_keeps() {
         for name in left {
             assert_eq!(problems(&target, &Backup::read(&target, name).await.unwrap().unwrap()).await, 0);
         }
+    });
+}
+
+/// The last backup's index is given the digest of other events, as if the cluster had since started from old disks.
+#[test]
+fn a_backup_is_refused_if_the_cluster_has_other_events_of_the_same_length() {
+    World::run(1, async |world| {
+        let ((site, client, stream, target), progress) = (start(&world).await, Progress::default());
+        let back_up = async || Run::start(&client, &target, Kind::Single, &progress).await?.back_up().await;
+        back_up().await.unwrap();
+        let name = back_up().await.unwrap().backup.name.to_string();
+        let event = stream.reader(Default::default()).await.unwrap().next_event().await.unwrap().unwrap();
+        let digest = codec::encode(&Checksum::of(event.encoded()));
+        site.backend.damage(&name, |file| {
+            let mut index = open_file(&name, &file.clone().into()).unwrap().to_vec();
+            let at = index.windows(digest.len()).position(|it| it == digest).unwrap();
+            index[at + 1] ^= 1;
+            *file = seal_file(&name, index).into();
+        });
+        let outcome = back_up().await.map(drop);
+        assert!(matches!(&outcome, Err(Error::Invalid(why)) if why.contains("old disks")), "{outcome:?}");
     });
 }

@@ -35,9 +35,11 @@ pub(crate) async fn copy_events(
     container: &Arc<Container>,
     CopyEvents { segment, range, follows, .. }: &CopyEvents,
 ) -> Result<(CopiedEvents, Vec<Bytes>)> {
-    if range.is_empty() {
+    if range.start > range.end || range.end == Offset(0) {
         return Err(Error::Invalid("a backup has asked for no bytes".into()));
     }
+    // An empty range asks only for a comparison of the bytes before it.
+    let first_needed = Offset(range.start.0.saturating_sub(range.is_empty().into()));
     let origin = match is_hidden(*segment) {
         true => Origin::NumberPages(visible_stream(StreamId(segment.0)), BACKUPS),
         false => Origin::Segment(*segment, BACKUPS),
@@ -46,13 +48,16 @@ pub(crate) async fn copy_events(
         Origin::NumberPages(stream, _) => {
             container.durably(SpaceClass::Control, |it| Ok(it.state().number_pages(stream)?.length)).await?
         }
-        _ => container.readable_past(*segment, range.start).await?.0,
+        _ => container.readable_past(*segment, first_needed).await?.0,
     };
-    if length <= range.start {
+    if length <= first_needed {
         return Err(has_gone_back());
     }
     if let Some(digest) = follows {
         require_tail(container, origin, range.start, *digest).await?;
+    }
+    if range.is_empty() {
+        return Ok((CopiedEvents { stretches: Vec::new(), latest: Timestamp(0) }, Vec::new()));
     }
     let (mut unread, mut all) = (range.start..range.end.min(length), Selection::default());
     while !unread.is_empty() && unread.start - range.start < BACKUP_REPLY_BYTES {
