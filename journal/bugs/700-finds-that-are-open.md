@@ -1,0 +1,22 @@
+# Bugs 700 to 714: open finds in release 0.2.0
+
+Independent tests of log disks (700 to 703), of the operator's tools (704 to 708) and of the clients (709 to 714) showed each twice or more on real processes, with a control.
+Causes come from reading. None has a fix or a test yet.
+
+| bug | how it showed | cause |
+| --- | --- | --- |
+| 700 | An event is on two servers. After a power cut one is declared lost, and one read fails on the other. Reads then succeed without the event | `find_tail` ends the ledger at the first entry that nobody holds, below the survivor's own `end` |
+| 701 | One read fails on each holder of an entry, and the takeover hangs until a log server restarts | The log server's reader takes an I/O error for damage, and discards the span |
+| 702 | Three running log servers' folders are wiped in turn. `node wait` says "whole" each time, and a restart loses every log | Nothing asks whether an open file is still in the folder |
+| 703 | Draining a server with a slow disk takes over 60 s, against 8 s if it is dead | Repair fills draining servers too, one after another |
+| 704 | After `txn give-up`, no reader gets the 100 commits that were acknowledged while the piece waited | Cuts wait behind those commits, and only salvage can step over the marker |
+| 705 | After that, a compacted stream stays unreadable though every key is written again | The marker matches every key, and has the greatest time |
+| 706 | After a planned move, a stage refuses its own start if that lies among compacted events | The start is checked against the restore even if the group exists |
+| 707 | After a move, shares' positions cannot be joined if only some were saved again | Joining demands one cluster id |
+| 708 | Giving up one object of a compacted stream ends its reads, its compaction and the cluster's backups | The placeholder records no loss |
+| 709 | Six openings of a name each write 16,000 irregular numbers to two segments during a short stall, without a flush. All later batches are refused | A new opening's first append displaces no window in `marks/named.rs`, and eviction runs only after an append is stored |
+| 710 | Resuming an unfinished import with an empty input exits with 0 | `require_no_open_check` looks only at checks that have seen an event |
+| 711 | After 11 other openings, a replay is `uncounted`, or a 504, with no fault | The first `Fenced` answer puts all lanes in doubt |
+| 712 | With a 32 MB budget, a batch with an oversized event is partly stored, and each repeat gets a 504 | HTTP counts skipped events as stored by this request |
+| 713 | Python's `renew` and `abort` wait behind a pending commit | The object's lock is held through the commit |
+| 714 | One stall stops 7 to 9 of 60 named writers for good | `require_room_to_grow` gives a final refusal for a shortage that passes |
