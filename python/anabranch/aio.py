@@ -15,7 +15,7 @@ from . import _log, _native
 from ._loop import wait
 from ._native import Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError
-from .state import State
+from .state import State, _block
 from .values import (
     Autoscale,
     GroupInfo,
@@ -78,6 +78,22 @@ async def connect(
 
 def _seconds(given: _T | datetime) -> _T | float:
     return given.timestamp() if isinstance(given, datetime) else given
+
+
+async def _finish(call: _native.Call[object]) -> None:
+    await wait(call)
+
+
+def _is_trouble(error: BaseException) -> bool:
+    """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
+    causes = [error]
+    for cause in causes:
+        if isinstance(cause, AnabranchError) and type(cause) is not RefusedError:
+            return True
+        grouped = getattr(cause, "exceptions", ())
+        inner = [cause.__cause__, *(grouped if isinstance(grouped, tuple) else ())]
+        causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
+    return False
 
 
 class Client:
@@ -417,9 +433,15 @@ class Reader:
         self._native = native
 
     async def read(self, timeout: float | None = None) -> list[Event]:
-        """The next events: at least one, or none once `until` is reached. A `TimeoutError` loses nothing."""
+        """The next events: at least one, or none once `until` is reached. An exception loses nothing."""
         await asyncio.sleep(0)  # A backlog must not starve other tasks.
-        return await wait(self._native.next_batch(), timeout)
+        taken: list[Event] = []
+        try:
+            await wait(self._native.take(taken, False), timeout)
+            return taken
+        except BaseException:
+            self._native.give_back(taken)
+            raise
 
     def position(self) -> str:
         """Just after all that has been returned. A reader started there gets exactly the rest."""
@@ -429,23 +451,18 @@ class Reader:
         return self
 
     async def __anext__(self) -> Event:
-        if (event := self._native.buffered_event()) is not None:
-            return event
-        await asyncio.sleep(0)  # A backlog must not starve other tasks.
-        event = await wait(self._native.next_event())
-        if event is None:
-            raise StopAsyncIteration
-        return event
-
-
-class _Outputs(dict[str, _native.Stream]):
-    """The streams that have been written to, so that each is opened once."""
-
-    def __init__(self, client: Client) -> None:
-        self.client = client
-
-    async def open(self, stream: str) -> _native.Stream:
-        return self.setdefault(stream, await wait(self.client._native.stream_to_write(stream)))
+        taken: list[Event] = []
+        try:
+            self._native.take_buffered(taken)
+            if not taken:
+                await asyncio.sleep(0)  # A backlog must not starve other tasks.
+                await wait(self._native.take(taken, True))
+            if not taken:
+                raise StopAsyncIteration
+            return taken[0]
+        except BaseException:
+            self._native.give_back(taken)
+            raise
 
 
 class Transaction:
@@ -457,7 +474,6 @@ class Transaction:
     def __init__(self, client: Client, native: _native.Transaction, *, joined: bool) -> None:
         self._client = client
         self._native = native
-        self._outputs = _Outputs(client)
         self._joined = joined
         self._ended = False
 
@@ -466,7 +482,7 @@ class Transaction:
         """The handle by which any process can join it, commit it, or ask for its outcome."""
         return self._native.id
 
-    async def write(
+    def write(
         self,
         stream: str,
         key: bytes | str,
@@ -474,10 +490,9 @@ class Transaction:
         *,
         headers: _Headers = None,
         time: float | None = None,
-    ) -> None:
-        """Adds an event. Waits only if the store is behind."""
-        output = self._outputs.get(stream) or await self._outputs.open(stream)
-        await wait(self._native.write(output, (key, data, headers, time)))
+    ) -> Coroutine[Any, Any, None]:
+        """Adds an event, ahead of every later call. Waits only if the store is behind."""
+        return _finish(self._native.write((stream, (key, data, headers, time))))
 
     async def renew(self, timeout: float) -> None:
         """Makes the transaction time out `timeout` from now."""
@@ -512,11 +527,12 @@ class Transaction:
         return self
 
     async def __aexit__(self, failure: type[BaseException] | None, *_: object) -> None:
-        if self._ended:
-            return
         if failure is not None:
+            # Even a part that has been handed in can be aborted, until someone commits.
             with suppress(AnabranchError, TimeoutError):
                 await wait(self._native.abort(), _GIVE_UP_WITHIN)
+        elif self._ended:
+            return
         elif self._joined:
             await self.hand_in()
         else:
@@ -531,23 +547,17 @@ class Batch:
 
     def __init__(
         self,
-        worker: _native.Worker,
-        outputs: _Outputs,
+        native: _native.Batch,
         source: str | None,
         events: list[Event],
         timers: list[tuple[bytes, float]],
-        state: _native.State,
     ) -> None:
         self.source = source
-        self.state = State(state)
+        self.state = State(native.state())
+        self._native = native
         self._timers = [Timer(*timer) for timer in timers]
-        self._worker = worker
-        self._outputs = outputs
         self._events = events
         self._loops_begun = self._loops_ended = 0
-        # One stream's name for each write that has not succeeded. Unlike a counter, threads can share a list.
-        self._unwritten: list[str] = []
-        self._current = True
 
     def __len__(self) -> int:
         return len(self._events)
@@ -570,27 +580,29 @@ class Batch:
     async def or_dead_letter(
         self, event: Event, stream: str, *, on: type[Exception] | tuple[type[Exception], ...] = Exception
     ) -> AsyncIterator[None]:
-        """A block for all the work on one event. Nothing else may use the batch meanwhile.
+        """A block for all the work on one event. Other tasks' use of the batch is refused meanwhile.
 
         If the block raises one of `on`, what it wrote or changed is taken back, the event is written to
         `stream` instead, and the stage goes on. The header `dead-letter-reason` says why.
         """
-        dead_letters = self._outputs.get(stream) or await self._outputs.open(stream)
-        self._require_current()
-        self._unwritten.append(stream)
-        before = self._unwritten.copy(), self.state._failed_changes
-        await wait(self._worker.begin_savepoint())
+        outer = _block.get()
+        block, begun = self._native.begin_block(outer, stream)
         try:
-            yield
-        except on as error:
-            # Trouble in the cluster, or a missing stream, is no fault of this event's.
-            if isinstance(error, AnabranchError) and type(error) is not RefusedError:
-                raise
-            await wait(self._worker.end_savepoint((event, dead_letters, ascii(error))))
-            self._unwritten, self.state._failed_changes = before
-        else:
-            await wait(self._worker.end_savepoint(None))
-        self._unwritten.remove(stream)
+            await wait(begun)
+            _block.set(block)
+            try:
+                yield
+            except on as error:
+                letter = event, stream, ascii(error)
+                if _is_trouble(error) or not (ended := self._native.end_block(block, letter)):
+                    raise
+            else:
+                ended = self._native.end_block(block, None)
+        finally:
+            _block.set(outer)
+            self._native.abandon_block(block)
+        if ended:
+            await wait(ended)
 
     def write(
         self,
@@ -605,37 +617,21 @@ class Batch:
 
         Unless it succeeds, the batch is unfinished and cannot be committed, even if its exception is caught.
         """
-        # It counts from the call, so that one which is never run to its end is noticed too.
-        self._unwritten.append(stream)
-        return self._write(stream, (key, data, headers, time))
+        return _finish(self._native.write(_block.get(), (stream, (key, data, headers, time))))
 
-    async def _write(self, stream: str, event: _native._Draft) -> None:
-        output = self._outputs.get(stream) or await self._outputs.open(stream)
-        self._require_current()
-        await wait(self._worker.write(output, event))
-        self._unwritten.remove(stream)
-
-    def _require_current(self) -> None:
-        if not self._current:
-            raise RefusedError("the stage has moved on from this batch; write before taking the next")
-
-    def _end(self) -> None:
-        self._current = False
+    def _require_finished(self) -> None:
         if self._timers and not self._loops_begun:
             raise UnfinishedBatchError(
                 "timers fired, and will again; loop over `batch.timers` in every batch"
             )
-        if self.state._failed_changes:
-            raise UnfinishedBatchError("a change of state did not succeed, so its batch will come again")
         if not self._loops_begun:
             raise UnfinishedBatchError("the last batch was not read to its end, and will come again")
         if self._loops_ended < self._loops_begun:
             raise UnfinishedBatchError(
                 "a loop over the last batch did not reach its end, so the batch will come again; "
-                "to look at only some of its events, use list(batch)"
+                "catch an event's exception inside the loop, and skip events by `continue`"
             )
-        for stream in self._unwritten:
-            raise UnfinishedBatchError(f"a write to {stream} did not succeed, so its batch will come again")
+        self._native.require_finished()
 
 
 class Stage:
@@ -665,7 +661,6 @@ class Stage:
             self._worker.stop()
 
     async def __aiter__(self) -> AsyncIterator[Batch]:
-        outputs = _Outputs(self._client)
         client = self._client._native
         first = await wait(client.stream_to_write(self._source))
         others = [await wait(client.stream_to_write(source)) for source in self._other_sources]
@@ -676,9 +671,9 @@ class Stage:
             worker.stop()
         try:
             while parts := await wait(worker.next_batch()):
-                batch = Batch(worker, outputs, *parts)
+                batch = Batch(*parts)
                 yield batch
-                batch._end()
+                batch._require_finished()
                 await asyncio.sleep(0)  # A backlog must not starve other tasks.
         finally:
             if self._worker is worker:

@@ -16,6 +16,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::Duration;
 
 use anabranch_client::Result;
+use futures::TryFutureExt;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
@@ -57,40 +58,51 @@ struct Turn {
     takes_events: bool,
 }
 
-fn work_of<T: for<'py> IntoPyObject<'py>>(future: impl Future<Output = Result<T>> + Send + 'static) -> Work {
+fn work_of<T: for<'py> IntoPyObject<'py>>(
+    future: impl Future<Output = PyResult<T>> + Send + 'static,
+) -> Work {
     let mut future = Box::pin(future);
-    Box::new(move |py, context| {
-        future.as_mut().poll(context).map(|result| result.map_err(exception)?.into_py_any(py))
-    })
+    Box::new(move |py, context| future.as_mut().poll(context).map(|result| result?.into_py_any(py)))
 }
 
 impl Call {
     pub fn new<T: for<'py> IntoPyObject<'py>>(
         future: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Self {
+        Self::raising(future.map_err(exception))
+    }
+
+    pub fn raising<T: for<'py> IntoPyObject<'py>>(
+        future: impl Future<Output = PyResult<T>> + Send + 'static,
+    ) -> Self {
         Self { work: Local::new(Mutex::new(Some(work_of(future)))), turn: None, restart: None }
     }
 
+    /// For a call that is made before it is awaited. A refusal is raised by the await, as any other error is.
+    pub fn or_failure(make: impl FnOnce() -> PyResult<Self>) -> Self {
+        make().unwrap_or_else(|error| Self::raising(async { Err::<(), _>(error) }))
+    }
+
     /// For a future that loses nothing if it is dropped at any point, and is then made again.
-    pub fn restartable<T: for<'py> IntoPyObject<'py>, F: Future<Output = Result<T>> + Send + 'static>(
+    pub fn restartable<T: for<'py> IntoPyObject<'py>, F: Future<Output = PyResult<T>> + Send + 'static>(
         start: impl Fn() -> F + Send + Sync + 'static,
     ) -> Self {
-        let first = Self::new(start());
+        let first = Self::raising(start());
         Self { restart: Some(Local::new(Box::new(move || work_of(start())))), ..first }
     }
 
     /// For a call that needs `object` to itself.
     pub fn writing_to<T>(self, object: &Exclusive<T>) -> PyResult<Self> {
-        self.at(object, false)
+        Ok(self.at(object.get()?, false))
     }
 
     /// As [`Call::writing_to`], for one that takes events from it.
     pub fn reading_from<T>(self, object: &Exclusive<T>) -> PyResult<Self> {
-        self.at(object, true)
+        Ok(self.at(object.get()?, true))
     }
 
-    fn at<T>(self, object: &Exclusive<T>, takes_events: bool) -> PyResult<Self> {
-        Ok(Self { turn: Some(Turn { address: Arc::as_ptr(object.get()?).addr(), takes_events }), ..self })
+    pub fn at<T>(self, object: &Arc<T>, takes_events: bool) -> Self {
+        Self { turn: Some(Turn { address: Arc::as_ptr(object).addr(), takes_events }), ..self }
     }
 
     fn work(&self) -> PyResult<MutexGuard<'_, Option<Work>>> {

@@ -143,12 +143,12 @@ impl Client {
 
     fn begin(&self, timeout: f64) -> PyResult<Call> {
         let (client, timeout) = (self.0.get()?.clone(), seconds(timeout)?);
-        Ok(Call::new(async move { client.begin(timeout).await.map(Transaction::new) }))
+        Ok(Call::new(async move { Ok(Transaction::new(client.begin(timeout).await?, client)) }))
     }
 
     fn join(&self, txn: u64) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { client.join_transaction(TxnId(txn)).await.map(Transaction::new) }))
+        Ok(Call::new(async move { Ok(Transaction::new(client.join_transaction(TxnId(txn)).await?, client)) }))
     }
 
     fn commit(&self, txn: u64, participants: Option<u32>) -> PyResult<Call> {

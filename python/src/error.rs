@@ -13,6 +13,7 @@ import_exception!(anabranch.errors, RefusedError);
 import_exception!(anabranch.errors, ReplacedError);
 import_exception!(anabranch.errors, StreamExistsError);
 import_exception!(anabranch.errors, TruncatedError);
+import_exception!(anabranch.errors, UnfinishedBatchError);
 import_exception!(anabranch.errors, UnknownStreamError);
 
 pub fn exception(error: Error) -> PyErr {

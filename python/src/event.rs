@@ -1,6 +1,7 @@
 //! Events, on their way from Python and to it.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use anabranch_client::{StoredEvent, Timestamp};
 use anabranch_model::{EventHeader, NewEvent};
@@ -38,6 +39,12 @@ impl Tombstone {
 
 /// An event to be written: its key, data, headers and time.
 pub type Draft<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyMapping>>, Option<f64>);
+
+/// Takes a stream's name and a [`Draft`].
+pub fn addressed(write: &Bound<'_, PyAny>) -> PyResult<(Arc<str>, anabranch_client::Event)> {
+    let (stream, draft): (Bound<'_, PyString>, Draft) = write.extract()?;
+    Ok((stream.to_cow()?.into(), encode(draft)?))
+}
 
 impl Event {
     pub fn new(event: StoredEvent) -> Self {

@@ -1,19 +1,23 @@
 //! The Rust client, for Python. Whatever may wait returns a [`call::Call`], and the package in `../anabranch` gives
 //! those their blocking and asyncio forms. The types are declared in `../anabranch/_native.pyi`.
 
+mod batch;
 mod bell;
 mod call;
 mod client;
 mod error;
 mod event;
 mod log;
+mod outputs;
 mod position;
 mod process;
 mod reader;
+mod scope;
 mod sink;
 mod state;
 mod stream;
 mod transaction;
+mod turns;
 mod worker;
 mod writer;
 
@@ -25,6 +29,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        batch::Batch,
         bell::Bell,
         call::Call,
         client::{Client, connect},

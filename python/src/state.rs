@@ -3,82 +3,85 @@
 //! The worker lends its state to each batch, and takes it back before the next. So no call here waits for the worker,
 //! even while another task or thread is in a write, and a batch that is over can change nothing.
 
-use std::sync::{Arc, Mutex, MutexGuard};
-
-use anabranch_client::{Error, LentState, Result};
+use anabranch_client::Result;
 use pyo3::prelude::*;
 
 use crate::call::seconds;
 use crate::error::exception;
 use crate::event::{bytes, since_1970, timestamp};
 use crate::process::Local;
+use crate::scope::{Owner, Scope, Ticket};
 
-#[derive(Clone, Default)]
-pub struct Loan(Arc<Mutex<Option<LentState>>>);
+type Any<'a, 'py> = &'a Bound<'py, PyAny>;
 
-impl Loan {
-    pub fn new(state: LentState) -> Self {
-        Self(Arc::new(Mutex::new(Some(state))))
-    }
-
-    pub fn lock(&self) -> MutexGuard<'_, Option<LentState>> {
-        self.0.lock().expect("nothing panics with this lock")
-    }
-
-    pub fn with<T>(&self, action: impl FnOnce(&mut LentState) -> Result<T>) -> Result<T> {
-        let is_over = || Error::Invalid("the stage has moved on from this batch; use the present one".into());
-        action(self.lock().as_mut().ok_or_else(is_over)?)
-    }
+/// Each call takes the dead-letter block that it is made in, if any.
+#[pyclass(frozen, module = "anabranch._native")]
+pub struct State {
+    scope: Local<Scope>,
+    batch: Ticket,
 }
 
-#[pyclass(frozen, module = "anabranch._native")]
-pub struct State(Local<Loan>);
-
 impl State {
-    pub fn new(loan: Loan) -> Self {
-        Self(Local::new(loan))
+    pub fn new(scope: Scope, batch: Ticket) -> Self {
+        Self { scope: Local::new(scope), batch }
     }
 
-    fn with<T>(&self, action: impl FnOnce(anabranch_client::State) -> Result<T>) -> PyResult<T> {
-        self.0.get()?.with(|lent| action(lent.state())).map_err(exception)
+    /// A change counts as unfinished unless it succeeds, even if it is only its arguments that are wrong.
+    fn call<A, T>(
+        &self,
+        block: Option<Ticket>,
+        is_change: bool,
+        arguments: impl FnOnce() -> PyResult<A>,
+        action: impl FnOnce(&mut anabranch_client::State, A) -> Result<T>,
+    ) -> PyResult<T> {
+        let arguments = arguments();
+        let admitted = self.scope.get()?.admit(Owner { batch: self.batch, block }, |batch| {
+            let result = arguments.and_then(|arguments| {
+                let result = action(&mut batch.state.state(), arguments);
+                result.inspect_err(|error| batch.on_error(error)).map_err(exception)
+            });
+            batch.unfinished_changes += u64::from(is_change && result.is_err());
+            Ok(result)
+        });
+        admitted.map_err(exception)?
     }
 }
 
 #[pymethods]
 impl State {
-    fn get(&self, key: &Bound<'_, PyAny>) -> PyResult<Option<Vec<u8>>> {
-        let key = bytes(key)?;
-        self.with(|mut state| state.get(key))
+    /// `is_change` says that this is the first step of one.
+    fn get(&self, block: Option<Ticket>, key: Any, is_change: bool) -> PyResult<Option<Vec<u8>>> {
+        self.call(block, is_change, || bytes(key), |state, key| state.get(key))
     }
 
-    fn put(&self, key: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>, ttl: Option<f64>) -> PyResult<()> {
-        let (key, value, ttl) = (bytes(key)?, bytes(value)?, ttl.map(seconds).transpose()?);
-        self.with(|mut state| match ttl {
+    fn put(&self, block: Option<Ticket>, key: Any, value: Any, ttl: Option<Any>) -> PyResult<()> {
+        let arguments =
+            || Ok((bytes(key)?, bytes(value)?, ttl.map(|it| seconds(it.extract()?)).transpose()?));
+        self.call(block, true, arguments, |state, (key, value, ttl)| match ttl {
             Some(ttl) => state.put_with_ttl(key, value, ttl),
             None => state.put(key, value),
         })
     }
 
-    fn delete(&self, key: &Bound<'_, PyAny>) -> PyResult<()> {
-        let key = bytes(key)?;
-        self.with(|mut state| state.delete(key))
+    fn delete(&self, block: Option<Ticket>, key: Any) -> PyResult<()> {
+        self.call(block, true, || bytes(key), |state, key| state.delete(key))
     }
 
-    fn set_timer(&self, key: &Bound<'_, PyAny>, time: f64) -> PyResult<()> {
-        let (key, time) = (bytes(key)?, timestamp(time)?);
-        self.with(|mut state| state.set_timer(key, time))
+    fn set_timer(&self, block: Option<Ticket>, key: Any, time: Any) -> PyResult<()> {
+        let arguments = || Ok((bytes(key)?, timestamp(time.extract()?)?));
+        self.call(block, true, arguments, |state, (key, time)| state.set_timer(key, time))
     }
 
-    fn cancel_timer(&self, key: &Bound<'_, PyAny>, time: f64) -> PyResult<()> {
-        let (key, time) = (bytes(key)?, timestamp(time)?);
-        self.with(|mut state| state.cancel_timer(key, time))
+    fn cancel_timer(&self, block: Option<Ticket>, key: Any, time: Any) -> PyResult<()> {
+        let arguments = || Ok((bytes(key)?, timestamp(time.extract()?)?));
+        self.call(block, true, arguments, |state, (key, time)| state.cancel_timer(key, time))
     }
 
-    fn next_after(&self, key: Option<&[u8]>) -> PyResult<Option<(Vec<u8>, Vec<u8>)>> {
-        self.with(|mut state| state.next_after(key))
+    fn next_after(&self, block: Option<Ticket>, key: Option<&[u8]>) -> PyResult<Option<(Vec<u8>, Vec<u8>)>> {
+        self.call(block, false, || Ok(key), |state, key| state.next_after(key))
     }
 
-    fn now(&self) -> PyResult<f64> {
-        self.with(|mut state| Ok(since_1970(state.now())))
+    fn now(&self, block: Option<Ticket>) -> PyResult<f64> {
+        self.call(block, false, || Ok(()), |state, ()| Ok(since_1970(state.now())))
     }
 }

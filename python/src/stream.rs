@@ -206,14 +206,14 @@ impl Stream {
             member_timeout: seconds(options.member_timeout)?,
             state_memory_bytes: options.state_memory_bytes,
             state_folder: options.state_folder,
-            // Python's `Batch` judges whether a batch is finished, before it asks for the next.
+            // A batch is finished only when Python asks for the next, and all its calls have succeeded.
             explicit_finish: true,
             ..WorkerOptions::default()
         };
         let sources = [self].into_iter().chain(others.iter().map(|other| &**other)).map(Self::get);
         let (client, sources) = (client.get()?, sources.collect::<PyResult<Vec<_>>>()?);
         Ok(Call::new(async move {
-            client.worker(&group, &Vec::from_iter(&sources), options).await.map(Worker::new)
+            Ok(Worker::new(client.worker(&group, &Vec::from_iter(&sources), options).await?, client))
         }))
     }
 }

@@ -1,102 +1,101 @@
 //! A stage's worker. It commits only inside `next_batch`, so never while Python is part-way through a batch.
 
-use anabranch_client::{Error, Result};
+use std::sync::Arc;
+
+use anabranch_client::{Client, Error, Result};
+use futures::FutureExt;
 use pyo3::prelude::*;
 use tokio::sync::{oneshot, watch};
 
+use crate::batch::Batch;
 use crate::call::Call;
-use crate::event::{Draft, Event, encode, since_1970};
-use crate::process::{Exclusive, Local, Process};
-use crate::state::{Loan, State};
-use crate::stream::Stream;
+use crate::error::{UnfinishedBatchError, exception};
+use crate::event::{Event, since_1970};
+use crate::outputs::Outputs;
+use crate::process::{Local, Process};
+use crate::scope::Scope;
+use crate::turns::Turns;
 
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Worker {
-    /// `None` once it has left its group.
-    worker: Exclusive<Option<Lender>>,
+    shared: Local<Shared>,
     stopping: Local<watch::Sender<bool>>,
 }
 
-struct Lender {
-    worker: anabranch_client::Worker,
-    loan: Loan,
+/// What a worker shares with its batches.
+#[derive(Clone)]
+pub struct Shared {
+    /// `None` once it has left its group.
+    pub turns: Arc<Turns<Option<Running>>>,
+    pub scope: Scope,
 }
 
-impl Lender {
-    /// Ends the last batch's use of the state.
-    fn reclaim(&mut self) {
-        self.loan.lock().take().into_iter().for_each(|state| self.worker.take_back_state(state));
+pub struct Running {
+    pub worker: anabranch_client::Worker,
+    pub outputs: Outputs,
+}
+
+impl Running {
+    /// Ends the last batch, and gives what keeps it from being finished, if anything.
+    fn end_batch(&mut self, scope: &Scope) -> Option<&'static str> {
+        let (state, lack) = scope.end_batch()?;
+        self.worker.take_back_state(state);
+        if lack.is_none() {
+            self.worker.finish_batch();
+        }
+        lack
     }
 }
 
 impl Worker {
-    pub fn new(worker: anabranch_client::Worker) -> Self {
-        let lender = Lender { worker, loan: Loan::default() };
-        Self { worker: Local::exclusive(Some(lender)), stopping: Local::new(watch::Sender::new(false)) }
+    pub fn new(worker: anabranch_client::Worker, client: Client) -> Self {
+        let turns = Turns::new(Some(Running { worker, outputs: Outputs::new(client) }));
+        let shared = Local::new(Shared { turns, scope: Scope::default() });
+        Self { shared, stopping: Local::new(watch::Sender::new(false)) }
     }
 }
 
 #[pymethods]
 impl Worker {
-    /// After `stop`, this commits, leaves the group, and gives no batch.
+    /// Says that the last batch's loops have all ended. After `stop`, this commits, leaves the group, and gives no batch.
     fn next_batch(&self) -> PyResult<Call> {
-        let (worker, stopping) = (self.worker.get()?.clone(), self.stopping.get()?.clone());
-        Call::new(async move {
-            let (mut worker, mut stopping) = (worker.lock().await, stopping.subscribe());
-            let lender = present(worker.as_mut())?;
-            lender.reclaim();
-            lender.worker.finish_batch();
-            let batch = tokio::select! {
-                biased;
-                _ = stopping.wait_for(|&stopping| stopping) => None,
-                batch = lender.worker.next_batch() => Some(batch?),
-            };
-            let Some(batch) = batch else {
-                return present(worker.take())?.worker.leave().await.map(|()| None);
-            };
-            lender.loan = Loan::new(lender.worker.lend_state());
+        let (shared, stopping) = (self.shared.get()?.clone(), self.stopping.get()?.clone());
+        let scope = shared.scope.clone();
+        let next = shared.turns.take(move |slot| {
+            let (scope, mut stopping) = (scope.clone(), stopping.subscribe());
+            async move {
+                let running = present(slot.as_mut()).map_err(exception)?;
+                if let Some(lack) = running.end_batch(&scope) {
+                    return Err(UnfinishedBatchError::new_err(lack));
+                }
+                let batch = tokio::select! {
+                    biased;
+                    reason = scope.stray_call() => return Err(UnfinishedBatchError::new_err(reason)),
+                    _ = stopping.wait_for(|&stopping| stopping) => None,
+                    batch = running.worker.next_batch() => Some(batch.map_err(exception)?),
+                };
+                if let Some(batch) = batch {
+                    return Ok(Some((scope.begin_batch(running.worker.lend_state()), batch)));
+                }
+                present(slot.take())
+                    .map_err(exception)?
+                    .worker
+                    .leave()
+                    .await
+                    .map(|()| None)
+                    .map_err(exception)
+            }
+            .boxed()
+        });
+        let call = Call::raising(async move {
+            let Some((ticket, batch)) = next.await? else { return Ok(None) };
             let timers =
                 Vec::from_iter(batch.timers().map(|timer| (timer.key.clone(), since_1970(timer.time))));
             let source = batch.source().map(ToString::to_string);
             let events = Vec::from_iter(batch.into_iter().map(Event::new));
-            Ok(Some((source, events, timers, State::new(lender.loan.clone()))))
-        })
-        .reading_from(&self.worker)
-    }
-
-    fn write(&self, stream: &Stream, event: Draft) -> PyResult<Call> {
-        let (worker, stream, event) = (self.worker.get()?.clone(), stream.get()?, encode(event)?);
-        Call::new(
-            async move { present(worker.lock().await.as_mut())?.worker.write_event(&stream, &event).await },
-        )
-        .writing_to(&self.worker)
-    }
-
-    fn begin_savepoint(&self) -> PyResult<Call> {
-        let worker = self.worker.get()?.clone();
-        Call::new(async move {
-            let mut worker = worker.lock().await;
-            let Lender { worker, loan } = present(worker.as_mut())?;
-            loan.with(|state| worker.begin_savepoint().map(|()| state.begin_savepoint()))
-        })
-        .writing_to(&self.worker)
-    }
-
-    /// With a dead letter, it takes back all since the savepoint.
-    fn end_savepoint(&self, letter: Option<(PyRef<Event>, PyRef<Stream>, String)>) -> PyResult<Call> {
-        let letter =
-            letter.map(|(event, stream, reason)| stream.get().map(|it| (event.0.clone(), it, reason)));
-        let (worker, letter) = (self.worker.get()?.clone(), letter.transpose()?);
-        Call::new(async move {
-            let mut worker = worker.lock().await;
-            let Lender { worker, loan } = present(worker.as_mut())?;
-            loan.with(|state| state.end_savepoint(letter.is_some()))?;
-            match letter {
-                Some((event, stream, reason)) => worker.dead_letter(&event, &stream, &reason).await,
-                None => worker.keep_savepoint().await,
-            }
-        })
-        .writing_to(&self.worker)
+            Ok(Some((Batch::new(shared, ticket), source, events, timers)))
+        });
+        Ok(call.at(&self.shared.get()?.turns, true))
     }
 
     fn stop(&self) -> PyResult<()> {
@@ -107,15 +106,21 @@ impl Worker {
     /// Gives up all that is uncommitted, and leaves the group. That goes on even if the call is cancelled, as it is when
     /// an event loop ends.
     fn give_up(&self, py: Python<'_>) -> PyResult<Call> {
-        let (worker, process) = (self.worker.get()?.clone(), Process::current(py)?);
+        let (Shared { turns, scope }, process) = (self.shared.get()?.clone(), Process::current(py)?);
         let (leaving, (done, is_done)) = (process.leaving.subscribe(), oneshot::channel());
-        let leave = async move {
-            if let Some(mut lender) = worker.lock().await.take() {
-                lender.reclaim();
+        let left = turns.take(move |slot| {
+            let scope = scope.clone();
+            async move {
+                let Some(mut running) = slot.take() else { return };
+                running.end_batch(&scope);
                 // Whatever the store answers, this rewinds the worker, so leaving finds nothing to commit.
-                _ = lender.worker.abort().await;
-                _ = lender.worker.leave().await;
+                _ = running.worker.abort().await;
+                _ = running.worker.leave().await;
             }
+            .boxed()
+        });
+        let leave = async move {
+            left.await;
             drop(leaving);
             _ = done.send(());
         };
@@ -135,6 +140,6 @@ pub fn workers_left(py: Python<'_>) -> PyResult<Call> {
     }))
 }
 
-fn present<T>(worker: Option<T>) -> Result<T> {
+pub fn present<T>(worker: Option<T>) -> Result<T> {
     worker.ok_or_else(|| Error::Invalid("this worker has left its stage".into()))
 }

@@ -35,6 +35,7 @@ mod nodes;
 mod position;
 mod prefetch;
 mod reader;
+mod resumable;
 mod settings;
 mod state;
 mod stream;

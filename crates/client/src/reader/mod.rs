@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
+use anabranch_model::{Error, EventId, KeyRange, Place, Position, Result, StreamId};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{Base, GetBase};
 use anabranch_wire::calls::events::Subscribe;
@@ -67,6 +67,14 @@ pub struct Reader {
     sender: mpsc::Sender<(Tag, Result<VerifiedDelivery>)>,
     verified_deliveries: mpsc::Receiver<(Tag, Result<VerifiedDelivery>)>,
     current: Option<(Tag, VerifiedDelivery)>,
+    /// The first event of the last read, and where the cursor was before it, unless the cursor has moved since.
+    last_read: Option<(EventId, Before)>,
+}
+
+/// Most reads move only one place, and should not pay for a copy of them all.
+enum Before {
+    Place(Place),
+    Position(Position),
 }
 
 struct Running {
@@ -148,6 +156,7 @@ impl Reader {
             sender,
             verified_deliveries,
             current: None,
+            last_read: None,
         };
         reader.seek(&position);
         reader
@@ -175,6 +184,19 @@ impl Reader {
         let mut position = self.cursor.position().clone();
         position::name_cluster(&mut position, self.stream.hosts());
         position
+    }
+
+    /// Goes back to before the last read, if that began with `first`, and tells whether it did. It is for other
+    /// languages' bindings, in which a read can fail after it has taken its events.
+    #[doc(hidden)]
+    pub fn unread(&mut self, first: &StoredEvent) -> bool {
+        let Some((_, before)) = self.last_read.take_if(|(id, _)| *id == first.id()) else { return false };
+        match before {
+            Before::Place(place) => self.cursor.replace(place),
+            Before::Position(position) => self.cursor.seek(position),
+        }
+        self.seek(&self.position());
+        true
     }
 
     /// Subscriptions that are of use at the new position go on undisturbed.
@@ -322,19 +344,24 @@ impl Reader {
     /// Takes events off the current delivery, and moves the cursor past them.
     fn take(&mut self, limit: BatchLimit, mut give: impl FnMut(StoredEvent)) {
         let Some((tag, mut verified)) = self.current.take() else { return };
-        let (mut events, mut bytes) = (0, 0);
+        let (mut events, mut bytes, mut first) = (0, 0, None);
         while bytes < limit.bytes.min(FULL_BATCH_BYTES)
             && events < limit.events
             && let Some(event) = verified.events.pop_front()
         {
             if self.key.as_ref().is_none_or(|key| key == event.key()) {
                 (events, bytes, self.head) = (events + 1, bytes + event.encoded().len(), Head::Left);
+                first.get_or_insert(event.id());
                 give(event);
             }
         }
         let from =
             &mut self.subscriptions.get_mut(&tag.range).expect("a delivery is of a running leg").leg.from;
         let next = verified.events.front();
+        let before = match next.is_none() && verified.ends_leg && first.is_some() {
+            true => Before::Position(self.cursor.position().clone()),
+            false => Before::Place(*from),
+        };
         if let Some(after) = verified.place_after {
             *from =
                 next.map_or(after, |next| Place::compacted(tag.range, next.id(), from.began_after_pass()));
@@ -359,6 +386,7 @@ impl Reader {
                 self.plan();
             }
         }
+        self.last_read = first.map(|first| (first, before));
     }
 
     fn plan(&mut self) {
@@ -367,6 +395,7 @@ impl Reader {
 
     /// A new leg in the base needs `base`, and otherwise has it looked up.
     fn plan_with(&mut self, base: Option<&Base>) {
+        self.last_read = None;
         let mut legs = self.cursor.legs();
         self.finished = self.cursor.is_finished();
         self.has_waiting_places = legs.len() < self.cursor.unfinished_places();

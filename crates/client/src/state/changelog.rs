@@ -1,21 +1,26 @@
-//! Reading a group's changelog, in which each key's last event is its committed state.
+//! A group's changelog, in which each key's last event is its committed state.
 //!
 //! A commit is answered before it is merged, so the changelog's visible end may lack state that goes with a committed
 //! position. A cut queues behind the merges of every commit that was decided before it. So every read here takes a cut
 //! first, and is of use only once it has come to that.
 
+use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{KeyRange, Result, Timestamp};
+use anabranch_model::{KeyRange, NewEvent, Result, Timestamp};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{ChangelogMap, Membership, OpenChangelog};
+use bytes::BytesMut;
 use tokio::sync::{OnceCell, mpsc};
 
+use super::Timer;
 use super::entry::Entry;
+use super::spill_map::{Memtable, SortKey};
 use crate::transport::{Hosts, Wait};
 use crate::writer::Buffer;
-use crate::{Allowance, ReadOptions, Reader, StoredEvent, Stream};
+use crate::{Allowance, ReadOptions, Reader, StoredEvent, Stream, Transaction};
 
 /// What a group has committed for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,6 +53,52 @@ impl Changelog {
             Ok(Stream::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map))
         };
         self.stream.get_or_try_init(open).await
+    }
+
+    /// Whether any of these timers is in its key's committed state.
+    pub async fn has_any(&self, timers: &BTreeSet<Timer>) -> Result<bool> {
+        let mut reader = read(self.open().await?, KeyRange::ALL, self.hosts.settings.write_deadline).await?;
+        let mut waiting_keys = BTreeSet::new();
+        while let Some(event) = reader.next_event().await? {
+            let is_asked_for = |time| timers.contains(&Timer { key: event.key().to_vec(), time });
+            match Entry::decode(event.payload())?.timers.into_iter().any(is_asked_for) {
+                true => waiting_keys.insert(event.key().to_vec()),
+                false => waiting_keys.remove(event.key()),
+            };
+        }
+        Ok(!waiting_keys.is_empty())
+    }
+}
+
+/// Small events share one allocation of this size.
+const ENCODING_BLOCK_BYTES: usize = 16 << 10;
+
+/// The last state of each key that one transaction has changed.
+pub struct Changes {
+    changelog: Changelog,
+    entries: Arc<Memtable>,
+    unwritten_from: Bound<SortKey>,
+    time: Timestamp,
+}
+
+impl Changes {
+    pub(super) fn new(changelog: &Changelog, entries: Arc<Memtable>, time: Timestamp) -> Self {
+        Self { changelog: changelog.clone(), entries, unwritten_from: Bound::Unbounded, time }
+    }
+
+    /// If this fails, the next call writes only the rest.
+    pub async fn write(&mut self, transaction: &mut Transaction) -> Result<()> {
+        let mut buffer = BytesMut::new();
+        for (key, entry) in self.entries.entries().range((self.unwritten_from.clone(), Bound::Unbounded)) {
+            if buffer.capacity() < ENCODING_BLOCK_BYTES / 8 {
+                buffer = BytesMut::with_capacity(ENCODING_BLOCK_BYTES);
+            }
+            let payload = (!entry.is_empty()).then_some(&entry[..]);
+            let change = NewEvent { key: &key.bytes, payload, headers: &[], time: self.time };
+            transaction.write_event(self.changelog.open().await?, &change.encode(&mut buffer)?).await?;
+            self.unwritten_from = Bound::Excluded(key.clone());
+        }
+        Ok(())
     }
 }
 

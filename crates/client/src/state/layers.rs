@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anabranch_model::{Timestamp, TxnId};
 
@@ -16,7 +17,7 @@ use crate::tuning::STATE_MEMORY_PARTS;
 
 pub struct Layers {
     pub(super) cache: SpillMap,
-    /// Overlays that have been written to their transactions, oldest first.
+    /// Overlays whose commits have begun, oldest first.
     sealed: VecDeque<Sealed>,
     /// The overlay that takes changes. An empty value in an overlay is a deletion.
     open: Memtable,
@@ -32,7 +33,8 @@ pub struct Layers {
 struct Sealed {
     txn: TxnId,
     is_committed: bool,
-    changes: Memtable,
+    /// Shared with the commit that is writing them.
+    changes: Arc<Memtable>,
 }
 
 impl Layers {
@@ -109,9 +111,11 @@ impl Layers {
         self.open.bytes() > self.overlay_bytes
     }
 
-    /// Says that `txn` has all the [changes](Self::changes).
-    pub fn seal(&mut self, txn: TxnId) {
-        self.sealed.push_back(Sealed { txn, is_committed: false, changes: std::mem::take(&mut self.open) });
+    /// Gives the [changes](Self::changes), without all of which `txn` must not commit.
+    pub fn seal(&mut self, txn: TxnId) -> Arc<Memtable> {
+        let changes = Arc::new(std::mem::take(&mut self.open));
+        self.sealed.push_back(Sealed { txn, is_committed: false, changes: changes.clone() });
+        changes
     }
 
     /// The latest transaction that has used state, and whose outcome has not been told.
@@ -126,7 +130,7 @@ impl Layers {
     pub fn on_abort(&mut self, txn: TxnId) -> DiskResult<()> {
         while let Some(index) = self.sealed.iter().rposition(|it| it.txn == txn) {
             let aborted = self.sealed.remove(index).expect("it has just been found");
-            self.undo(aborted.changes)?;
+            self.undo(&aborted.changes)?;
         }
         Ok(())
     }
@@ -134,13 +138,14 @@ impl Layers {
     pub fn drop_changes(&mut self) -> DiskResult<()> {
         self.savepoint = None;
         let changes = std::mem::take(&mut self.open);
-        self.undo(changes)
+        self.undo(&changes)
     }
 
     /// This may write to disk, so it is kept apart from the commit, whose latency it would add to.
     pub fn fold_committed(&mut self) -> DiskResult<()> {
         while self.sealed.front().is_some_and(|it| it.is_committed) {
-            let committed = self.sealed.pop_front().expect("it has just been seen").changes;
+            let committed =
+                Arc::unwrap_or_clone(self.sealed.pop_front().expect("it has just been seen").changes);
             committed.into_entries().into_iter().try_for_each(|(key, value)| self.cache.set(key, value))?;
         }
         Ok(())
@@ -151,7 +156,7 @@ impl Layers {
         self.cache.clear();
         self.schedule.clear();
         (self.open, self.schedule_floor) = (Memtable::default(), None);
-        self.sealed.iter_mut().for_each(|it| it.changes = Memtable::default());
+        self.sealed.iter_mut().for_each(|it| it.changes = Arc::default());
     }
 
     /// No entry is due before this.
@@ -181,11 +186,11 @@ impl Layers {
 
     /// Newest first.
     fn overlays(&self) -> impl Iterator<Item = &Memtable> {
-        [&self.open].into_iter().chain(self.sealed.iter().rev().map(|it| &it.changes))
+        [&self.open].into_iter().chain(self.sealed.iter().rev().map(|it| &*it.changes))
     }
 
     /// For an overlay that has just been removed. A timer that it fired is due again.
-    fn undo(&mut self, removed: Memtable) -> DiskResult<()> {
+    fn undo(&mut self, removed: &Memtable) -> DiskResult<()> {
         removed.entries().iter().try_for_each(|(key, undone)| self.reschedule(key, undone, &self.get(key)?))
     }
 

@@ -19,20 +19,21 @@ mod spill_map;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anabranch_model::{Error, KeyRange, MAX_KEY_BYTES, NewEvent, Result, Timestamp, TxnId};
+use anabranch_model::{Error, KeyRange, MAX_KEY_BYTES, Result, Timestamp, TxnId};
 use anabranch_wire::calls::control::{Abort, Membership};
-use bytes::BytesMut;
 use rangemap::RangeSet;
 
+use crate::resumable::Resumable;
 use crate::transport::Hosts;
 use crate::tuning::SCHEDULE_ITEMS_PER_STEP;
-use crate::{StoredEvent, Transaction, WorkerOptions};
+use crate::{StoredEvent, WorkerOptions};
 use changelog::{Changelog, Restore};
-pub use changelog::{KeyState, look_up};
+pub use changelog::{Changes, KeyState, look_up};
 use entry::{Encoded, Entry};
 pub use entry::{MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY};
 use layers::{Layers, decoded};
@@ -40,7 +41,7 @@ use spill_file::DiskResult;
 use spill_map::SortKey;
 
 /// A timer that has fired.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timer {
     pub key: Vec<u8>,
     /// What it was set for.
@@ -59,6 +60,7 @@ pub struct StateStore {
     granted: RangeSet<u64>,
     restored: RangeSet<u64>,
     restore: Option<Restore>,
+    settling: Resumable<(TxnId, Result<()>)>,
     condition: Condition,
     /// What expiry is judged by. It stands still during a batch.
     now: Timestamp,
@@ -85,6 +87,7 @@ impl StateStore {
             granted: RangeSet::new(),
             restored: RangeSet::new(),
             restore: None,
+            settling: Resumable::default(),
             condition: Condition::Usable,
             now: hosts.env.wall_clock(),
         }
@@ -99,6 +102,9 @@ impl StateStore {
     /// The next key that has a value, in the order of their hashes.
     pub fn next_after(&mut self, key: Option<&[u8]>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
         self.require_usable()?;
+        if self.is_restoring() {
+            return Err(not_ready());
+        }
         self.has_been_read = true;
         let mut from = key.map_or(Bound::Unbounded, |key| Bound::Excluded(SortKey::hashed(key)));
         while let Some(key) = self.on_layers(|layers| layers.first_key(from.as_ref()))? {
@@ -196,29 +202,18 @@ impl StateStore {
         matches!(self.condition, Condition::Failed(_))
     }
 
-    /// Writes each changed key's last state. If this fails or is cancelled, the next call writes them all again.
-    pub async fn write_changes(&mut self, transaction: &mut Transaction) -> Result<()> {
-        // Usually the last step has done this, but a stage can commit without taking any.
-        self.fold_committed()?;
-        if !self.has_changes() {
-            // It must be settled too, or it could commit after a change of what it has read.
-            if self.has_been_read {
-                self.layers.seal(transaction.id());
-            }
-            return Ok(());
-        }
-        self.has_changelog = true;
-        let (stream, mut buffer) = (self.changelog.open().await?, BytesMut::new());
-        for (key, entry) in self.layers.changes() {
-            if buffer.capacity() < ENCODING_BLOCK_BYTES / 8 {
-                buffer = BytesMut::with_capacity(ENCODING_BLOCK_BYTES);
-            }
-            let payload = (!entry.is_empty()).then_some(&entry[..]);
-            let change = NewEvent { key: &key.bytes, payload, headers: &[], time: self.now };
-            transaction.write_event(stream, &change.encode(&mut buffer)?).await?;
-        }
-        self.layers.seal(transaction.id());
-        Ok(())
+    /// Gives the changes that `txn` must have written before it commits. Later ones belong to the next transaction.
+    pub fn seal(&mut self, txn: TxnId) -> Changes {
+        self.has_changelog |= self.has_changes();
+        // One that has only read must be settled too, or it could commit after a change of what it has read.
+        let has_used_state = self.has_changes() || self.has_been_read;
+        let entries = if has_used_state { self.layers.seal(txn) } else { Arc::default() };
+        Changes::new(&self.changelog, entries, self.now)
+    }
+
+    /// Whether any of these timers has yet to fire, by the state that is committed. The keys need not be held.
+    pub async fn has_committed_any(&mut self, timers: &BTreeSet<Timer>) -> Result<bool> {
+        self.changelog.has_any(timers).await
     }
 
     pub fn on_commit(&mut self, txn: TxnId) {
@@ -241,7 +236,10 @@ impl StateStore {
     pub async fn settle(&mut self) -> Result<()> {
         let hosts = self.changelog.hosts.clone();
         while let Some(txn) = self.layers.undecided() {
-            match hosts.call_until_write_deadline(&Abort { txn }).await {
+            let caller = hosts.clone();
+            let abort = || async move { (txn, caller.call_until_write_deadline(&Abort { txn }).await) };
+            let (txn, answer) = self.settling.run(&hosts.env, abort).await;
+            match answer {
                 Ok(()) => self.on_layers(|layers| layers.on_abort(txn))?,
                 Err(Error::Closed(_)) => {
                     hosts.env.count("state_settled_as_committed");
@@ -370,10 +368,7 @@ impl StateStore {
     }
 }
 
-/// Small events share one allocation of this size.
-const ENCODING_BLOCK_BYTES: usize = 16 << 10;
-
-fn not_ready() -> Error {
+pub fn not_ready() -> Error {
     Error::Unavailable("the worker will have this state only after its next step".into())
 }
 

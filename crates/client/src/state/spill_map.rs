@@ -48,7 +48,7 @@ impl SortKey {
 }
 
 /// An ordered map that knows how much memory it takes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Memtable {
     entries: BTreeMap<SortKey, Encoded>,
     bytes: usize,

@@ -203,15 +203,27 @@ impl Transaction {
 
     /// Aborts the whole transaction. Gives [`Error::Closed`] if it is too late.
     pub async fn abort(&mut self) -> Result<()> {
-        if let Phase::Writing = self.phase {
-            self.phase = Phase::GivenUp(AbortReason::Requested);
-            self.stop();
-        }
+        self.withhold_receipt();
         self.aborted.track(self.hosts.call_until_write_deadline(&Abort { txn: self.id() })).await?;
         if let Phase::GivenUp(reason) = self.phase {
             self.phase = Phase::Aborted(reason);
         }
         Ok(())
+    }
+
+    /// From now on it cannot commit. Its next call tells the store so.
+    pub(crate) fn withhold_receipt(&mut self) {
+        if let Phase::Writing = self.phase {
+            self.phase = Phase::GivenUp(AbortReason::Requested);
+            self.stop();
+        }
+    }
+
+    /// Another handle to the transaction, which can name it and abort it, but not commit it.
+    pub(crate) fn handle(&self) -> Self {
+        let mut handle = Self::new(&self.hosts, self.who);
+        handle.withhold_receipt();
+        handle
     }
 
     /// Says when the flush or the commit will come. Call it before writing. Until shortly before then, events take a
@@ -272,10 +284,6 @@ impl Transaction {
     /// Whether it has neither been aborted from here nor made its receipt.
     pub(crate) fn is_writing(&self) -> bool {
         matches!(self.phase, Phase::Writing)
-    }
-
-    pub(crate) fn has_receipt(&self) -> bool {
-        matches!(self.phase, Phase::Final(..))
     }
 
     pub(crate) fn unacknowledged_bytes(&self) -> usize {

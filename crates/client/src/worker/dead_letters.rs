@@ -13,7 +13,17 @@ use crate::{StoredEvent, Stream};
 
 pub(super) struct Savepoint {
     pub writes: Vec<(Stream, Event)>,
-    was_incomplete: bool,
+    /// What was unfinished before it. Whatever fails after it is taken back with it.
+    unfinished: u64,
+}
+
+/// A block that is cancelled stays unfinished, but makes way for the next.
+struct Block<'a>(&'a mut Worker);
+
+impl Drop for Block<'_> {
+    fn drop(&mut self) {
+        self.0.work.iter_mut().for_each(|work| work.savepoint = None);
+    }
 }
 
 impl Worker {
@@ -23,50 +33,55 @@ impl Worker {
     /// The copy keeps the event's key, payload, time and headers. It gains the headers `dead-letter-group`,
     /// `dead-letter-id` and `dead-letter-reason`, if there is room for them. If this call fails or is cancelled, all
     /// input since the last commit comes again.
-    pub async fn or_dead_letter<T, E: Display>(
+    pub fn or_dead_letter<T, E: Display>(
         &mut self,
         event: &StoredEvent,
         dead_letters: &Stream,
         process: impl AsyncFnOnce(&mut Self) -> Result<T, E>,
-    ) -> Result<Option<T>> {
-        self.begin_savepoint()?;
-        match process(self).await.map_err(|error| format!("{error:#}")) {
-            Ok(done) => self.keep_savepoint().await.map(|()| Some(done)),
-            Err(reason) => self.dead_letter(event, dead_letters, &reason).await.map(|()| None),
+    ) -> impl Future<Output = Result<Option<T>>> {
+        let block = self.begin_savepoint().map(|()| Block(self));
+        async move {
+            let Block(worker) = &mut block?;
+            match process(worker).await.map_err(|error| format!("{error:#}")) {
+                Ok(done) => worker.keep_savepoint().await.map(|()| Some(done)),
+                Err(reason) => worker.dead_letter(event, dead_letters, &reason).await.map(|()| None),
+            }
         }
     }
 
     /// This and the next two are the parts of [`Worker::or_dead_letter`], for other languages' bindings.
     #[doc(hidden)]
     pub fn begin_savepoint(&mut self) -> Result<()> {
-        let (is_allowed, work) = (self.require_batch_unfinished(), self.work());
-        let is_nested = work.savepoint.is_some();
-        work.is_incomplete |= is_nested || is_allowed.is_err();
-        work.savepoint = Some(Savepoint { writes: Vec::new(), was_incomplete: work.is_incomplete });
-        if is_nested {
+        self.begin_call()?;
+        let work = self.work();
+        if work.savepoint.is_some() {
+            work.is_given_up = true;
             return Err(Error::Invalid(
                 "a stage can try only one event at a time for its dead letters".into(),
             ));
         }
+        work.savepoint = Some(Savepoint { writes: Vec::new(), unfinished: work.unfinished - 1 });
         self.state.begin_savepoint();
-        is_allowed
+        Ok(())
     }
 
     #[doc(hidden)]
     pub async fn keep_savepoint(&mut self) -> Result<()> {
-        let writes = self.work().savepoint.take().map(|savepoint| savepoint.writes);
+        // Without one, the work has been aborted meanwhile, and the event will come again.
+        let Some(Savepoint { writes, .. }) = self.take_savepoint() else { return Ok(()) };
         self.state.end_savepoint(false)?;
-        for (stream, event) in writes.into_iter().flatten() {
+        for (stream, event) in writes {
             self.write_event(&stream, &event).await?;
         }
+        self.finish_call();
         Ok(())
     }
 
     #[doc(hidden)]
     pub async fn dead_letter(&mut self, event: &StoredEvent, stream: &Stream, reason: &str) -> Result<()> {
-        let work = self.work();
-        work.is_incomplete = work.savepoint.take().is_none_or(|savepoint| savepoint.was_incomplete);
+        let Some(Savepoint { unfinished, .. }) = self.take_savepoint() else { return Ok(()) };
         self.state.end_savepoint(true)?;
+        self.work().unfinished = unfinished;
         let (group, id) = (self.member.membership.group.clone(), event.id().to_string());
         let reason = &reason[..reason.floor_char_boundary(DEAD_LETTER_REASON_BYTES)];
         tracing::warn!(%group, id, reason, "an event goes to {}", stream.name());
@@ -78,5 +93,9 @@ impl Worker {
         let letter = NewEvent { key: event.key(), payload, headers: &headers, time: event.time() };
         let letter = letter.encode(&mut self.scratch).unwrap_or_else(|_| event.event.clone());
         self.write_event(stream, &letter).await
+    }
+
+    fn take_savepoint(&mut self) -> Option<Savepoint> {
+        self.work.as_mut()?.savepoint.take()
     }
 }

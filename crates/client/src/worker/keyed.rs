@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Error, Result, Timestamp};
+use anabranch_model::{Result, Timestamp};
 
 use super::Worker;
-use crate::state::StateStore;
+use crate::state::{StateStore, not_ready};
 
 /// The state of the keys that a worker holds. Changes commit with the worker's output and position, roll back with
 /// them, and follow their keys to other workers. No call here waits for the cluster.
@@ -23,12 +23,11 @@ enum Holder<'a> {
 }
 
 /// A worker's state, apart from the worker for one batch. It is for other languages' bindings, in which one task may use
-/// the state while another has the worker and is waiting in a write.
+/// the state while another has the worker and is waiting in a write. The borrower must not finish a batch in which
+/// a change has failed.
 #[doc(hidden)]
 pub struct LentState {
     store: StateStore,
-    has_failed_change: bool,
-    had_failed_at_savepoint: bool,
 }
 
 impl LentState {
@@ -37,12 +36,10 @@ impl LentState {
     }
 
     pub fn begin_savepoint(&mut self) {
-        self.had_failed_at_savepoint = self.has_failed_change;
         self.store.begin_savepoint();
     }
 
     pub fn end_savepoint(&mut self, rolls_back: bool) -> Result<()> {
-        self.has_failed_change &= self.had_failed_at_savepoint || !rolls_back;
         self.store.end_savepoint(rolls_back)
     }
 }
@@ -58,15 +55,12 @@ impl Worker {
     pub fn lend_state(&mut self) -> LentState {
         let empty = StateStore::new(self.source.hosts(), &self.member.membership, &self.options);
         let store = std::mem::replace(&mut self.state, empty);
-        LentState { store, has_failed_change: false, had_failed_at_savepoint: false }
+        LentState { store }
     }
 
     #[doc(hidden)]
     pub fn take_back_state(&mut self, lent: LentState) {
         self.state = lent.store;
-        if lent.has_failed_change {
-            self.work().is_incomplete = true;
-        }
     }
 }
 
@@ -112,6 +106,9 @@ impl<'a> State<'a> {
     }
 
     /// Every key that the worker holds and that has a value, with that value, in the order of the keys' hashes.
+    ///
+    /// At a tick that comes while keys are changing hands, it gives only an error of the kind that was not applied. That
+    /// spoils nothing, so the stage can commit, and scan at a later tick.
     pub fn scan(mut self) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + 'a {
         let mut after = Some(None::<Vec<u8>>);
         std::iter::from_fn(move || {
@@ -123,6 +120,10 @@ impl<'a> State<'a> {
 
     /// One step of [`State::scan`], for a stage that writes or changes state as it goes. `None` asks for the first.
     pub fn next_after(&mut self, key: Option<&[u8]>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
+        // Until the controller has answered, the worker may list keys whose state it has dropped.
+        if matches!(&self.0, Holder::Worker(worker) if worker.committed.is_none()) {
+            return Err(not_ready());
+        }
         self.store().next_after(key)
     }
 
@@ -134,17 +135,10 @@ impl<'a> State<'a> {
     }
 
     fn change(&mut self, change: impl FnOnce(&mut StateStore) -> Result<()>) -> Result<()> {
-        let worker = match &mut self.0 {
-            Holder::Worker(worker) => worker,
-            Holder::Borrower(lent) => {
-                return change(&mut lent.store).inspect_err(|_| lent.has_failed_change = true);
-            }
-        };
-        let changed = match worker.transaction().filter(|transaction| transaction.has_receipt()) {
-            Some(transaction) => Err(Error::Closed(transaction.id())),
-            None => worker.require_batch_unfinished().and_then(|()| change(&mut worker.state)),
-        };
-        worker.work().is_incomplete |= changed.is_err();
-        changed
+        let Holder::Worker(worker) = &mut self.0 else { return change(self.store()) };
+        worker.begin_call()?;
+        change(&mut worker.state)?;
+        worker.finish_call();
+        Ok(())
     }
 }

@@ -11,6 +11,7 @@ use anabranch_wire::calls::control::{
 use tokio::sync::watch;
 
 use super::start::GroupStart;
+use crate::resumable::Resumable;
 use crate::transport::{Hosts, Wait};
 use crate::tuning::NEVER;
 use crate::{Start, Stream};
@@ -23,6 +24,7 @@ pub struct Member {
     reserved_attempt: Option<Attempt>,
     /// How to join again. `None` once that has been refused.
     rejoin: Option<Box<JoinGroup>>,
+    rejoining: Resumable<Result<(Self, Share)>>,
     _polling: Task,
 }
 
@@ -62,6 +64,7 @@ impl Member {
         };
         Self::join_with(hosts, request)
             .await
+            .map_err(cut_short)
             .inspect(|(member, _)| start.warn_unless_applied(&hosts.env, member))
     }
 
@@ -69,7 +72,9 @@ impl Member {
     pub async fn rejoin(&mut self) -> Result<()> {
         let Membership { group, member, .. } = self.membership.clone();
         while let Some(request) = &self.rejoin {
-            match Self::join_with(&self.hosts, (**request).clone()).await {
+            let (hosts, request) = (self.hosts.clone(), request.clone());
+            let join = || async move { Self::join_with(&hosts, *request).await };
+            match self.rejoining.run(&self.hosts.env, join).await {
                 Ok((joined, _)) => {
                     tracing::warn!(
                         "{member} was silent past its timeout, and has joined group {group} again"
@@ -79,7 +84,8 @@ impl Member {
                     *self = Self { last_attempt: self.last_attempt, ..joined };
                     return Ok(());
                 }
-                Err(Error::Superseded) => {}
+                // It may have timed out again before it heard. If its name was taken, the next try is refused.
+                Err(Error::Superseded | Error::Replaced { .. }) => {}
                 Err(Error::NotFound(_) | Error::Denied(_)) => self.rejoin = None,
                 Err(error) => return Err(error),
             }
@@ -91,10 +97,9 @@ impl Member {
         // The controller answers a poll after this long, if it has no news sooner.
         let wait = Wait::Expected(request.timeout.min(NEVER) / 3);
         let numbered = |request_id| JoinGroup { request_id, ..request.clone() };
-        let membership: Membership =
-            hosts.change_until(hosts.settings.write_deadline, numbered).await.map_err(cut_short)?;
+        let membership: Membership = hosts.change_until(hosts.settings.write_deadline, numbered).await?;
         let rejoin_of = request.rejoin_of.or(Some(membership.generation));
-        let share = share_now(hosts, &membership).await.map_err(|error| cut_short(error.in_doubt()))?;
+        let share = share_now(hosts, &membership).await.map_err(Error::in_doubt)?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
         let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, wait, sender));
         let last_attempt = Attempt(hosts.attempt().0 / 2);
@@ -106,6 +111,7 @@ impl Member {
                 last_attempt,
                 reserved_attempt: None,
                 rejoin: Some(JoinGroup { rejoin_of, ..request }.into()),
+                rejoining: Resumable::default(),
                 _polling: polling,
             },
             share,
@@ -151,14 +157,18 @@ impl Member {
     }
 
     /// The share as it is now.
-    pub async fn share(&self) -> Result<Share> {
-        share_now(&self.hosts, &self.membership).await
+    pub fn share(&self) -> impl Future<Output = Result<Share>> + use<> {
+        let (hosts, member) = (self.hosts.clone(), self.membership.clone());
+        async move { share_now(&hosts, &member).await }
     }
 
-    pub async fn release(&self, version: u64, ranges: Vec<KeyRange>) -> Result<Share> {
-        self.hosts
-            .call_until_write_deadline(&Release { member: self.membership.clone(), version, ranges })
-            .await
+    pub fn release(
+        &self,
+        version: u64,
+        ranges: Vec<KeyRange>,
+    ) -> impl Future<Output = Result<Share>> + use<> {
+        let (hosts, member) = (self.hosts.clone(), self.membership.clone());
+        async move { hosts.call_until_write_deadline(&Release { member, version, ranges }).await }
     }
 
     pub async fn leave(self) -> Result<()> {

@@ -6,6 +6,7 @@
 
 mod batch;
 mod batch_size;
+mod commit;
 mod cut_off;
 mod dead_letters;
 mod idle_time;
@@ -15,28 +16,30 @@ mod member;
 mod options;
 mod output;
 mod overlap;
+mod owed;
 mod renewal;
+mod scope;
 mod sink;
 mod slow_start;
 mod spare;
 mod start;
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, EventHeader, GroupName, KeyRange, Result, StreamName, Timestamp};
+use anabranch_model::{Error, GroupName, KeyRange, Result, Timestamp};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Advance, Attempt, Share};
+use anabranch_wire::calls::control::{Advance, Attempt, Enlisted, Share};
 use bytes::BytesMut;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 
 use crate::reader::BatchLimit;
+use crate::resumable::Resumable;
 use crate::state::StateStore;
-use crate::{StoredEvent, Stream, Timer, Transaction, position};
-use batch::Progress;
+use crate::{Stream, Timer, Transaction, position};
 pub use batch::{Batch, BatchIter};
-use batch_size::{BatchSize, Timed};
+use batch_size::BatchSize;
+use commit::Committing;
 use cut_off::CutOff;
 use dead_letters::Savepoint;
 use idle_time::IdleTime;
@@ -47,7 +50,9 @@ pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
 use overlap::InFlight;
 pub use overlap::PendingCommit;
+use owed::Owed;
 use renewal::Renewal;
+use scope::Scope;
 pub use sink::{Sink, SinkBatch, SinkOptions};
 use slow_start::SlowStart;
 use spare::Spares;
@@ -86,6 +91,8 @@ pub struct Worker {
     wanted: Vec<KeyRange>,
     /// Until a release has been answered, a late copy of it could still take keys away.
     is_releasing: bool,
+    /// The release, or the question for the committed position.
+    asking: Resumable<Result<Share>>,
     /// It has rejoined its group, and its position and state are still those from before.
     is_stale: bool,
     reader: Inputs,
@@ -95,16 +102,16 @@ pub struct Worker {
     /// Timers and events take turns, so that neither can starve the other.
     is_timers_turn: bool,
     work: Option<Work>,
+    /// A commit that the worker reads on beside, or else one that it waits for. It never has both.
     in_flight: Option<InFlight>,
+    committing: Option<Committing>,
     /// The last commit went well. After trouble the worker waits for each, so that its window follows what the store takes.
     may_overlap: bool,
     spares: Spares,
-    /// The batch that the stage is working on.
-    batch: Option<Given>,
-    /// Commits that were lost without the caller's being told so, and whose input is not known to be committed.
-    owed: Vec<Owed>,
-    /// What an abort has left to do, until the worker takes its next step.
-    aborted: Option<Aborted>,
+    scope: Scope,
+    owed: Owed,
+    /// Kept until the store has answered or the worker takes a step, so that a repeat of the abort asks again.
+    aborting: Option<Transaction>,
     /// How often `next_batch` has given up incomplete work since it last committed, or said so.
     silent_redos: u32,
     batch_size: BatchSize,
@@ -125,40 +132,24 @@ struct Work {
     alarm: Option<Task>,
     /// Kept, so that beginning again after a cancellation finds the same transaction.
     attempt: Attempt,
+    beginning: Resumable<Result<Enlisted>>,
     transaction: Option<Transaction>,
     /// It is there whenever the transaction is.
     renewal: Option<Renewal>,
-    /// Whether some input may lack some of its output, so that this must not be committed.
-    is_incomplete: bool,
-    /// Work that still has one at its commit is incomplete too.
+    /// Those that have fired.
+    timers: Vec<Timer>,
+    /// How many batches and calls are not known to have succeeded. See [`scope`].
+    unfinished: u64,
+    /// It rests on a commit, a membership or a copy of state that has been lost.
+    is_given_up: bool,
     savepoint: Option<Savepoint>,
 }
 
 impl Work {
-    /// Makes it incomplete for a reason that going back to a savepoint cannot mend.
-    fn give_up(&mut self) {
-        (self.is_incomplete, self.savepoint) = (true, None);
+    /// Whether all its input is known to have all its output. Nothing else is committed.
+    fn is_complete(&self) -> bool {
+        self.unfinished == 0 && !self.is_given_up
     }
-}
-
-#[derive(Default)]
-struct Aborted {
-    /// Kept until the store has answered, so that a repeat of the abort asks again.
-    transaction: Option<Transaction>,
-    /// The stage may go on writing for input that will come again.
-    had_input: bool,
-}
-
-struct Owed {
-    error: Error,
-    read_to: Positions,
-}
-
-struct Given {
-    progress: Arc<Progress>,
-    events: usize,
-    bytes: usize,
-    given_at: Instant,
 }
 
 impl Worker {
@@ -193,6 +184,7 @@ impl Worker {
             version,
             wanted,
             is_releasing: false,
+            asking: Resumable::default(),
             is_stale: false,
             reader: Inputs::new(sources, &position, &options),
             committed: Some(position),
@@ -200,11 +192,12 @@ impl Worker {
             is_timers_turn: false,
             work: None,
             in_flight: None,
+            committing: None,
             may_overlap: false,
             spares: Spares::new(hosts, &options),
-            batch: None,
-            owed: Vec::new(),
-            aborted: None,
+            scope: Scope::Free,
+            owed: Owed::default(),
+            aborting: None,
             silent_redos: 0,
             batch_size: BatchSize::new(&options),
             busy: Duration::ZERO,
@@ -218,10 +211,12 @@ impl Worker {
     /// The next events. Call it once the last [`Batch`] has been dealt with, since it commits when that is due. Safe to
     /// cancel. A stage that keeps leaving its work incomplete gets an error, since it may never get any further.
     ///
-    /// It commits by [`Worker::start_commit`], so with a short interval the last commit may still be under way.
+    /// It commits by [`Worker::start_commit`], so with a short interval the last commit may still be under way. A
+    /// commit goes on if this is cancelled. A write after a cancellation needs [`WorkerOptions::explicit_finish`], since the
+    /// worker could not otherwise tell it from late output for a batch that it has committed.
     pub async fn next_batch(&mut self) -> Result<Batch> {
         loop {
-            match self.step().await? {
+            match self.next_step().await? {
                 Step::Events(events) => return Ok(events),
                 Step::Tick(_) => self.commit_or_redo().await?,
             }
@@ -231,9 +226,25 @@ impl Worker {
     /// As [`Worker::next_batch`], but leaves commits to the caller. No tick comes while nothing is uncommitted. Safe
     /// to cancel.
     pub async fn step(&mut self) -> Result<Step> {
+        let step = self.next_step().await?;
+        if matches!(step, Step::Tick(_))
+            && (matches!(self.scope, Scope::Waiting) || self.work.as_ref().is_some_and(Work::is_complete))
+        {
+            self.scope = Scope::Free;
+        }
+        Ok(step)
+    }
+
+    async fn next_step(&mut self) -> Result<Step> {
         let env = self.source.hosts().env.clone();
         self.close_batch()?;
-        self.aborted = None;
+        self.aborting = None;
+        if let Scope::Free = self.scope {
+            self.scope = Scope::Waiting;
+        }
+        if let Some(Committing { tick, .. }) = self.committing {
+            return Ok(Step::Tick(tick));
+        }
         self.state.fold_committed()?;
         // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
         if self.busy > self.batch_size.usual_limit / 2 {
@@ -278,8 +289,12 @@ impl Worker {
                 self.state.next_due().filter(|_| takes_input).map(|due| due.since(env.wall_clock()));
             let is_timer_due = until_timer.is_some_and(|wait| wait.is_zero());
             let wake_at = until_timer.map_or(wake_at, |wait| wake_at.min(env.now() + wait.min(NEVER)));
+            let (alarm, renewal) = self.work.as_mut().map_or((None, None), |work| {
+                (work.alarm.as_mut(), work.renewal.as_mut().filter(|it| it.is_due_before(work.tick.due)))
+            });
             let read = tokio::select! {
                 biased;
+                Some(never) = OptionFuture::from(renewal.map(Renewal::renew_for_ever)) => match never {},
                 events = self.reader.next(limit), if takes_input && !(is_timer_due && self.is_timers_turn) => {
                     Some(events?)
                 }
@@ -290,7 +305,7 @@ impl Worker {
                 }
                 () = self.member.changed() => continue,
                 Some(()) = OptionFuture::from(self.in_flight.as_mut().map(InFlight::answered)) => continue,
-                Some(()) = OptionFuture::from(self.work.as_mut().and_then(|work| work.alarm.as_mut())) => {
+                Some(()) = OptionFuture::from(alarm) => {
                     self.work().alarm = None;
                     continue;
                 }
@@ -309,25 +324,13 @@ impl Worker {
         }
     }
 
-    fn give(&mut self, read: Option<(StreamName, Vec<StoredEvent>)>, timers: Vec<Timer>) -> Batch {
-        let (source, events) = read.map_or((None, Vec::new()), |(source, events)| (Some(source), events));
-        let count = events.len() + timers.len();
-        self.work().tick.events += count as u64;
-        let timers_bytes = timers.iter().map(|timer| EventHeader::BYTES + timer.key.len());
-        let bytes = events.iter().map(|event| event.encoded().len()).chain(timers_bytes).sum();
-        let (progress, given_at) = (Arc::<Progress>::default(), self.source.hosts().env.now());
-        self.batch = Some(Given { progress: progress.clone(), events: count, bytes, given_at });
-        self.slow_start.take(bytes);
-        Batch::new(source, events, timers, progress)
-    }
-
     pub fn transaction(&self) -> Option<&Transaction> {
-        self.work.as_ref()?.transaction.as_ref()
+        self.committing.as_ref().map(|it| &it.handle).or_else(|| self.work.as_ref()?.transaction.as_ref())
     }
 
     /// The number of the coming tick, if anything is uncommitted. Workers that tick together agree on it.
     pub fn round(&self) -> Option<u64> {
-        self.work.as_ref().map(|work| work.round)
+        self.committing.as_ref().map(|it| it.round).or(self.work.as_ref().map(|work| work.round))
     }
 
     /// The keys that it is reading.
@@ -362,59 +365,6 @@ impl Worker {
         self.transaction().is_some_and(Transaction::was_throttled)
     }
 
-    /// Ends the last batch if a loop has shown how far the stage got. Otherwise the stage is told.
-    fn close_batch(&mut self) -> Result<()> {
-        let Some(Given { progress, .. }) = &self.batch else { return Ok(()) };
-        if progress.is_in_hand() {
-            return Err(Error::Invalid(
-                "a worker can commit or read on only between batches; first loop over this one to its end, or call \
-                 `finish_batch`"
-                    .into(),
-            ));
-        }
-        let reason = match (self.options.explicit_finish, progress.has_had_a_loop()) {
-            (true, _) => Some("without a call of `finish_batch`"),
-            (false, false) => Some("with neither a loop over it nor a call of `finish_batch`"),
-            (false, true) => None,
-        };
-        self.finish_batch();
-        let Some(reason) = reason else { return Ok(()) };
-        self.work().is_incomplete = true;
-        Err(Error::Unavailable(format!(
-            "a batch was dropped {reason}, so the input since the last commit will come again"
-        )))
-    }
-
-    /// A stage that writes for a batch which has already looked finished would lose that output, were it stopped first.
-    fn require_batch_unfinished(&self) -> Result<()> {
-        let has_looked_finished = self.batch.as_ref().is_some_and(|it| it.progress.has_looked_finished());
-        if has_looked_finished && !self.options.explicit_finish {
-            return Err(Error::Invalid(
-                "a stage wrote after its loop over a batch had ended; write inside the first loop, or set \
-                 `WorkerOptions::explicit_finish` and call `finish_batch` after each batch"
-                    .into(),
-            ));
-        }
-        Ok(())
-    }
-
-    /// Says that the last batch has been dealt with. Call it after one that was used only as a slice, after each with
-    /// [`WorkerOptions::explicit_finish`], and before [`Worker::leave`]. It does not make good a loop that ended early.
-    pub fn finish_batch(&mut self) {
-        let Some(Given { progress, events, bytes, given_at }) = self.batch.take() else { return };
-        if let Some(work) = &mut self.work {
-            work.is_incomplete |= progress.has_an_unfinished_loop();
-        }
-        let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
-        self.busy += batch.took;
-        if let Some(work) = &mut self.work {
-            work.cut_off.on_batch(batch.took);
-            work.idle.on_batch(batch.took);
-        }
-        let taken_bytes = self.slow_start.taken_bytes();
-        self.batch_size.record(batch, taken_bytes - bytes..taken_bytes);
-    }
-
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
         if self.work.is_none() && now >= self.idle_commit_at {
             self.idle_commit_at = now + self.options.idle_commit_every;
@@ -424,12 +374,13 @@ impl Worker {
             }
         }
         if self.state.has_failed() || (self.is_stale && self.work.is_some()) {
-            self.work().give_up();
+            self.work().is_given_up = true;
         }
-        let Work { tick, transaction, is_incomplete, .. } = self.work.as_mut()?;
+        let is_complete = self.work.as_ref()?.is_complete();
+        let Work { tick, transaction, .. } = self.work.as_mut()?;
         let is_done = !self.wanted.is_empty() || self.slow_start.wants_commit() || self.state.is_full();
         if (is_done && self.options.mode != CommitMode::Stage)
-            || *is_incomplete
+            || !is_complete
             || transaction.as_ref().is_some_and(Transaction::is_over)
         {
             tick.due = tick.due.min(now);
@@ -448,12 +399,16 @@ impl Worker {
             self.spares.discard();
             self.state = StateStore::new(self.source.hosts(), &self.member.membership, &self.options);
             (self.committed, self.is_releasing) = (None, false);
+            self.asking.take();
         }
         let Some(committed) = &self.committed else {
             self.state.settle().await?;
+            let env = &self.source.hosts().env;
             let share = match self.is_releasing {
-                true => self.member.release(self.version, self.wanted.clone()).await?,
-                false => self.member.share().await?,
+                true => {
+                    self.asking.run(env, || self.member.release(self.version, self.wanted.clone())).await?
+                }
+                false => self.asking.run(env, || self.member.share()).await?,
             };
             self.is_releasing = false;
             self.restart_at(share);
@@ -489,15 +444,11 @@ impl Worker {
         let position = Positions::of(&share);
         self.reader.seek(&position);
         self.state.grant(&position::keys(&share.position), share.has_state);
-        self.owed.retain(|owed| position.may_be_behind(&owed.read_to));
+        self.owed.on_position(&position);
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(position));
     }
 
-    fn has_input(&self) -> bool {
-        self.work.as_ref().is_some_and(|work| work.tick.events > 0)
-    }
-
-    fn rewind(&mut self) {
+    fn rewind(&mut self, had_input: bool) {
         self.source.hosts().env.count("worker_rewound");
         self.may_overlap = false;
         if self.in_flight.is_none() {
@@ -506,13 +457,13 @@ impl Worker {
         self.spares.discard();
         self.committed = None;
         self.state.roll_back();
-        self.aborted.get_or_insert_default().had_input |= self.has_input();
-        self.end_work();
+        if had_input {
+            self.scope = Scope::Rewound;
+        }
+        self.start_again();
     }
 
-    fn end_work(&mut self) {
-        self.finish_batch();
-        self.work = None;
+    fn start_again(&mut self) {
         self.batch_size.start_again();
         self.slow_start.start_again();
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
@@ -539,7 +490,10 @@ impl Worker {
                 transaction: None,
                 renewal: None,
                 savepoint: None,
-                is_incomplete: self.aborted.as_ref().is_some_and(|aborted| aborted.had_input),
+                beginning: Resumable::default(),
+                timers: Vec::new(),
+                unfinished: 0,
+                is_given_up: false,
             }
         })
     }

@@ -35,8 +35,8 @@ pub struct WorkerOptions {
     pub start: Start,
     /// The most events in one batch. There are fewer if the stage would not get through them before its commit.
     pub max_batch_events: usize,
-    /// The store aborts a transaction that is open for this long, unless the stage is late with a batch and is still
-    /// writing. Keep it well above `commit_every`, and above twice the longest that one event can take.
+    /// The store aborts the transaction of a stage that has hung for this long. Keep it above twice the longest
+    /// that one event can take.
     pub transaction_timeout: Duration,
     /// A worker that the store has not heard from for this long loses its keys. Its heartbeats are tasks of the client's
     /// runtime, so no one event may block all of that runtime's threads for so long.
@@ -47,7 +47,7 @@ pub struct WorkerOptions {
     /// See [`ReadOptions::buffer_bytes`].
     pub buffer_bytes: u32,
     /// A batch has been dealt with only once [`Worker::finish_batch`](crate::Worker::finish_batch) says so, and not at
-    /// the end of a loop over it. A stage needs this to write after such a loop.
+    /// the end of a loop over it. A stage needs this to write after such a loop, or from another branch of a `select!`.
     // It is off because the usual loop then needs no further call. Turn it on for a stage that gathers or buffers a
     // batch before it writes (journal/bugs/04-position-past-unwritten-output.md).
     pub explicit_finish: bool,

@@ -8,6 +8,7 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use anabranch_model::{CommitNumber, Error, Result, TxnId};
 use anabranch_platform::{Env, Task};
@@ -15,9 +16,10 @@ use anabranch_wire::calls::control::{Begin, Enlisted};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 
-use super::inputs::Positions;
+use super::owed::Input;
 use super::renewal::Renewal;
 use crate::Transaction;
+use crate::state::Changes;
 
 type Answer = Result<Option<CommitNumber>>;
 
@@ -46,21 +48,40 @@ impl Future for PendingCommit {
 pub struct Request {
     pub transaction: Transaction,
     pub renewal: Renewal,
+    /// `None` if the transaction cannot commit.
+    pub changes: Option<Changes>,
     pub next: Option<Begin>,
+    pub flushed_at: Option<Instant>,
+}
+
+impl Request {
+    /// Waits until the store holds the output and the changes of state.
+    pub async fn flush(&mut self) -> Result<()> {
+        let Self { transaction, renewal, changes, .. } = self;
+        if let Some(changes) = changes {
+            match renewal.during(changes.write(transaction)).await {
+                // The commit will tell.
+                Ok(()) | Err(Error::Aborted { .. } | Error::GivenUp { .. } | Error::Replaced { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        renewal.during(transaction.flush()).await
+    }
 }
 
 type Outcome = Result<(CommitNumber, Option<Enlisted>)>;
 
 pub struct InFlight {
     pub txn: TxnId,
-    /// The position that it commits, if it has had any input.
-    pub read_to: Option<Positions>,
+    pub input: Option<Input>,
     progress: Progress,
 }
 
 enum Progress {
     Trying(Task<(Box<Request>, Outcome)>),
     Answered(Box<Request>, Outcome),
+    /// The last answer left the matter open.
+    Open(Box<Request>),
     /// Only while one of the others is being made.
     Changing,
 }
@@ -69,15 +90,26 @@ enum Progress {
 pub struct Settled {
     pub outcome: Outcome,
     pub was_throttled: bool,
+    pub flushed_at: Option<Instant>,
 }
 
 impl InFlight {
-    pub fn start(env: &Env, request: Request, read_to: Option<Positions>) -> (Self, PendingCommit) {
+    pub fn start(env: &Env, request: Request, input: Option<Input>) -> (Self, PendingCommit) {
         let ((sender, receiver), txn) = (oneshot::channel(), request.transaction.id());
-        let task = env.spawn(try_once(Box::new(request)).inspect(|(_, outcome)| {
-            _ = sender.send(outcome.clone().map(|(commit, _)| Some(commit)));
+        let task = env.spawn(try_once(env.clone(), Box::new(request)).inspect(|(_, outcome)| {
+            // It will be tried again unasked, so it must not be called not applied.
+            let told = |error| if is_open(&error) { Error::in_doubt(error) } else { error };
+            _ = sender.send(outcome.clone().map(|(commit, _)| Some(commit)).map_err(told));
         }));
-        (Self { txn, read_to, progress: Progress::Trying(task) }, PendingCommit(receiver))
+        (Self { txn, input, progress: Progress::Trying(task) }, PendingCommit(receiver))
+    }
+
+    /// Tries again, if the last answer left the matter open.
+    pub fn resume(&mut self, env: &Env) {
+        self.progress = match std::mem::replace(&mut self.progress, Progress::Changing) {
+            Progress::Open(request) => Progress::Trying(env.spawn(try_once(env.clone(), request))),
+            other => other,
+        };
     }
 
     /// Waits until the present try has ended. Safe to cancel.
@@ -88,33 +120,39 @@ impl InFlight {
         }
     }
 
-    /// For one that has been answered. If that left the matter open, it is tried again, and this gives the error.
-    pub fn settle(&mut self, env: &Env) -> Result<Settled> {
+    /// For one that has been answered. If that left the matter open, this gives the error.
+    pub fn settle(&mut self) -> Result<Settled> {
         let Progress::Answered(request, outcome) = std::mem::replace(&mut self.progress, Progress::Changing)
         else {
             unreachable!("only a commit that has been answered is settled")
         };
         match outcome {
             Err(error) if is_open(&error) => {
-                self.progress = Progress::Trying(env.spawn(try_once(request)));
+                self.progress = Progress::Open(request);
                 Err(error)
             }
-            outcome => Ok(Settled { outcome, was_throttled: request.transaction.was_throttled() }),
+            outcome => Ok(Settled {
+                outcome,
+                was_throttled: request.transaction.was_throttled(),
+                flushed_at: request.flushed_at,
+            }),
         }
     }
 }
 
-async fn try_once(mut request: Box<Request>) -> (Box<Request>, Outcome) {
-    let Request { transaction, renewal, next } = &mut *request;
-    let outcome = match renewal.during(transaction.flush()).await {
+async fn try_once(env: Env, mut request: Box<Request>) -> (Box<Request>, Outcome) {
+    let flushed = request.flush().await;
+    request.flushed_at = Some(env.now());
+    let Request { transaction, next, .. } = &mut *request;
+    // This is not renewed. It may wait for other participants, and one that has hung must still time it out.
+    let outcome = match flushed {
         Ok(()) => transaction.commit_and_begin(next.clone()).await,
         Err(error) => Err(error),
     };
     if outcome.as_ref().is_err_and(|error| error.is_refusal() && !is_lost(error)) {
         _ = Box::pin(transaction.abort()).await;
     }
-    // It will be tried again unasked, so it must not be called not applied.
-    (request, outcome.map_err(|error| if is_open(&error) { error.in_doubt() } else { error }))
+    (request, outcome)
 }
 
 fn is_open(error: &Error) -> bool {

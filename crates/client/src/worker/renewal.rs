@@ -1,6 +1,6 @@
 //! Keeps a worker's transaction from timing out while the worker is getting on, or is only waiting for the store.
 //!
-//! Nothing is renewed in the background, so a stage that has hung still loses its transaction.
+//! Only a call of the stage's begins a renewal, so a stage that has hung still loses its transaction.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::TxnId;
 
 use super::WorkerOptions;
+use crate::resumable::Resumable;
 use crate::transaction;
 use crate::transport::Hosts;
 
@@ -18,24 +19,40 @@ pub struct Renewal {
     timeout: Duration,
     interval: Duration,
     due: Instant,
+    /// Gives the time at which the next is due.
+    renewing: Resumable<Instant>,
 }
 
 impl Renewal {
     /// For a transaction that has just been begun.
     pub fn new(hosts: &Arc<Hosts>, txn: TxnId, options: &WorkerOptions) -> Self {
         let (timeout, interval) = (options.transaction_timeout, options.renew_after());
-        Self { hosts: hosts.clone(), txn, timeout, interval, due: hosts.env.now() + interval }
+        Self {
+            hosts: hosts.clone(),
+            txn,
+            timeout,
+            interval,
+            due: hosts.env.now() + interval,
+            renewing: Resumable::default(),
+        }
+    }
+
+    pub fn is_due_before(&self, time: Instant) -> bool {
+        self.due < time
     }
 
     pub async fn renew_if_due(&mut self) {
-        let now = self.hosts.env.now();
+        let (now, &mut Self { txn, timeout, interval, .. }) = (self.hosts.env.now(), &mut *self);
         if now >= self.due {
-            // Whatever has gone wrong, the commit will tell.
-            let renewed = transaction::renew(&self.hosts, self.txn, self.timeout).await;
-            self.due = match renewed {
-                Err(error) if !error.is_refusal() => self.hosts.env.now() + self.hosts.settings.patience,
-                _ => now + self.interval,
+            let hosts = self.hosts.clone();
+            let renew = || async move {
+                // Whatever has gone wrong, the commit will tell.
+                match transaction::renew(&hosts, txn, timeout).await {
+                    Err(error) if !error.is_refusal() => hosts.env.now() + hosts.settings.patience,
+                    _ => now + interval,
+                }
             };
+            self.due = self.renewing.run(&self.hosts.env, renew).await;
         }
     }
 
@@ -49,7 +66,8 @@ impl Renewal {
         }
     }
 
-    async fn renew_for_ever(&mut self) -> Infallible {
+    /// Safe to cancel.
+    pub async fn renew_for_ever(&mut self) -> Infallible {
         loop {
             self.hosts.env.sleep_until(self.due).await;
             self.renew_if_due().await;

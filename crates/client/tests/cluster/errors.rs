@@ -145,7 +145,12 @@ fn a_worker_whose_commit_is_in_doubt_says_so_until_the_store_answers() {
         assert!(matches!(worker.step().await.unwrap(), Step::Events(_)));
         worker.write(&output, "key", "copied").await.and(worker.flush().await).unwrap();
         worker.finish_batch();
-        assert!(worker.commit().now_or_never().is_none());
+        // A second participant holds the decision back until the worker can no longer hear it.
+        let txn = worker.transaction().unwrap().id();
+        let mut laggard = cluster.client("admin").await.join_transaction(txn).await.unwrap();
+        assert_eq!(cluster.world.env().timeout(SECOND / 10, worker.commit()).await, None);
+        client.disconnect_for(SECOND);
+        laggard.commit().await.unwrap();
         cluster.until(async || read(&sink).await.len() == 1).await;
         require_unknown(&offline(&cluster, &client, worker.commit()).await);
         assert!(worker.commit().await.unwrap().is_some());

@@ -67,6 +67,7 @@ impl Counter {
 
     pub async fn run_for(&mut self, cluster: &Cluster, seconds: u32) {
         assert_eq!(cluster.world.env().timeout(SECOND * seconds, self.run()).await, None);
+        self.worker.finish_batch();
     }
 
     pub fn count(&mut self, number: u64) -> u64 {

@@ -8,7 +8,7 @@ use crate::events::write;
 use crate::workers::{EVENTS, copy, every_second, join, require_all_copied};
 
 /// After `mishap`, the loop of docs/rust.md must copy each event once, even if it is begun again after an error.
-fn copy_all_after(mishap: impl AsyncFn(&Cluster, &mut Worker, &Stream) + Sync) {
+pub fn copy_all_after(mishap: impl AsyncFn(&Cluster, &mut Worker, &Stream) + Sync) {
     run_with(false, 3, 1, async |cluster| {
         let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
         let (mut worker, out) = join(&cluster, Settings::default(), every_second()).await;

@@ -8,7 +8,7 @@ use anabranch_world::Node;
 use futures::FutureExt;
 
 use crate::cluster::{Cluster, run_with};
-use crate::events::{read, require_exactly, write};
+use crate::events::{key, payload, read, require_exactly, write};
 use crate::workers::{EVENTS, copy, join, require_all_copied};
 use crate::{MILLISECOND, SECOND};
 
@@ -179,5 +179,20 @@ fn an_idle_worker_soon_holds_no_transaction() {
         assert_eq!(stage.admin.transactions().await.unwrap(), []);
         stage.fill().await;
         stage.worker.commit().await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_stage_that_writes_again_for_a_failed_commit_in_flight_repeats_no_output() {
+    run_with(false, 3, 1, async |cluster| {
+        let mut stage = Stage::start(&cluster).await;
+        stage.fill().await;
+        stage.start_doomed_commit().await.await.unwrap_err();
+        for _ in 0..3 {
+            let last = stage.written - 1;
+            stage.worker.write(&stage.output, key(last), payload(last)).await.unwrap();
+            assert!(matches!(stage.worker.commit().await, Err(Error::Aborted { .. })));
+        }
+        stage.finish(&cluster).await;
     });
 }

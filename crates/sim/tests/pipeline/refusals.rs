@@ -138,6 +138,7 @@ fn a_replaced_workers_commit_is_refused_and_moves_no_position() {
         let Draft { key, payload, .. } =
             rig.history.draft_hidden(rig.history.new_author(), &rig.stream, 0, 0);
         worker.write(&rig.stream, key, payload).await.unwrap();
+        worker.finish_batch();
         let mut late = worker.abandon().await.unwrap().unwrap();
 
         let mut replacement = source.worker("stage", options).await.unwrap();

@@ -1,0 +1,201 @@
+"""A call takes its place when it is made, and belongs to its batch or dead-letter block."""
+
+import asyncio
+import sys
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from contextvars import copy_context
+from types import FrameType
+
+import pytest
+from cluster import Cluster
+from conftest import fill, new_stream, numbers
+
+import anabranch
+from anabranch import Client, Event, RefusedError, UnfinishedBatchError, aio
+
+Work = Callable[[aio.Batch, Event], Awaitable[None]]
+OneEvent = Callable[[Work], None]
+
+
+@pytest.fixture
+def one_event(cluster: Cluster, client: Client, stream: str) -> OneEvent:
+    """Runs a stage for its only event, and stops it with a commit."""
+
+    async def run(work: Work) -> None:
+        stage = (await aio.connect(cluster.address)).stage(stream, source=stream)
+        async for batch in stage:
+            for event in batch:
+                await work(batch, event)
+            stage.stop()
+
+    fill(client, stream, range(1))
+    return lambda work: asyncio.run(run(work))
+
+
+def test_a_stages_writes_keep_the_order_of_their_calls(
+    one_event: OneEvent, client: Client, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        writes = [batch.write(output, "key", str(number)) for number in range(100)]
+        await asyncio.gather(*reversed(writes))
+
+    one_event(work)
+    assert numbers(client, output) == list(range(100))
+
+
+@pytest.mark.parametrize("turns", [0, 1])
+def test_a_commit_does_not_overtake_the_first_write_to_a_stream(
+    cluster: Cluster, client: Client, stream: str, output: str, turns: int
+) -> None:
+    async def main() -> None:
+        txn = await (await aio.connect(cluster.address)).transaction()
+        await txn.write(stream, "key", "-5")
+        credit = asyncio.create_task(txn.write(output, "key", "5"))
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        await txn.commit()
+        await credit
+
+    asyncio.run(main())
+    assert (numbers(client, stream), numbers(client, output)) == ([-5], [5])
+
+
+@pytest.mark.parametrize("call", ["write", "put", "get"])
+def test_a_failed_block_cannot_take_another_tasks_work_with_it(
+    one_event: OneEvent, client: Client, output: str, call: str
+) -> None:
+    async def other(batch: aio.Batch) -> None:
+        with suppress(RefusedError):
+            if call == "write":
+                await batch.write(output, "key", "1")
+            elif call == "put":
+                batch.state["key"] = "1"
+            else:
+                batch.state.get("key")
+
+    async def work(batch: aio.Batch, event: Event) -> None:
+        task = asyncio.create_task(other(batch))
+        async with batch.or_dead_letter(event, output):
+            await task
+            raise ValueError
+
+    with pytest.raises(UnfinishedBatchError, match="another task"):
+        one_event(work)
+    assert numbers(client, output) == []
+
+
+def test_a_thread_that_has_its_blocks_context_belongs_to_it(
+    one_event: OneEvent, client: Client, stream: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, stream):
+            with ThreadPoolExecutor() as pool:
+                pool.submit(copy_context().run, lambda: batch.state.put("key", "1")).result()
+
+    one_event(work)
+    assert client.state_of(stream, "key") == (b"1", None, [])
+
+
+def test_a_failed_block_takes_back_a_write_that_has_not_ended(
+    one_event: OneEvent, client: Client, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, failed):
+            debit = asyncio.create_task(batch.write(output, "key", "-5"))
+            raise ValueError
+        await asyncio.wait([debit])
+
+    failed = new_stream(client)
+    one_event(work)
+    assert (numbers(client, output), numbers(client, failed)) == ([], [0])
+
+
+def test_a_task_that_outlives_its_block_is_refused(one_event: OneEvent, client: Client, output: str) -> None:
+    async def debit(batch: aio.Batch) -> None:
+        with suppress(RefusedError):
+            await batch.write(output, "key", "-5")
+
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            task = asyncio.create_task(debit(batch))
+            raise ValueError
+        await task
+
+    with pytest.raises(UnfinishedBatchError, match="had ended"):
+        one_event(work)
+    assert numbers(client, output) == []
+
+
+def test_a_missing_stream_makes_no_dead_letter_however_its_error_is_wrapped(
+    one_event: OneEvent, client: Client, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            errors = await asyncio.gather(batch.write("missing", "key", "1"), return_exceptions=True)
+            raise ValueError(errors)
+
+    with pytest.raises(ValueError, match="missing"):
+        one_event(work)
+    assert numbers(client, output) == []
+
+
+@pytest.mark.parametrize("change", ["pop", "__delitem__", "setdefault"])
+def test_a_change_that_is_refused_in_its_lookup_leaves_its_batch_unfinished(
+    one_event: OneEvent, change: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        with pytest.raises(RefusedError):
+            getattr(batch.state, change)(bytes(1 << 20))
+
+    with pytest.raises(UnfinishedBatchError, match="change of state"):
+        one_event(work)
+
+
+def test_an_exception_aborts_a_transaction_that_has_been_handed_in(client: Client, stream: str) -> None:
+    with suppress(ValueError), client.transaction() as txn:
+        txn.write(stream, "key", "1")
+        txn.hand_in()
+        raise ValueError
+    assert client.outcome(txn.id) == "aborted"
+
+
+@pytest.mark.parametrize("singly", [False, True])
+def test_a_read_that_is_interrupted_after_any_native_call_has_taken_nothing(
+    client: Client, stream: str, singly: bool
+) -> None:
+    calls = 0
+
+    # Python runs a signal's handler as a native call returns, and so does this.
+    def interrupt(frame: FrameType, happening: str, _: object) -> None:
+        nonlocal calls
+        if happening == "c_return" and frame.f_code.co_filename == anabranch.blocking.__file__:
+            calls -= 1
+            if calls < 0:
+                raise KeyboardInterrupt
+
+    fill(client, stream, range(100), keys=20)
+    for moment in range(12):
+        reader, got, calls = client.reader(stream, until="tail"), list[Event](), moment
+        with suppress(KeyboardInterrupt):
+            sys.setprofile(interrupt)
+            while True:
+                got += [next(reader)] if singly else reader.read()
+        for rest in client.reader(stream, start=reader.position(), until="tail"), reader:
+            assert sorted(int(event.data) for event in [*got, *rest]) == list(range(100))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 478: a loop over a copy cannot be seen")
+def test_an_exception_that_is_swallowed_around_a_loop_over_a_copy_skips_nothing(
+    client: Client, stream: str, output: str
+) -> None:
+    fill(client, stream, range(3))
+    with suppress(UnfinishedBatchError):
+        for batch in (stage := client.stage(stream, source=stream)):
+            with suppress(ZeroDivisionError):
+                for event in (events := list(batch)):
+                    batch.write(output, event.key, str(1 // (int(event.data) - 1)))
+            if events[-1].data == b"2":
+                stage.stop()
+        assert numbers(client, output) == [-1, 1]
