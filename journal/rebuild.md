@@ -50,4 +50,4 @@ with 80 log servers that are asked for marks, each read 72 records a second from
 Two other tests failed on that tree (f8ecfc88). Neither is traced, and neither need be the rebuild's doing, so other draws may only hide them:
 
 - Seed 242 of `pipeline` left objects undeleted after a power cut, with two of four log servers not answering. It has since been [traced](fresh-seeds.md#every-failure), as have seeds 49 and 84 above.
-- `a_full_cluster_recovers_though_its_hosts_have_hiccups_meanwhile` moved one container in 600 pauses of 200 ms.
+- `a_full_cluster_recovers_though_its_hosts_have_hiccups_meanwhile` moved one container in 600 pauses of 200 ms. That was [bug 715](bugs/715-blamed-for-a-peers-pause.md).

@@ -34,6 +34,8 @@ const LONG_STORAGE_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMER_NOISE: Duration = Duration::from_millis(2);
 /// A probe waits through the stalls of both its ends, which may alternate, and a timer only through a part of one.
 const STALL_FACTOR: u32 = 3;
+/// Two nodes' complaints of one stall come within this time of each other.
+const SAME_STALL: Duration = Duration::from_millis(500);
 /// The links whose subjects can be found slow.
 const TIMED: [LinkKind; 2] = [LinkKind::Probes, LinkKind::Appends];
 
@@ -335,12 +337,23 @@ impl<'a> Evidence<'a> {
         Some(Verdict::Slow { delay, usual: self.background(node).delay })
     }
 
+    /// Whether its own timers were late at about that time. Those that waited for it then are not to blame.
+    fn stalled_at(&self, node: &Component, moment: Instant) -> bool {
+        let is_near = |at: Instant| at.max(moment) - at.min(moment) <= SAME_STALL;
+        self.outbound(node, LinkKind::Timers)
+            .iter()
+            .flat_map(|it| &it.link.complaints)
+            .any(|it| is_near(it.0))
+    }
+
     /// What its links typically complain of, if that is bad enough to be worth a move.
     fn suspected_delay(&self, node: &Component) -> Option<Duration> {
         let (inbound, edges, background) =
             (self.inbound(node), self.timed_links(node), self.background(node));
-        let mut delays =
-            Vec::from_iter(edges.iter().flat_map(|it| &it.link.complaints).map(|&(_, delay)| delay));
+        let mut delays = Vec::from_iter(edges.iter().flat_map(|edge| {
+            let is_its_own = |at| edge.subject() == node || !self.stalled_at(edge.subject(), at);
+            edge.link.complaints.iter().filter(move |it| is_its_own(it.0)).map(|&(_, delay)| delay)
+        }));
         delays.sort_unstable();
         let (delay, usual) = (*delays.get(delays.len() / 2)?, background.delay);
         let hiccups = TOLERATED_COMPLAINTS * inbound.len().max(LEAST_OBSERVERS_COUNTED);
