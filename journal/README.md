@@ -151,6 +151,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [suspected-host](suspected-host.md): faults that reading the host suggested, and what became of each.
 - [suspected-interfaces](suspected-interfaces.md): suspicions about the HTTP API and the command, and what became of them.
 - [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
+- [changes-that-need-force](changes-that-need-force.md): one judge of all that a request would take from groups.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
 - [changed-tests/](changed-tests/README.md): every test that has changed since release 0.1.0, with a verdict on each.

@@ -128,20 +128,22 @@ class Client:
         options = dict(retain_seconds=retain_seconds, retain_bytes=retain_bytes, autoscale=autoscale)
         await wait((await self._open(name)).configure(options, force))
 
-    async def start_compaction(self, name: str, *, keep_tombstones: float = 86400) -> None:
+    async def start_compaction(
+        self, name: str, *, keep_tombstones: float = 86400, force: bool = False
+    ) -> None:
         """Has a stream keep only each key's latest event. Events without a key are all kept."""
-        await wait((await self._open(name)).set_compaction(keep_tombstones))
+        await wait((await self._open(name)).set_compaction(keep_tombstones, force))
 
     async def stop_compaction(self, name: str) -> None:
         """Has a stream keep all that is written from now on."""
-        await wait((await self._open(name)).set_compaction(None))
+        await wait((await self._open(name)).set_compaction(None, False))
 
     async def scale_stream(self, name: str, segments: int) -> None:
         """Splits or merges segments. Writers, readers and open transactions follow by themselves."""
         await wait((await self._open(name)).scale(segments))
 
     async def delete_stream(self, name: str, *, force: bool = False) -> None:
-        """Deletes a stream, its events and its groups. While one of those has workers, it needs `force`."""
+        """Deletes a stream, its events and its groups. It needs `force` if a group has anything to lose."""
         await wait((await self._open(name)).delete(force))
 
     async def describe_stream(self, name: str) -> StreamInfo:

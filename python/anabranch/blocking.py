@@ -126,20 +126,20 @@ class Client:
         options = dict(retain_seconds=retain_seconds, retain_bytes=retain_bytes, autoscale=autoscale)
         Call.wait(self._open(name).configure(options, force))
 
-    def start_compaction(self, name: str, *, keep_tombstones: float = 86400) -> None:
+    def start_compaction(self, name: str, *, keep_tombstones: float = 86400, force: bool = False) -> None:
         """Has a stream keep only each key's latest event. Events without a key are all kept."""
-        Call.wait(self._open(name).set_compaction(keep_tombstones))
+        Call.wait(self._open(name).set_compaction(keep_tombstones, force))
 
     def stop_compaction(self, name: str) -> None:
         """Has a stream keep all that is written from now on."""
-        Call.wait(self._open(name).set_compaction(None))
+        Call.wait(self._open(name).set_compaction(None, False))
 
     def scale_stream(self, name: str, segments: int) -> None:
         """Splits or merges segments. Writers, readers and open transactions follow by themselves."""
         Call.wait(self._open(name).scale(segments))
 
     def delete_stream(self, name: str, *, force: bool = False) -> None:
-        """Deletes a stream, its events and its groups. While one of those has workers, it needs `force`."""
+        """Deletes a stream, its events and its groups. It needs `force` if a group has anything to lose."""
         Call.wait(self._open(name).delete(force))
 
     def describe_stream(self, name: str) -> StreamInfo:

@@ -30,7 +30,7 @@ class ForkedError(RefusedError):
 
 
 class InUseError(RefusedError):
-    """The change would take events from a stage's group, and needs `force=True`."""
+    """The change would take events, state or a position from a stage's group, and needs `force=True`."""
 
 
 class ReplacedError(RefusedError):

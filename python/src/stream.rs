@@ -109,11 +109,11 @@ impl Stream {
         Ok(Call::new(async move { stream.scale(ScalePlan::To(segments)).await.map(drop) }))
     }
 
-    fn set_compaction(&self, keep_tombstones: Option<f64>) -> PyResult<Call> {
+    fn set_compaction(&self, keep_tombstones: Option<f64>, force: bool) -> PyResult<Call> {
         let compaction =
             keep_tombstones.map(seconds).transpose()?.map(|keep_tombstones| Compaction { keep_tombstones });
         let stream = self.get()?;
-        Ok(Call::new(async move { stream.set_compaction(compaction).await }))
+        Ok(Call::new(async move { stream.set_compaction_with(compaction, force.into()).await }))
     }
 
     fn latest(&self, key: &Bound<'_, PyAny>) -> PyResult<Call> {

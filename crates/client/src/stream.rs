@@ -217,8 +217,34 @@ impl Stream {
 
     /// Has the store keep only each key's latest event, and remove the keys that have a [tombstone](crate::Event::tombstone).
     /// Events without a key are all kept. `None` stops that. It is refused for a stream with retention.
+    /// If it could cost a group unread events, it is refused with [`Error::InUse`].
     pub async fn set_compaction(&self, compaction: Option<Compaction>) -> Result<()> {
-        self.hosts().change(|request_id| SetCompaction { request_id, stream: self.id(), compaction }).await
+        self.set_compaction_with(compaction, Force::No).await
+    }
+
+    pub async fn set_compaction_with(&self, compaction: Option<Compaction>, force: Force) -> Result<()> {
+        let (stream, force) = (self.id(), force == Force::Yes);
+        self.hosts()
+            .change(|request_id| SetCompaction { request_id, stream, compaction, replaces: None, force })
+            .await
+    }
+
+    /// Works out its compaction from the present one. If someone else changes that meanwhile, `change` is applied again.
+    pub async fn change_compaction<E: From<Error>>(
+        &self,
+        mut change: impl FnMut(Option<Compaction>) -> Result<Option<Compaction>, E>,
+        force: Force,
+    ) -> Result<(), E> {
+        let (stream, force) = (self.id(), force == Force::Yes);
+        loop {
+            let current = self.describe().await?.summary.compaction;
+            let (compaction, request_id) = (change(current)?, self.hosts().query(&NewRequestId).await?);
+            let request = SetCompaction { request_id, stream, compaction, replaces: Some(current), force };
+            let outcome = self.hosts().change_as_given(&request).await;
+            if outcome != Err(Error::Superseded) {
+                return Ok(outcome?);
+            }
+        }
     }
 
     /// The cut up to which it has been compacted, if it ever has. Every later event is still there.
@@ -256,7 +282,7 @@ impl Stream {
     }
 
     /// Deletes the stream, its events and its groups. No write that begins after this returns is acknowledged.
-    /// It is refused with [`Error::InUse`] while one of those groups has workers.
+    /// It is refused with [`Error::InUse`] if one of those groups has workers, state, another source or unread events.
     pub async fn delete(&self) -> Result<()> {
         self.delete_with(Force::No).await
     }

@@ -137,3 +137,7 @@ pub const MOST_BACKUP_CUTS: usize = 4;
 pub const MOST_BACKUP_FOLDERS: usize = 4096;
 /// For hosts that were waiting for a restored cluster, and have yet to register. They need one round trip to the registry.
 pub const RESTORE_HOSTS_AWAITED_FOR: Duration = Duration::from_secs(2);
+
+/// How long a change that might cost a group events waits for a cut, and for running groups to commit past it, before
+/// it is refused. A stage that commits every 10 s gets there in time, and a command hears the refusal before it gives up.
+pub const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(12);

@@ -380,3 +380,7 @@ pub const FEED_BACKLOG_EVENTS: usize = 250_000;
 pub const FEED_REPLY_BYTES: usize = 256 << 10;
 /// A backup that comes back later than this begins a new feed.
 pub const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long a host goes by a changelog's name, which says who may use it. That bounds how long a freed client, if it is
+/// given a new token, can reach state that has passed to another. Each lookup names many segments, and is usually local.
+pub const CHANGELOG_NAME_LIFETIME: Duration = Duration::from_secs(10);

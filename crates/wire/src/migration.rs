@@ -14,6 +14,10 @@ static TRANSLATOR: LazyLock<Translator> = LazyLock::new(|| Translator::new(chang
 /// Since release 0.2.0.
 fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-19.schema"))
+        .added("SetCompaction", "replaces")
+        .dispensable("SetCompaction", "replaces")
+        .added("SetCompaction", "force")
+        .dispensable("SetCompaction", "force")
 }
 
 #[test]

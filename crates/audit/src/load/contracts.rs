@@ -43,7 +43,7 @@ impl Actor for Contract {
             Self::Groups => groups(life, &stream).await,
             Self::Reads => reads(life, &name).await,
         }?;
-        stream.delete().await?;
+        stream.delete_with(anabranch_client::Force::Yes).await?;
         life.progressed(began);
         life.pause(0..500).await;
         Ok(())

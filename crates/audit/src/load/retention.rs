@@ -39,7 +39,7 @@ impl Keeper {
     async fn renew(&mut self, life: &Life, name: &str) -> Result<EventId> {
         match life.client.stream(name).await {
             Err(Error::UnknownStream(_)) => {}
-            old => old?.delete().await?,
+            old => old?.delete_with(anabranch_client::Force::Yes).await?,
         }
         let settings = StreamSettings { retention: LIMITS[self.limit], autoscale: None };
         let stream = life.client.create_stream(name, 2, settings).await?;

@@ -65,7 +65,7 @@ pub fn restored_copy(rig: &mut Rig) -> Result<()> {
     rig.note("a restored copy");
     let copy = rig.storm.cluster.start_copy(backup, Copied::Everything)?;
     rig.pass_ms(12_000)?;
-    let words = format!("stream delete {}", rig.storm.load.name_of(Topic::Transfers));
+    let words = format!("stream delete {} --force", rig.storm.load.name_of(Topic::Transfers));
     let deleted = rig.storm.cluster.tell_guest(&copy, &words)?;
     rig.note(&format!("the copy was told to delete a stream, and said that it had: {deleted}"));
     rig.pass_ms(3000)?;
@@ -94,7 +94,7 @@ pub fn running_copy(rig: &mut Rig) -> Result<()> {
     rig.note("a copy of the running cluster");
     let copy = rig.storm.cluster.start_copy(backup, Copied::AllButLogServers)?;
     rig.pass_ms(12_000)?;
-    let words = format!("stream delete {}", rig.storm.load.name_of(Topic::Transfers));
+    let words = format!("stream delete {} --force", rig.storm.load.name_of(Topic::Transfers));
     let deleted = rig.storm.cluster.tell_guest(&copy, &words)?;
     rig.note(&format!("the copy was told to delete a stream, and said that it had: {deleted}"));
     rig.pass_ms(3000)?;

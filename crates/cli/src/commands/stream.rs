@@ -53,7 +53,7 @@ enum Action {
         stream: StreamName,
         #[command(flatten)]
         changes: Changes,
-        /// Shorten retention even if a reader group would lose events
+        /// Shorten retention, or start compaction, even if a reader group would lose events
         #[arg(long)]
         force: bool,
     },
@@ -73,7 +73,7 @@ enum Action {
     /// Deletes a stream, its events and its reader groups, for good
     Delete {
         stream: StreamName,
-        /// Even if workers are reading it
+        /// Even if one of those groups has workers, state, another source or unread events
         #[arg(long)]
         force: bool,
     },
@@ -229,9 +229,12 @@ async fn configure(stream: &Stream, changes: &Changes, force: Force) -> Result<(
     let wanted = changes.apply(present.settings)?;
     let compaction = changes.compaction(present.compaction, wanted)?;
     stream.change_settings_with(|settings| changes.apply(settings), force).await?;
-    let Some(compaction) = compaction else { return Ok(()) };
-    match stream.set_compaction(compaction).await {
-        set if wanted == present.settings => Ok(set?),
+    if compaction.is_none() {
+        return Ok(());
+    }
+    let change = |current| changes.compaction(current, wanted).map(|new| new.unwrap_or(current));
+    match stream.change_compaction(change, force).await {
+        set if wanted == present.settings => set,
         set => set.context(PartlyDone("the other settings have been changed".into())),
     }
 }

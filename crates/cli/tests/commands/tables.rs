@@ -66,6 +66,6 @@ async fn a_stream_that_workers_read_is_deleted_only_by_force() {
     let stream = Client::connect(&shell.hosts).await.unwrap().stream("s").await.unwrap();
     let options = WorkerOptions { member_timeout: std::time::Duration::from_secs(600), ..Default::default() };
     let _worker = stream.worker("scoring", options).await.unwrap();
-    shell.fails_with(&[1], "", "stream delete s", "workers of group scoring are reading s");
+    shell.fails_with(&[1], "", "stream delete s", "group scoring would be deleted, with its running workers");
     shell.run("stream delete s --force");
 }

@@ -281,6 +281,17 @@ impl Scene {
         vec![
             (Request::of(Poll { member: member(), seen: None }), OF_GROUP),
             (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
+            (
+                Request::of(Rewind {
+                    member: member(),
+                    to: anabranch_model::Position {
+                        cluster: None,
+                        stream: Default::default(),
+                        places: Vec::new(),
+                    },
+                }),
+                OF_GROUP,
+            ),
             (Request::of(OpenChangelog { member: member() }), OF_GROUP),
             (
                 Request::of(ResetGroup {
@@ -389,7 +400,16 @@ impl Scene {
                 READERS,
             ),
             (Request::of(GetBase { stream, keys: KeyRange::ALL }), READERS),
-            (Request::of(SetCompaction { request_id, stream, compaction: None }), ADMINS),
+            (
+                Request::of(SetCompaction {
+                    request_id,
+                    stream,
+                    compaction: None,
+                    replaces: None,
+                    force: false,
+                }),
+                ADMINS,
+            ),
             (Request::of(GetCompactionWork { host: "host".parse().unwrap(), failures: Vec::new() }), &[]),
             (
                 Request::of(FinishPart {

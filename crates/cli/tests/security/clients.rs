@@ -91,6 +91,44 @@ fn one_command_frees_what_a_revoked_client_held_and_leaves_its_events_and_other_
 }
 
 #[test]
+fn a_freed_clients_group_and_state_pass_to_the_next_client_to_join() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        let mut running = Vec::new();
+        for (name, inherited) in [("ann", None), ("bob", Some(b"ann".to_vec()))] {
+            rig.root.stream("s").await?.writer().write("k", name).await?.await?;
+            let token = rig.token(name, RIGHTS).await?;
+            let client = connect(&rig.bearing(&token), &rig.hosts()).await?;
+            let mut worker = client.stream("s").await?.worker("g", Default::default()).await?;
+            let batch = loop {
+                match worker.step().await? {
+                    anabranch_client::Step::Events(batch) => break batch,
+                    _ => _ = worker.commit().await?,
+                }
+            };
+            for event in &batch {
+                assert_eq!((event.payload(), worker.state().get("k")?), (name.as_bytes(), inherited.clone()));
+                worker.state().put("k", name)?;
+            }
+            worker.commit().await?;
+            if name == "ann" {
+                rig.root.revoke_token(token.hash().id()).await?;
+                client_command(rig, "free ann")?;
+            }
+            running.push(worker);
+        }
+        client_command(rig, "free ann --groups")?;
+        let group = rig.root.group("g").await?;
+        assert_eq!((group.members.len(), group.changelog), (1, Some("state~g~s@bob".parse()?)));
+        assert_eq!(
+            [shown(rig, "ann", Resource::Streams, "held")?, shown(rig, "bob", Resource::Groups, "held")?],
+            [0, 1]
+        );
+        Ok(())
+    })
+}
+
+#[test]
 fn a_late_call_to_free_a_client_leaves_what_it_has_done_with_a_later_token() -> Result<()> {
     Rig::secure(async |rig| {
         rig.stream("s").await?;

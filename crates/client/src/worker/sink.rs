@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, GroupName, KeyRange, Position, Result, Token};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Advance, Ancestor, Begin, ListGroups, Membership};
+use anabranch_wire::calls::control::{Advance, Ancestor, Begin, ListGroups, Membership, Rewind};
 use futures::FutureExt;
 
 use super::member::{Member, share_now};
@@ -224,14 +224,14 @@ impl Sink {
     }
 }
 
-/// A group's position cannot go back, so after the database has, it stays until the database has caught up.
+/// The group follows the database, also back after a restore, since its position is what guards unread events.
 async fn report(hosts: Arc<Hosts>, member: Membership, stored: Position) -> Result<()> {
     let (from, to) = (share_now(&hosts, &member).await?.position, Position { cluster: None, ..stored });
-    if position::keys(&from) != position::keys(&to)
-        || !position::differ(&from, &to)
-        || position::is_behind(&to, &from)
-    {
+    if position::keys(&from) != position::keys(&to) || !position::differ(&from, &to) {
         return Ok(());
+    }
+    if position::is_behind(&to, &from) {
+        return hosts.insist_promptly(&Rewind { member, to }, Probe::Controller).await;
     }
     let begin = Begin { attempt: hosts.attempt(), timeout: SINK_CHECK_INTERVAL, member: None, round: None };
     let mut transaction = Transaction::new(&hosts, hosts.insist_promptly(&begin, Probe::Controller).await?);

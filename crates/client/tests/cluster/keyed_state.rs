@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{
-    AbortReason, Batch, Client, CommitMode, Error, KeyHash, MAX_STATE_VALUE_BYTES, Result, Retention,
+    AbortReason, Batch, Client, CommitMode, Error, Force, KeyHash, MAX_STATE_VALUE_BYTES, Result, Retention,
     ScalePlan, Step, Stream, StreamSettings, Timer, Worker, WorkerOptions,
 };
 
@@ -330,8 +330,12 @@ fn state_goes_with_its_group_and_a_new_group_of_that_name_has_none() {
             ann.run_for(&cluster, 3).await;
             assert_eq!((ann.count(0), ann.client.streams().await.unwrap().len()), (1, 3));
             ann.worker.leave().await.unwrap();
-            if deletes_source { input.delete().await } else { ann.client.delete_group("counts").await }
-                .unwrap();
+            if deletes_source {
+                input.delete_with(Force::Yes).await
+            } else {
+                ann.client.delete_group("counts").await
+            }
+            .unwrap();
             assert!(ann.client.streams().await.unwrap().iter().all(|it| it.name.as_changelog().is_none()));
         }
     });

@@ -33,15 +33,14 @@ pub fn caller_of(call: &ControlCall) -> Result<Option<OnBehalfOf>> {
 impl Leader {
     pub(super) fn authorize(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         let state = self.state();
-        let allowed = match (caller, call) {
+        match (caller, call) {
             (Some(OnBehalfOf { principal, .. }), _) => Rules { principal, state }.check(call),
             (None, _) if !self.context.env.is_secure() => Ok(()),
             (None, ControlCall::JoinGroup(call)) => require_trusted_group(state, &call.request.group, None),
             // A node's group has no owner, so a reader can take it while the node is a member.
             (None, ControlCall::Poll(call)) => require_trusted_group(state, &call.request.member.group, None),
             (None, _) => Ok(()),
-        };
-        allowed.map(|()| log_stream_change(state, call, caller.as_ref()))
+        }
     }
 
     /// The host that passed the call on may not have heard of a revocation.
@@ -155,6 +154,9 @@ impl Rules<'_> {
                     .iter()
                     .try_for_each(|source| self.stream(Right::Read, source.0))?;
                 let (groups, group) = (&self.state.groups, &call.request.group);
+                if let Some(sources_of_freed) = groups.sources_of(group).filter(|_| groups.is_freed(group)) {
+                    return self.streams(Right::Read, &sources_of_freed);
+                }
                 match groups.sources_of(group).filter(|_| groups.owner(group) == Some(&None)) {
                     Some(sources_of_unowned) => self.streams(Right::Read, &sources_of_unowned),
                     None => (self.group(group))
@@ -164,6 +166,7 @@ impl Rules<'_> {
             }
             C::Poll(call) => self.group(&call.request.member.group),
             C::Release(call) => self.group(&call.request.member.group),
+            C::Rewind(call) => self.group(&call.request.member.group),
             C::LeaveGroup(call) => self.group(&call.request.member.group),
             C::OpenChangelog(call) => self.group(&call.request.member.group),
             C::ResetGroup(call) => self.group(&call.request.group),
@@ -249,7 +252,7 @@ impl Rules<'_> {
 }
 
 /// The host's [access log](anabranch_wire::access_log) has the call and its outcome, but only the stream's id.
-fn log_stream_change(state: &State, call: &ControlCall, caller: Option<&OnBehalfOf>) {
+pub fn log_stream_change(state: &State, call: &ControlCall, caller: Option<&OnBehalfOf>) {
     let (request, id) = match call {
         ControlCall::ConfigureStream(call) => ("ConfigureStream", call.request.stream),
         ControlCall::DeleteStream(call) => ("DeleteStream", call.request.stream),

@@ -142,14 +142,14 @@ impl Leader {
                     .require_not_revoked(&caller)
                     .and_then(|()| self.require_room_for(&call, &caller))
                 {
-                    Ok(()) => self.handle_call(call, caller),
+                    Ok(()) => self.handle_call(call, caller, false),
                     Err(error) => call.fail(&error),
                 },
                 Work::Woken(call, caller) => {
                     // Calls that were small while they waited may each have a large reply.
                     let room = self.require_quota(&caller).map_err(Error::in_doubt);
                     match room.and_then(|()| self.require_remembered(&call)) {
-                        Ok(()) => self.handle_call(call, caller),
+                        Ok(()) => self.handle_call(call, caller, true),
                         Err(error) => call.fail(&error),
                     }
                 }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use anabranch_model::{Error, Generation, GroupName, Result, StreamId};
 use anabranch_wire::calls::control::{
     ChangelogMap, ControlCall, DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, OpenChangelog,
-    Poll, Release, ResetGroup,
+    Poll, Release, ResetGroup, Rewind,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
-use super::Leader;
 use super::backlog::Job;
+use super::{Leader, loss_checks};
 use crate::policy::Timers;
 use crate::state::{Record, Subject};
 
@@ -92,7 +92,12 @@ impl Leader {
         let subject = Subject::Group(request.group.clone(), Some(request.member.clone()));
         let admitted = match self.state().streams.get(request.stream) {
             Ok(_) => self.once(request.request_id, subject, |leader| {
-                leader.state().admit_join_group(&request, &leader.bounds())
+                Ok(match leader.state().admit_join_group(&request, &leader.bounds())? {
+                    Some(Record::JoinAsGuest(join, owner)) if !leader.context.env.level().is_finalised() => {
+                        Some(Record::JoinGroup(join, owner, false))
+                    }
+                    record => record,
+                })
             }),
             Err(gone) => self.refuse_for_good(request.request_id, gone),
         };
@@ -121,6 +126,11 @@ impl Leader {
         self.note_alive(&member, Duration::ZERO);
         let released = self.enact(self.state().admit_release(request, &self.bounds()));
         self.journal.answer_freshly(responder, released.and_then(|()| self.state().share(&member)));
+    }
+
+    pub(super) fn rewind(&mut self, Inbound { request, responder, .. }: Inbound<Rewind>) {
+        let rewound = self.enact(self.state().admit_rewind(&request, &self.bounds()));
+        self.journal.answer_freshly(responder, rewound);
     }
 
     pub(super) fn open_changelog(&mut self, call: Inbound<OpenChangelog>) {
@@ -168,7 +178,9 @@ impl Leader {
     pub(super) fn reset_group(&mut self, Inbound { request, responder, .. }: Inbound<ResetGroup>) {
         let admit = |leader: &mut Self| leader.state().admit_reset(&request, &leader.bounds()).map(Some);
         let not_applied = match request.is_dry_run {
-            true => admit(self),
+            true => self.state().admit_reset(&request, &self.bounds()).and_then(|reset| {
+                loss_checks::require_no_loss(self, request.request_id, &reset).map(|()| Some(reset))
+            }),
             false => self
                 .once(request.request_id, Subject::Group(request.group.clone(), None), admit)
                 .map(|()| None),

@@ -41,7 +41,7 @@ pub fn adds_to_state(call: &ControlCall) -> bool {
         || matches!(call, C::TakeBackupCut(_) | C::BeginBackupCut(_) | C::NoteBackupFolder(_))
         || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_))
         || matches!(call, C::Commit(_) | C::CommitAndBegin(_))
-        || matches!(call, C::FinishPart(_) | C::OpenChangelog(_) | C::ResetGroup(_))
+        || matches!(call, C::FinishPart(_) | C::OpenChangelog(_) | C::ResetGroup(_) | C::Rewind(_))
 }
 
 /// The calls that wait for room, by the class that they need, oldest first.

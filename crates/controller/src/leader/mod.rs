@@ -19,6 +19,7 @@ mod hosts;
 mod in_flight_calls;
 mod linger;
 mod log_space;
+mod loss_checks;
 mod monitor;
 mod nodes;
 mod order_dispatcher;
@@ -156,6 +157,7 @@ struct Leader {
     hosts: hosts::Hosts,
     order_senders: order_dispatcher::OrderDispatcher,
     waits: streams::Waits,
+    loss_checks: loss_checks::LossChecks,
     backups: backups::Backups,
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
@@ -243,6 +245,7 @@ impl Leader {
             hosts: hosts::Hosts::new(context, state, &events),
             order_senders: order_dispatcher::OrderDispatcher::new(context, id, state, &events),
             waits: streams::Waits::default(),
+            loss_checks: loss_checks::LossChecks::default(),
             backups: backups::Backups::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
@@ -322,6 +325,7 @@ impl Leader {
         self.backlog.drop_woken();
         self.freeing.clear();
         self.waits.drop_callers();
+        self.loss_checks.drop_callers();
         self.backups.drop_callers();
         self.commits.drop_callers();
         self.attendance.drop_callers();
@@ -405,9 +409,12 @@ impl Leader {
         }
     }
 
-    fn handle_call(&mut self, call: ControlCall, caller: Option<OnBehalfOf>) {
+    fn handle_call(&mut self, call: ControlCall, caller: Option<OnBehalfOf>, is_woken: bool) {
         if let Err(error) = self.authorize(&call, &caller).and_then(|()| self.require_allowed(&call)) {
             return call.fail(&error);
+        }
+        if !is_woken {
+            access::log_stream_change(self.state(), &call, caller.as_ref());
         }
         self.caller = caller;
         match call {
@@ -456,6 +463,7 @@ impl Leader {
             ControlCall::ListGroups(call) => self.list_groups(call),
             ControlCall::DeleteGroup(call) => self.delete_group(call),
             ControlCall::ResetGroup(call) => self.reset_group(call),
+            ControlCall::Rewind(call) => self.rewind(call),
             ControlCall::OpenChangelog(call) => self.open_changelog(call),
 
             ControlCall::GetStatus(call) => self.get_status(call),
@@ -508,6 +516,7 @@ impl Leader {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => {
                     self.backups.on_cut(id, &cut, self.context.settings.catalog_part_bytes);
+                    self.loss_checks.on_cut(id, &cut).into_iter().for_each(|call| self.backlog.wake(call));
                     self.answer_cut(id, cut);
                 }
                 Change::Complete(txn) => self.decide(txn),

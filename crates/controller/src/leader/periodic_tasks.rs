@@ -36,6 +36,7 @@ impl Leader {
             self.periodic_tasks.next_tick = self.now + self.context.settings.tick;
             self.journal.hurry();
             self.waits.expire_map_waits(self.now);
+            self.loss_checks.on_tick(self.now).into_iter().for_each(|call| self.backlog.wake(call));
             self.make_room_for_calls();
             if self.has_quorum && self.journal.is_ready() {
                 self.tick();

@@ -7,7 +7,7 @@ use anabranch_model::{ClientName, Error, Result, StreamId, codec};
 use anabranch_wire::calls::control::{ControlCall, NewRequestId, RequestId};
 use anabranch_wire::rpc::Inbound;
 
-use super::Leader;
+use super::{Leader, loss_checks};
 use crate::state::{Record, StreamPart, Subject};
 
 /// The memory of requests is shared, and an id that has dropped out of it cannot be used. So one client takes at least
@@ -34,18 +34,35 @@ impl Leader {
         }
     }
 
-    /// Proposes what `admit` returns, unless the request has been handled before or a later one has come first.
+    /// Proposes what `admit` returns, unless the request has been handled before or a later one has come first, or
+    /// it would cost a group something that it does not ask for.
     pub(super) fn once(
         &mut self,
         id: RequestId,
         subject: Subject,
         admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
     ) -> Result<()> {
+        self.once_with_force(id, subject, false, admit)
+    }
+
+    fn once_with_force(
+        &mut self,
+        id: RequestId,
+        subject: Subject,
+        force: bool,
+        admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
+    ) -> Result<()> {
         if let Some(outcome) = self.outcome_of(id) {
             return outcome;
         }
         self.require_request_rate()?;
-        let effect = admit(self);
+        let effect = admit(self).and_then(|record| match &record {
+            Some(unforced) if !force => loss_checks::require_no_loss(self, id, unforced).map(|()| record),
+            _ => Ok(record),
+        });
+        if let Err(undecided @ Error::Unavailable(_)) = effect {
+            return Err(undecided);
+        }
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
         self.charge_request(codec::encoded_bytes(&(id, &subject, &outcome)));
         let admitted = self.state().requests.admit(self.own(id), subject, effect);
@@ -76,6 +93,7 @@ impl Leader {
         id: RequestId,
         stream: StreamId,
         part: Option<StreamPart>,
+        force: bool,
         admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
     ) -> Result<()> {
         let subject = match self.state().streams.get_unless_base(stream) {
@@ -83,7 +101,7 @@ impl Leader {
             Err(gone) => return self.refuse_for_good(id, gone),
         };
         let may_grow = part.is_some() && self.state().requests.require_latest(id, &subject).is_ok();
-        self.once(id, subject, |leader| {
+        self.once_with_force(id, subject, force, |leader| {
             leader.propose_any(leader.state().admit_adoption(stream, &leader.bounds()).filter(|_| may_grow));
             admit(leader)
         })
@@ -95,6 +113,8 @@ impl Leader {
         let id = match woken {
             ControlCall::CreateStream(call) => call.request.request_id,
             ControlCall::Scale(call) => call.request.request_id,
+            ControlCall::ConfigureStream(call) => call.request.request_id,
+            ControlCall::SetCompaction(call) => call.request.request_id,
             _ => return Ok(()),
         };
         let Some(Err(Error::Forgotten(_))) = self.state().requests.outcome(id, self.request_ids.highest())
@@ -115,7 +135,7 @@ impl Leader {
         self.state().requests.outcome(self.own(id), self.request_ids.highest())
     }
 
-    fn own(&self, id: RequestId) -> RequestId {
+    pub(super) fn own(&self, id: RequestId) -> RequestId {
         let nonce = self.caller.as_ref().map_or(id.nonce, |caller| caller.principal.own_nonce(id.nonce));
         RequestId { nonce, ..id }
     }

@@ -12,8 +12,8 @@ use anabranch_wire::calls::control::{
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
-use super::Leader;
 use super::backlog::Account;
+use super::{Leader, loss_checks};
 use crate::state::{CutId, Obstacle, Record, Site, Stream, StreamPart, Subject};
 
 #[derive(Default)]
@@ -125,7 +125,7 @@ impl Leader {
         if is_new && self.state().streams.get(id).is_ok_and(|stream| !stream.may_scale()) {
             return self.waits.hold(id, ControlCall::Scale(call));
         }
-        let planned = self.once_on_stream(request_id, id, Some(StreamPart::Segments), |leader| {
+        let planned = self.once_on_stream(request_id, id, Some(StreamPart::Segments), false, |leader| {
             let ranges = leader.state().streams.get(id)?.successors(plan, &leader.context.settings.limits)?;
             leader.admit_scale(id, Some(request_id), &ranges)
         });
@@ -162,27 +162,29 @@ impl Leader {
         }
     }
 
-    pub(super) fn configure_stream(&mut self, Inbound { request, responder, .. }: Inbound<ConfigureStream>) {
-        let ConfigureStream { request_id, stream, settings, replaces, force } = request;
-        let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
+    pub(super) fn configure_stream(&mut self, call: Inbound<ConfigureStream>) {
+        let ConfigureStream { request_id, stream, settings, replaces, force } = call.request;
+        let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), force, |leader| {
             let streams = &leader.state().streams;
             streams.get(stream)?.require_settings(replaces)?;
-            let record = streams.admit_configure(stream, settings, &leader.context.settings.limits)?;
-            if !force {
-                let length = |segment| leader.hosts.meter.length(segment, streams);
-                leader.state().require_groups_within(stream, settings.retention, leader.uptime, length)?;
-            }
-            Ok(record)
+            streams.admit_configure(stream, settings, &leader.context.settings.limits)
         });
-        self.journal.answer(responder, result);
+        match loss_checks::waiting_calls(self, request_id, &result) {
+            Some(calls) => calls.push(ControlCall::ConfigureStream(call)),
+            None => self.journal.answer(call.responder, result),
+        }
     }
 
-    pub(super) fn set_compaction(&mut self, Inbound { request, responder, .. }: Inbound<SetCompaction>) {
-        let SetCompaction { request_id, stream, compaction } = request;
-        let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
+    pub(super) fn set_compaction(&mut self, call: Inbound<SetCompaction>) {
+        let SetCompaction { request_id, stream, compaction, replaces, force } = call.request;
+        let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), force, |leader| {
+            leader.state().streams.get(stream)?.compacted.require_setting(replaces)?;
             leader.state().streams.admit_set_compaction(stream, compaction)
         });
-        self.journal.answer(responder, result);
+        match loss_checks::waiting_calls(self, request_id, &result) {
+            Some(calls) => calls.push(ControlCall::SetCompaction(call)),
+            None => self.journal.answer(call.responder, result),
+        }
     }
 
     pub(super) fn get_base(&mut self, Inbound { request, responder, .. }: Inbound<GetBase>) {
@@ -207,12 +209,12 @@ impl Leader {
     pub(super) fn delete_stream(&mut self, call: Inbound<DeleteStream>) {
         let DeleteStream { request_id, stream, force } = call.request;
         let result = match self.state().streams.admit_delete(stream) {
-            Ok(Some(record)) => self.once_on_stream(request_id, stream, None, |leader| match force {
-                true => Ok(Some(record)),
-                false => leader.state().require_no_workers(stream).map(|()| Some(record)),
-            }),
+            Ok(Some(record)) => self.once_on_stream(request_id, stream, None, force, |_| Ok(Some(record))),
             gone => gone.map(drop),
         };
+        if let Some(calls) = loss_checks::waiting_calls(self, request_id, &result) {
+            return calls.push(ControlCall::DeleteStream(call));
+        }
         if self.state().streams.is_deleting(stream) {
             return self.waits.hold(stream, ControlCall::DeleteStream(call));
         }

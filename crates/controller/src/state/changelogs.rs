@@ -52,12 +52,6 @@ impl State {
         assert!(former.is_none(), "a group has one changelog");
     }
 
-    pub(super) fn delete_changelog(&mut self, group: &GroupName) {
-        if let Some(changelog) = self.groups.group_mut(group).changelog.take() {
-            self.delete_stream(changelog);
-        }
-    }
-
     /// A member's transactions are aborted when it loses its place, so it cannot overwrite its successor's state.
     pub(super) fn check_changelog_writers(
         &self,

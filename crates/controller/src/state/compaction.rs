@@ -81,6 +81,11 @@ impl Compacted {
         self.setting.is_some() || self.hidden_streams().next().is_some()
     }
 
+    /// A setting that was made from an earlier one would undo whatever has changed since.
+    pub fn require_setting(&self, expected: Option<Option<Compaction>>) -> Result<()> {
+        expected.is_none_or(|expected| expected == self.setting).then_some(()).ok_or(Error::Superseded)
+    }
+
     /// Gives up the pass that is under way, if any.
     pub(super) fn take_unfinished_base(&mut self) -> Option<StreamId> {
         self.pass.take().map(|pass| pass.new_base)

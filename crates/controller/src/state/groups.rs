@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Position, Result, Right, StreamId, TxnId,
+    AbortReason, ClientName, Error, Generation, GroupName, KeyRange, MemberName, Position, Result, Right,
+    StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
@@ -56,6 +57,8 @@ pub(super) struct Group {
     pub bill: Bill,
     /// Whether its owner administered the stream when it got the group.
     is_administrators: bool,
+    /// Its owner has been freed, and no client has joined since.
+    pub is_freed: bool,
     /// `None` if its first member did not say.
     origin: Option<GroupOrigin>,
     /// The stream that holds its keyed state.
@@ -81,6 +84,8 @@ pub struct Member {
     /// The undecided ones that it has joined.
     transactions: BTreeSet<TxnId>,
     rejoin_of: Option<Generation>,
+    /// It is not a worker of the group's owner.
+    is_guest: bool,
 }
 
 impl Member {
@@ -106,6 +111,10 @@ impl Member {
 impl Group {
     pub fn member_count(&self) -> usize {
         self.members.len()
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.members.values().any(|member| member.is_guest)
     }
 
     pub fn require_stopped(&self, name: &GroupName) -> Result<()> {
@@ -189,6 +198,10 @@ impl Groups {
         self.groups.get(group).map(|group| &group.bill.owner)
     }
 
+    pub fn is_freed(&self, group: &GroupName) -> bool {
+        self.groups.get(group).is_some_and(|group| group.is_freed)
+    }
+
     pub fn is_administrators(&self, group: &GroupName) -> bool {
         self.groups.get(group).is_some_and(|group| group.is_administrators)
     }
@@ -236,6 +249,11 @@ impl Groups {
             .filter(|(_, group)| group.committed_in(stream).is_some())
             .map(|(name, _)| name.clone())
             .collect()
+    }
+
+    pub(super) fn owned_by(&self, client: &ClientName) -> Vec<GroupName> {
+        let own = self.groups.iter().filter(|(_, group)| group.bill.owner.as_ref() == Some(client));
+        own.map(|(name, _)| name.clone()).collect()
     }
 
     pub(super) fn positions_in(&self, stream: StreamId) -> impl Iterator<Item = &Spots> {
@@ -325,7 +343,9 @@ impl State {
             }
             _ => {}
         }
-        let owner = existing.and_then(|group| group.bill.owner.clone()).or_else(|| bounds.client());
+        let heir = bounds.client().filter(|_| self.groups.is_freed(&request.group));
+        let kept = existing.filter(|_| heir.is_none());
+        let owner = kept.and_then(|group| group.bill.owner.clone()).or_else(|| bounds.client());
         bounds.require_duration(&owner, MemberTimeoutSeconds, request.timeout)?;
         let is_new_member = existing.is_none_or(|group| !group.members.contains_key(&request.member));
         let [mut groups, mut members, mut bytes] = [0; 3];
@@ -350,7 +370,11 @@ impl State {
             self.accounts.require(&owner, more, purpose.in_group(&owner, &bounds.client()), bounds)?;
         }
         let request = JoinGroup { start: admitted.remove(0).1, other_sources: admitted, ..request.clone() };
-        Ok(Some(Record::JoinGroup(request.into(), owner, is_administrator)))
+        Ok(Some(match heir {
+            Some(heir) => self.admit_inheritance(request, heir, is_administrator)?,
+            None if owner != bounds.client() => Record::JoinAsGuest(request.into(), owner),
+            None => Record::JoinGroup(request.into(), owner, is_administrator),
+        }))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {
@@ -431,6 +455,7 @@ impl State {
                 members_bytes: 0,
                 bill,
                 is_administrators,
+                is_freed: false,
                 origin,
                 changelog: None,
                 other_sources,
@@ -459,9 +484,16 @@ impl State {
         let joined = self.groups.group_mut(&name).members.entry(member.clone()).or_default();
         (joined.generation, joined.timeout, joined.rejoin_of) = (generation, timeout, rejoin_of);
         (joined.joined_by, joined.last_attempt) = (request_id, None);
+        joined.is_guest = false;
         // A replacement has read nothing yet, so whoever waits for its keys need wait no longer.
         let wanted = joined.wanted();
         self.release(&Membership { group: name, member, generation }, &wanted);
+    }
+
+    pub(super) fn join_as_guest(&mut self, request: JoinGroup, owner: Owner) {
+        let (group, member) = (request.group.clone(), request.member.clone());
+        self.join_group(request, owner, false);
+        self.groups.group_mut(&group).members.get_mut(&member).expect("it has just joined").is_guest = true;
     }
 
     pub(super) fn share_out(&mut self, name: &GroupName) {
@@ -505,21 +537,17 @@ impl State {
         self.charge_group(&member.group);
     }
 
-    pub(super) fn delete_group(&mut self, name: &GroupName) {
+    pub(super) fn remove_group(&mut self, name: &GroupName) {
         self.remove_members(name, AbortReason::StreamDeleted);
-        self.delete_changelog(name);
         self.accounts.clear(&mut self.groups.group_mut(name).bill);
         self.groups.groups.remove(name);
     }
 
-    pub(super) fn free_groups_of(&mut self, owner: &Owner, deletes: bool) {
-        let own = self.groups.groups.iter().filter(|(_, group)| group.bill.owner == *owner);
-        for name in own.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+    pub(super) fn free_groups_of(&mut self, client: &ClientName, passes_on: bool) {
+        for name in self.groups.owned_by(client) {
             self.remove_members(&name, AbortReason::MemberReplaced);
             self.requests.fence(Subject::Group(name.clone(), None));
-            if deletes {
-                self.delete_group(&name);
-            }
+            self.groups.group_mut(&name).is_freed |= passes_on;
         }
     }
 

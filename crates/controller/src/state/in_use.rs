@@ -1,49 +1,201 @@
-//! Refuses a change that would take events from a group, unless it is forced.
+//! Works out what a record would take from reader groups: workers, state, positions and unread events.
+//!
+//! Every administrative request that is not forced is judged here, by its record. Unread events are found by comparing
+//! positions with a cut that was taken for the request, and an event of unknown age counts as too old.
 
-use anabranch_model::{Error, KeyRange, Offset, Result, Retention, SegmentId, StreamId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use anabranch_model::{Error, GroupName, KeyRange, Position, Retention, StreamId};
+
+use super::compaction::CompactionStep;
 use super::lag::Unread;
-use super::position::spots_within;
-use super::{State, Uptime};
+use super::position::{MAX_STEPS, spots_within};
+use super::removal::{Removal, Removed};
+use super::{Clock, Record, State, Stream};
 
-impl State {
-    pub fn require_no_workers(&self, id: StreamId) -> Result<()> {
-        let Some((group, ..)) = self.groups.readers_of(id).find(|(_, _, has_workers)| *has_workers) else {
-            return Ok(());
-        };
-        let stream = &self.streams.get(id)?.name;
-        Err(Error::InUse(format!("workers of group {group} are reading {stream}, and would be stopped")))
+/// A refusal is remembered with its request, so it names no more groups than this.
+const MAX_NAMED_GROUPS: usize = 8;
+
+/// Why a record cannot be applied without force.
+#[derive(Debug, PartialEq)]
+pub enum Objection {
+    /// It cannot be judged without a fresh cut of this stream.
+    NeedsTail(StreamId),
+    /// The refusal, unless running groups go on to commit past that cut.
+    Lagging(Error),
+    Refusal(Error),
+}
+
+/// How a record would make a stream keep less than it does.
+#[derive(Clone, Copy)]
+enum Tightening {
+    /// Only the limits that are lower than before.
+    Retention(Retention),
+    Compaction,
+}
+
+#[derive(Default)]
+struct Losses {
+    descriptions: Vec<String>,
+    is_certain: bool,
+}
+
+impl Losses {
+    fn add(&mut self, group: &GroupName, loss: &str, is_certain: bool) {
+        self.descriptions.push(format!("group {group} {loss}"));
+        self.is_certain |= is_certain;
     }
 
-    /// Only a limit that is tighter than the present one counts. A group is within it if all that it has yet to read would be
-    /// kept for now. One that has no workers will not catch up, so no tighter age keeps what it has left.
-    pub fn require_groups_within(
+    fn require_none(mut self, refusal: impl FnOnce(String) -> Error) -> Result<(), Objection> {
+        let count = self.descriptions.len();
+        if count == 0 {
+            return Ok(());
+        }
+        if count > MAX_NAMED_GROUPS {
+            self.descriptions.truncate(MAX_NAMED_GROUPS);
+            self.descriptions.push(format!("{count} groups are affected in all"));
+        }
+        let error = refusal(self.descriptions.join("; "));
+        Err(if self.is_certain { Objection::Refusal(error) } else { Objection::Lagging(error) })
+    }
+}
+
+impl State {
+    /// For a record that has been admitted. A group may lose what a request asks for by that group's name, or by its
+    /// owner's. `tail` is the cut that an earlier [`Objection::NeedsTail`] asked for.
+    pub fn require_no_loss(
         &self,
-        id: StreamId,
-        wanted: Retention,
-        now: Uptime,
-        length: impl Fn(SegmentId) -> Offset,
-    ) -> Result<()> {
-        let stream = self.streams.get(id)?;
-        let present = stream.settings.retention;
-        let age = wanted.age.filter(|&age| present.age.is_none_or(|present| age < present));
-        let bytes = wanted.bytes.filter(|&bytes| present.bytes.is_none_or(|present| bytes < present));
-        let young_bytes = age
-            .and_then(|age| stream.retained.bytes_older_than(age, now))
-            .map(|old_bytes| self.streams.written_bytes(stream, &length).saturating_sub(old_bytes));
-        let mut unread = Unread::new(&self.streams, stream);
-        for (group, committed, has_workers) in self.groups.readers_of(id) {
-            let by_age = if has_workers { young_bytes } else { age.map(|_| 0) };
-            let Some(kept_bytes) = bytes.into_iter().chain(by_age).min() else { continue };
-            let position = self.streams.position(id, spots_within(committed, KeyRange::ALL));
-            let lag_bytes = unread.bytes_after(&position, &length);
-            if lag_bytes > kept_bytes {
-                return Err(Error::InUse(format!(
-                    "group {group} has yet to read {lag_bytes} bytes of {}, and would lose events under this limit",
-                    stream.name
-                )));
+        record: &Record,
+        tail: Option<&Position>,
+        now: Clock,
+    ) -> Result<(), Objection> {
+        let stream = |id| self.streams.get(id).map_err(Objection::Refusal);
+        match *record {
+            Record::ConfigureStream(id, settings) => {
+                let (present, wanted) = (stream(id)?.settings.retention, settings.retention);
+                let lowered = Retention {
+                    age: wanted.age.filter(|&age| present.age.is_none_or(|present| age < present)),
+                    bytes: wanted.bytes.filter(|&bytes| present.bytes.is_none_or(|present| bytes < present)),
+                };
+                if lowered == Retention::default() {
+                    return Ok(());
+                }
+                self.losses_of_events(stream(id)?, Tightening::Retention(lowered), tail, now)?
+                    .require_none(Error::InUse)
+            }
+            Record::Compaction(id, CompactionStep::Set(Some(_)))
+                if stream(id)?.compacted.setting.is_none() =>
+            {
+                self.losses_of_events(stream(id)?, Tightening::Compaction, tail, now)?
+                    .require_none(Error::InUse)
+            }
+            Record::DeleteStream(_) => self.losses_by(self.removal(record), tail)?.require_none(Error::InUse),
+            // These requests cannot be forced.
+            _ => self.losses_by(self.removal(record), tail)?.require_none(|losses| {
+                Error::Invalid(format!(
+                    "this would take more than was asked for: {losses}. Stop and delete those groups first"
+                ))
+            }),
+        }
+    }
+
+    /// The only group that goes unasked is one with nothing to lose: it has stopped, keeps no state, and has read all of
+    /// its one source, which the caller has named.
+    fn losses_by(
+        &self,
+        Removal { named, all }: Removal,
+        tail: Option<&Position>,
+    ) -> Result<Losses, Objection> {
+        let (named, mut losses) = (BTreeSet::from_iter(named), Losses::default());
+        let (mut unmeasured, mut steps_left) = (None, MAX_STEPS);
+        for removed in &all {
+            let Removed::Group(name) = removed else { continue };
+            let (group, mut lost) = (&self.groups.groups[name], Vec::new());
+            if named.contains(removed) {
+                if group.has_guests() {
+                    losses.add(name, "would be deleted under another client's running workers", true);
+                }
+                continue;
+            }
+            lost.extend((group.member_count() > 0).then(|| "its running workers".to_owned()));
+            lost.extend(group.changelog.map(|_| "its keyed state".to_owned()));
+            for (id, committed) in group.sources() {
+                let source = &self.streams.get(id).expect("a stream outlives its groups").name;
+                match tail {
+                    _ if !named.contains(&Removed::Stream(id)) => {
+                        lost.push(format!("its position in {source}"))
+                    }
+                    None => unmeasured = Some(id),
+                    Some(tail) if self.streams.is_behind(committed, tail, &mut steps_left) => {
+                        lost.push(format!("its unread events in {source}"))
+                    }
+                    Some(_) => {}
+                }
+            }
+            if !lost.is_empty() {
+                losses.add(name, &format!("would be deleted, with {}", lost.join(" and ")), true);
             }
         }
-        Ok(())
+        match unmeasured {
+            Some(id) if !losses.is_certain => Err(Objection::NeedsTail(id)),
+            _ => Ok(losses),
+        }
+    }
+
+    /// A group without workers will not catch up, so neither compaction nor any lower age keeps what it has left.
+    fn losses_of_events(
+        &self,
+        stream: &Stream,
+        tightening: Tightening,
+        tail: Option<&Position>,
+        now: Clock,
+    ) -> Result<Losses, Objection> {
+        let (id, streams, mut losses) = (stream.id(), &self.streams, Losses::default());
+        if self.groups.readers_of(id).next().is_none() {
+            return Ok(losses);
+        }
+        let tail = tail.ok_or(Objection::NeedsTail(id))?;
+        let lengths = BTreeMap::from_iter(tail.places.iter().map(|place| (place.segment.id, place.offset)));
+        let length = |segment| {
+            let sealed = streams.segment(segment).and_then(|life| life.final_length());
+            // Any other segment is newer than the cut.
+            sealed.or(lengths.get(&segment).copied()).unwrap_or_default()
+        };
+        // All before `new_head` would go at once. Only what follows `safe_from` is known to stay for now.
+        let (new_head, safe_from, kept_bytes, cause) = match tightening {
+            Tightening::Retention(limits) => (
+                streams.head_under(stream, limits, streams.written_bytes(stream, length), now.uptime),
+                limits.age.map(|age| self.younger_from(stream, age, tail, now)),
+                limits.bytes,
+                "this limit",
+            ),
+            Tightening::Compaction => (None, Some(tail.clone()), None, "compaction"),
+        };
+        let (mut unread, mut steps_left) = (Unread::new(streams, stream), MAX_STEPS);
+        for (group, committed, has_workers) in self.groups.readers_of(id) {
+            let mut is_behind = |cut: &Position| streams.is_behind(committed, cut, &mut steps_left);
+            // Such a group would keep its events only because retention has no cut there yet.
+            let exceeds = |kept_bytes| {
+                unread.bytes_after(&streams.position(id, spots_within(committed, KeyRange::ALL)), length)
+                    > kept_bytes
+            };
+            let is_outside = new_head.as_ref().is_some_and(&mut is_behind) || kept_bytes.is_some_and(exceeds);
+            if is_outside
+                || safe_from.as_ref().is_some_and(|cut| is_behind(if has_workers { cut } else { tail }))
+            {
+                let loss = format!("has yet to read events of {} that {cause} could delete", stream.name);
+                losses.add(group, &loss, is_outside || !has_workers);
+            }
+        }
+        Ok(losses)
+    }
+
+    /// The earliest cut after which every event is known to be younger than `age`.
+    fn younger_from(&self, stream: &Stream, age: Duration, tail: &Position, now: Clock) -> Position {
+        match now.wall.since(stream.epochs[0]) < age {
+            true => self.streams.head(stream),
+            false => self.streams.first_cut_within(stream, age, now.uptime).unwrap_or_else(|| tail.clone()),
+        }
     }
 }

@@ -18,6 +18,7 @@ mod forgetting;
 mod groups;
 mod id_map;
 mod in_use;
+mod inheritance;
 mod lag;
 mod merging;
 pub mod migration;
@@ -26,6 +27,7 @@ mod placement;
 mod position;
 mod queues;
 mod rejoins;
+mod removal;
 mod requests;
 mod retention;
 mod scale;
@@ -55,6 +57,7 @@ pub use clock::{Clock, Uptime};
 pub use commit::Obstacle;
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
+pub use in_use::Objection;
 pub use placement::{ContainerAssignment, Placement, PlacementChange};
 pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};
@@ -130,6 +133,8 @@ pub enum Record {
     FreeClient {
         client: ClientName,
         deletes_groups: bool,
+        /// The next client to join one of its groups gets that.
+        passes_groups_on: bool,
     },
     /// The stream is charged to this client from now on.
     AdoptStream(StreamId, ClientName),
@@ -149,6 +154,10 @@ pub enum Record {
         to: Vec<Position>,
         clears_state: bool,
     },
+    /// The first join of a group whose owner has been freed.
+    InheritGroup(Box<inheritance::Inheritance>),
+    /// A join of another client's group.
+    JoinAsGuest(Box<JoinGroup>, Owner),
 }
 
 /// What a record did that someone may be waiting for.
@@ -188,6 +197,7 @@ pub struct State {
 impl State {
     pub fn apply(&mut self, record: Record) {
         self.changes.clear();
+        let removal = self.removal(&record);
         match record {
             Record::Clock(clock) => self.clock = clock,
             Record::Placement(change) => {
@@ -213,7 +223,7 @@ impl State {
             Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
             Record::AdoptStream(stream, client) => self.adopt_stream(stream, client),
-            Record::DeleteStream(stream) => self.delete_stream(stream),
+            Record::DeleteStream(_) | Record::DeleteGroup(_) => self.remove(removal),
             Record::OpenStream(stream) => self.open_stream(stream),
             Record::PlanScale { stream, request_id, successors } => {
                 self.plan_scale(stream, request_id, &successors)
@@ -245,22 +255,26 @@ impl State {
             Record::JoinGroup(request, owner, is_administrator) => {
                 self.join_group(*request, owner, is_administrator)
             }
+            Record::InheritGroup(inheritance) => self.inherit_group(*inheritance),
+            Record::JoinAsGuest(request, owner) => self.join_as_guest(*request, owner),
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
-            Record::DeleteGroup(group) => self.delete_group(&group),
-            Record::ResetGroup { group, to, clears_state } => self.reset_group(&group, &to, clears_state),
+            Record::ResetGroup { group, to, clears_state } => {
+                self.reset_group(&group, &to, clears_state);
+                self.remove(removal);
+            }
             Record::CreateChangelog(group, plan, sites, owner) => {
                 self.create_changelog(&group, *plan, &sites, owner)
             }
 
-            Record::FreeClient { client, deletes_groups } => {
+            Record::FreeClient { client, passes_groups_on, .. } => {
                 for &container in self.placement.seats.keys() {
                     self.queues.push(container, Order::FreeClient(ClientId::of(&client)));
                 }
-                let owner = Some(client);
-                self.abort_undecided(AbortReason::ClientFreed, |it| *it == owner);
-                self.free_groups_of(&owner, deletes_groups);
+                self.abort_undecided(AbortReason::ClientFreed, |it| it.as_ref() == Some(&client));
+                self.free_groups_of(&client, passes_groups_on);
+                self.remove(removal);
             }
         }
     }
@@ -287,6 +301,7 @@ impl State {
                 Order::Open { .. }
                 | Order::Truncate { .. }
                 | Order::Forget { .. }
+                | Order::Rename { .. }
                 | Order::Sweep(_)
                 | Order::FreeClient(_)
                 | Order::GiveUp(_) => {}

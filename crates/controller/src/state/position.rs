@@ -90,6 +90,14 @@ impl Streams {
         Some(meaning)
     }
 
+    /// Whether, for some key, anything has been written between a valid position and a cut. If it takes more steps than
+    /// are left to find out, it is taken to be so.
+    pub(super) fn is_behind(&self, spots: &Spots, cut: &Position, steps_left: &mut usize) -> bool {
+        self.meaning(spots, steps_left).is_none_or(|meaning| {
+            spots_of(cut).any(|(keys, end)| spots_within(&meaning, keys).any(|(_, spot)| spot < end))
+        })
+    }
+
     /// Where the events just after a valid position are or will be, unless that takes more steps than are left.
     pub fn next_places(&self, position: &Position, steps_left: &mut usize) -> Vec<(SegmentId, Offset)> {
         let meaning = self.meaning(&to_spots(spots_of(position)), steps_left).unwrap_or_default();

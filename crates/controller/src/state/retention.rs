@@ -7,12 +7,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, SegmentId, StreamId};
+use anabranch_model::{
+    Epoch, Error, Offset, Place, Position, Result, Retention, Segment, SegmentId, StreamId,
+};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::bytes_of;
-use super::position::{MAX_STEPS, Spot, spots_within};
+use super::position::{MAX_STEPS, Spot, spots_of, spots_within, to_spots};
 use super::{Record, State, Stream, Streams, Uptime};
 
 /// A stream of very many segments keeps fewer milestones, so that they have no more offsets than this.
@@ -72,10 +74,9 @@ impl Retained {
         self.head.bytes
     }
 
-    /// Of all that the stream ever took, if any is known to be so old.
-    pub(super) fn bytes_older_than(&self, age: Duration, now: Uptime) -> Option<u64> {
-        let expired = self.expired(Retention { age: Some(age), bytes: None }, now);
-        Some(self.milestones[expired.checked_sub(1)?].bytes)
+    /// The head and the milestones, oldest first.
+    fn cuts(&self) -> impl DoubleEndedIterator<Item = &Milestone> {
+        [&self.head].into_iter().chain(&self.milestones)
     }
 
     pub(super) fn drop_milestones(&mut self) {
@@ -88,15 +89,18 @@ impl Retained {
     }
 
     /// How many milestones the head may pass.
-    fn expired(&self, Retention { age, bytes }: Retention, now: Uptime) -> usize {
-        self.milestones.partition_point(|milestone| {
-            age.is_some_and(|age| now.since(milestone.at) >= age)
-                || bytes.is_some_and(|bytes| self.newest().bytes - milestone.bytes >= bytes)
-        })
+    fn expired(&self, limits: Retention, now: Uptime) -> usize {
+        self.milestones.partition_point(|milestone| milestone.has_expired(limits, self.newest().bytes, now))
     }
 }
 
 impl Milestone {
+    /// Whether all before it may go, in a stream that has taken `written_bytes`.
+    fn has_expired(&self, Retention { age, bytes }: Retention, written_bytes: u64, now: Uptime) -> bool {
+        age.is_some_and(|age| now.since(self.at) >= age)
+            || bytes.is_some_and(|bytes| written_bytes - self.bytes >= bytes)
+    }
+
     /// The start of a published stream's present segments.
     pub(super) fn opening(stream: &Stream) -> Self {
         Self { epoch: stream.latest.epoch, bytes: stream.sealed_bytes, ..Self::default() }
@@ -159,6 +163,54 @@ impl Streams {
         Position { cluster: None, stream: stream.id(), places: places.collect() }
     }
 
+    /// Where these limits would put the head now, unless they let nothing go.
+    pub(super) fn head_under(
+        &self,
+        stream: &Stream,
+        limits: Retention,
+        written_bytes: u64,
+        now: Uptime,
+    ) -> Option<Position> {
+        let written_bytes = written_bytes.max(stream.retained.newest().bytes);
+        let head = stream.retained.cuts().rfind(|cut| cut.has_expired(limits, written_bytes, now))?;
+        Some(self.position_of(stream, head))
+    }
+
+    /// The oldest of retention's cuts that is younger than `age`.
+    pub(super) fn first_cut_within(&self, stream: &Stream, age: Duration, now: Uptime) -> Option<Position> {
+        stream.retained.cuts().find(|cut| now.since(cut.at) < age).map(|cut| self.position_of(stream, cut))
+    }
+
+    fn position_of(&self, stream: &Stream, Milestone { epoch, offsets, .. }: &Milestone) -> Position {
+        let created = self.history(stream).take_while(|life| life.created <= *epoch);
+        let active = created.filter(|life| life.seal.as_ref().is_none_or(|seal| seal.epoch > *epoch));
+        let mut segments = Vec::from_iter(active.map(|life| life.segment));
+        segments.sort_unstable_by_key(|segment| segment.range);
+        let place = |(segment, &offset): (Segment, _)| Place { range: segment.range, segment, offset };
+        Position {
+            cluster: None,
+            stream: stream.id(),
+            places: segments.into_iter().zip(offsets).map(place).collect(),
+        }
+    }
+
+    /// Refuses a valid position that the head has passed, even if its events have yet to be truncated.
+    pub(super) fn require_kept(&self, position: &Position) -> Result<()> {
+        let (stream, mut steps_left) = (self.get(position.stream)?, MAX_STEPS);
+        if stream.compacted.has_base() {
+            return Ok(());
+        }
+        let spots = to_spots(spots_of(position));
+        let is_passed = |head: &Place| {
+            let head_alone = Position { places: vec![*head], ..*position };
+            self.is_behind(&to_spots(spots_within(&spots, head.range)), &head_alone, &mut steps_left)
+        };
+        match self.head(stream).places.into_iter().find(is_passed) {
+            Some(head) => Err(Error::Truncated { segment: head.segment.id, head: head.offset }),
+            None => Ok(()),
+        }
+    }
+
     /// The segments that have events before the head, oldest first, each with where those end.
     fn before_head(&self, stream: &Stream) -> Vec<(Segment, Offset)> {
         let Retained { head, head_segments, passed, .. } = &stream.retained;
@@ -198,8 +250,9 @@ impl State {
         }
         // If every limit has been lifted since the head moved, nothing is a reason to stop waiting.
         let age = retention.age.or(stream.compacted.has_base().then_some(Duration::ZERO));
-        let may_wait = retention.bytes.is_none()
-            && age.is_none_or(|age| now.since(retained.head.at) < age.saturating_add(patience));
+        let may_wait =
+            retention.bytes.is_none_or(|bytes| retained.newest().bytes - retained.head.bytes < bytes)
+                && age.is_none_or(|age| now.since(retained.head.at) < age.saturating_add(patience));
         (!(may_wait && self.may_need_expired(stream))).then(|| Record::Retain(stream.id()))
     }
 

@@ -9,12 +9,12 @@ use anabranch_model::Resource::MetadataBytes;
 use anabranch_model::{
     Error, GroupName, KeyRange, MAX_SOURCES, Offset, Position, Result, SegmentId, StreamId,
 };
-use anabranch_wire::calls::control::{GroupDescription, ResetGroup, SourceDescription, StateReset};
+use anabranch_wire::calls::control::{GroupDescription, ResetGroup, Rewind, SourceDescription, StateReset};
 
 use super::accounts::Purpose;
 use super::groups::{FRAGMENT_BYTES, Group};
 use super::lag::Unread;
-use super::position::{Spots, spots_of, spots_within, to_spots};
+use super::position::{Spots, span, spots_of, spots_within, to_spots};
 use super::{Bounds, Record, State};
 
 impl Group {
@@ -95,10 +95,40 @@ impl State {
         self.require_sources(name, &Vec::from_iter(to.iter().map(|position| position.stream)))?;
         let to: Vec<_> =
             to.iter().map(|it| self.admit_start(name, it.stream, it, bounds)).collect::<Result<_>>()?;
+        to.iter().try_for_each(|position| self.streams.require_kept(position))?;
         let added = to.iter().map(|it| it.places.len()).sum::<usize>().saturating_sub(group.places());
         let more = (MetadataBytes, FRAGMENT_BYTES * added as u64);
         self.accounts.require(&group.bill.owner, more, Purpose::Start, bounds)?;
         Ok(Record::ResetGroup { group: name.clone(), to, clears_state: *state == Some(StateReset::Clear) })
+    }
+
+    /// Takes each key back to the given place, unless it is no further on than that.
+    pub fn admit_rewind(&self, Rewind { member, to }: &Rewind, bounds: &Bounds) -> Result<Option<Record>> {
+        let (holder, name) = (self.groups.member(member)?, &member.group);
+        let group = &self.groups.groups[name];
+        let refusal = || {
+            Error::Invalid(format!("a member can take back only its own keys, if group {name} has no state"))
+        };
+        let committed = group.committed_in(to.stream).ok_or_else(refusal)?;
+        let to = self.streams.renewed(self.streams.get(to.stream)?, to)?;
+        self.streams.require_position(to.stream, &to)?;
+        if group.changelog.is_some() || !to.places.iter().all(|place| holder.holds(place.range)) {
+            return Err(refusal());
+        }
+        let mut rewound = committed.clone();
+        for (keys, spot) in spots_of(&to) {
+            rewound
+                .extend(spots_within(committed, keys).map(|(keys, present)| (span(keys), present.min(spot))));
+        }
+        let more = (MetadataBytes, FRAGMENT_BYTES * rewound.len().saturating_sub(committed.len()) as u64);
+        let purpose = Purpose::Continue.in_group(&group.bill.owner, &bounds.client());
+        self.accounts.require(&group.bill.owner, more, purpose, bounds)?;
+        let to = vec![self.streams.position(to.stream, spots_within(&rewound, KeyRange::ALL))];
+        Ok(rewound.iter().ne(committed.iter()).then(|| Record::ResetGroup {
+            group: name.clone(),
+            to,
+            clears_state: false,
+        }))
     }
 
     pub(super) fn reset_group(&mut self, name: &GroupName, to: &[Position], clears_state: bool) {
@@ -106,7 +136,7 @@ impl State {
             *self.groups.group_mut(name).committed_mut(position.stream) = to_spots(spots_of(position));
         }
         if clears_state {
-            self.delete_changelog(name);
+            self.groups.group_mut(name).changelog = None;
         }
         self.charge_group(name);
     }

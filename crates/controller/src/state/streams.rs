@@ -315,6 +315,19 @@ impl State {
         self.charge_stream(id);
     }
 
+    pub(super) fn rename_stream(&mut self, id: StreamId, name: &StreamName) {
+        let stream = self.streams.stream_mut(id);
+        let former = std::mem::replace(&mut stream.name, name.clone());
+        let planned = stream.plan.iter().flat_map(|plan| &plan.successors).map(|segment| segment.container);
+        for container in BTreeSet::from_iter(planned.chain(stream.containers.iter().copied())) {
+            self.queues.push(container, Order::Rename { stream: id, name: name.clone() });
+        }
+        if stream.base_of.is_none() {
+            self.streams.names.remove(&former);
+            self.streams.names.insert(name.clone(), id);
+        }
+    }
+
     /// A scale is charged to the stream's owner. `ranges` are in key order.
     pub fn require_room_to_scale(&self, id: StreamId, ranges: &[KeyRange], bounds: &Bounds) -> Result<()> {
         let stream = self.streams.get(id)?;
@@ -424,7 +437,7 @@ impl State {
         sites.iter().map(create).collect()
     }
 
-    pub(super) fn delete_stream(&mut self, id: StreamId) {
+    pub(super) fn remove_stream(&mut self, id: StreamId) {
         let stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
         self.streams.names.remove(&stream.name);
         stream.compacted.hidden_streams().for_each(|base| self.delete_base(base));
@@ -440,7 +453,6 @@ impl State {
         for container in containers {
             self.queues.push(container, Order::Delete { stream: id });
         }
-        self.groups.reading(id).iter().for_each(|group| self.delete_group(group));
         self.changes.push(Change::Stream(id));
     }
 

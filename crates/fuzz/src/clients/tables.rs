@@ -45,7 +45,7 @@ async fn compacted_stream(scene: &mut Scene<'_>) -> Option<()> {
         0 => {
             let keep = caller.dice.pick(&[Some(Duration::ZERO), Some(Duration::MAX), None]);
             let compaction = keep.map(|keep_tombstones| Compaction { keep_tombstones });
-            caller.call(SetCompaction { request_id, stream, compaction }).await?
+            caller.call(SetCompaction { request_id, stream, compaction, replaces: None, force: true }).await?
         }
         1 => {
             segments.extend(caller.call(GetBase { stream, keys }).await??.parts.first().map(|it| it.segment))

@@ -61,6 +61,7 @@ impl State {
             }
             Order::Delete { stream } => self.delete(stream),
             Order::Forget { stream, segments } => self.forget(stream, &segments),
+            Order::Rename { stream, name } => _ = self.stream_names.entry(stream).and_modify(|it| *it = name),
             Order::Sweep(open) => self.sweep(open),
             Order::GiveUp(pieces) => self.give_up(&pieces),
             Order::FreeClient(client) => {

@@ -99,25 +99,30 @@ pub async fn configure(target: Target, id: GivenId, body: Received) -> Answer<St
 }
 
 pub async fn start_compaction(target: Target, id: GivenId, body: Received) -> Answer<StatusCode> {
-    let id = id.bound_to(&body.bytes);
+    let (force, id) = (id.force, id.bound_to(&body.bytes));
     let CompactionSettings { keep_tombstones_s } = body.json()?;
     let keep_tombstones = keep_tombstones_s.map(Duration::try_from_secs_f64).transpose().map_err(invalid)?;
     let compaction =
         keep_tombstones.map_or_else(Compaction::default, |keep_tombstones| Compaction { keep_tombstones });
-    set_compaction(target, id, Some(compaction)).await
+    set_compaction(target, id, Some(compaction), force).await
 }
 
 pub async fn stop_compaction(target: Target, id: GivenId) -> Answer<StatusCode> {
-    set_compaction(target, id.bound_to(&[]), None).await
+    set_compaction(target, id.bound_to(&[]), None, false).await
 }
 
 async fn set_compaction(
     target: Target,
     id: Option<RequestId>,
     compaction: Option<Compaction>,
+    force: bool,
 ) -> Answer<StatusCode> {
     let stream = target.open().await?.id();
-    target.caller.client.change(id, |request_id| SetCompaction { request_id, stream, compaction }).await?;
+    target
+        .caller
+        .client
+        .change(id, |request_id| SetCompaction { request_id, stream, compaction, replaces: None, force })
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -362,6 +362,8 @@ pub enum Order {
     GiveUp(Vec<(PieceId, Offset)>),
     /// Drops these segments, which are in order, sealed and wholly truncated. No merge needs their shadows. Marks stay.
     Forget { stream: StreamId, segments: Vec<SegmentId> },
+    /// For a changelog whose group has a new owner.
+    Rename { stream: StreamId, name: StreamName },
 }
 
 /// Every transaction before `next` has been aborted or merged everywhere, unless it is in `open`.

@@ -244,7 +244,11 @@ fn freeing_a_client_ends_its_transactions_and_members_and_keeps_its_data_and_eve
     story.close(decided.txn);
     story.decide(decided.txn);
 
-    story.apply(Record::FreeClient { client: "ann".parse().unwrap(), deletes_groups: false });
+    story.apply(Record::FreeClient {
+        client: "ann".parse().unwrap(),
+        deletes_groups: false,
+        passes_groups_on: true,
+    });
     story.obey_all();
     assert_eq!(
         [decided, open, bobs].map(|it| story.status(it)),
@@ -260,7 +264,11 @@ fn freeing_a_client_ends_its_transactions_and_members_and_keeps_its_data_and_eve
     let member = story.member(stream, "ann");
     assert_eq!(story.share(&member).position, advance.to);
 
-    story.apply(Record::FreeClient { client: "ann".parse().unwrap(), deletes_groups: true });
+    story.apply(Record::FreeClient {
+        client: "ann".parse().unwrap(),
+        deletes_groups: true,
+        passes_groups_on: true,
+    });
     assert_eq!(counts(&story), [1, 0, 0, 0]);
 }
 

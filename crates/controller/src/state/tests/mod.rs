@@ -8,6 +8,7 @@ mod chained;
 mod groups;
 mod merging;
 mod queues;
+mod random_calls;
 mod random_stories;
 mod requests;
 mod retention;
@@ -18,7 +19,7 @@ mod work;
 
 pub(super) use self::work::note_segment_visit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::*;
@@ -45,14 +46,16 @@ pub struct Story {
     /// As the containers have them.
     lengths: BTreeMap<SegmentId, Offset>,
     changes: Vec<Change>,
+    /// Of the records so far.
+    kinds: BTreeSet<&'static str>,
 }
 
 impl Default for Story {
     fn default() -> Self {
         let mut state = State::default();
         state.placement.voucher_key = Some(VoucherKey::default());
-        let (limits, lengths, changes) = Default::default();
-        Self { state, limits, caller: None, skips_takeovers: false, attempts: 0, lengths, changes }
+        let (limits, lengths, changes, kinds) = Default::default();
+        Self { state, limits, caller: None, skips_takeovers: false, attempts: 0, lengths, changes, kinds }
     }
 }
 
@@ -63,6 +66,7 @@ impl Story {
             successor.apply(codec::decode(&codec::encode(&record)).unwrap());
             successor
         });
+        self.kinds.insert(random_calls::kind_of(&record));
         self.state.apply(record);
         if let Some(successor) = successor {
             assert_eq!(codec::encode(&successor), codec::encode(&self.state));

@@ -114,3 +114,11 @@ fn stream_without_a_limit_keeps_everything() {
     (0..5).for_each(|_| assert_eq!(round(&mut story, stream), []));
     assert_eq!(head(&story, stream)[0].1, 0);
 }
+
+#[test]
+fn age_limit_waits_for_a_group_until_a_limit_of_bytes_is_reached_too() {
+    let (mut story, stream) = retaining(Retention { age: Some(ROUND), bytes: Some(300) });
+    let (segment, _) = (story.segments(stream)[0].id, story.member(stream, "ann"));
+    (0..4).for_each(|_| assert_eq!(round(&mut story, stream), []));
+    assert_eq!(round(&mut story, stream), [(segment, 100)]);
+}

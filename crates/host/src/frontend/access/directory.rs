@@ -1,4 +1,5 @@
 //! Which stream a segment is in, and whose a transaction is. Neither ever changes, so an answer is kept.
+//! Only a changelog's name can change, when its group passes to another client, so that is asked for again.
 //!
 //! An append needs only its container, and so must the check of its rights. So a segment's stream is asked of that
 //! container first, and of the controller only if the container cannot say. Segments' ids are unique in the cluster, so
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{ClientId, ClientName, ContainerId, Error, Result, SegmentId, StreamName, TxnId};
 use anabranch_platform::Env;
@@ -22,7 +23,7 @@ use rustc_hash::FxHashMap;
 use super::fair_lock::FairLock;
 use crate::server::Host;
 use crate::state::unchecked;
-use crate::tuning::DIRECTORY_ENTRIES;
+use crate::tuning::{CHANGELOG_NAME_LIFETIME, DIRECTORY_ENTRIES};
 
 /// The controller is asked too if a container takes longer than this.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -32,7 +33,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 pub(super) struct Directory {
     env: Env,
     host: OnceLock<Weak<Host>>,
-    names: Mutex<FxHashMap<Identify, StreamName>>,
+    /// Each with when it expires, if it does.
+    names: Mutex<FxHashMap<Identify, (StreamName, Option<Instant>)>>,
     /// One for each container, and with `None` for the controller, so that a dead one holds up no other's.
     lookups: Mutex<BTreeMap<Option<ContainerId>, Arc<Lookups>>>,
     owners: Mutex<BTreeMap<TxnId, Option<ClientName>>>,
@@ -58,11 +60,29 @@ impl Directory {
     }
 
     pub fn knows(&self, part: Identify) -> bool {
-        self.names.lock().contains_key(&part)
+        self.known(part).is_some()
     }
 
-    /// `container` is where the caller says that the segment is.
-    pub async fn stream(
+    /// Holds the stream's name against `rule`. `container` is where the caller says that the segment is.
+    pub async fn require(
+        self: &Arc<Self>,
+        asker: ClientId,
+        container: Option<ContainerId>,
+        part: Identify,
+        rule: impl Fn(&StreamName) -> Result<()>,
+    ) -> Result<()> {
+        let name = self.stream(asker, container, part).await?;
+        match rule(&name) {
+            // The caller may have just inherited it.
+            Err(_) if name.as_changelog().is_some() => {
+                self.names.lock().remove(&part);
+                rule(&self.ask(asker, None, part).await?)
+            }
+            judged => judged,
+        }
+    }
+
+    async fn stream(
         self: &Arc<Self>,
         asker: ClientId,
         container: Option<ContainerId>,
@@ -85,7 +105,8 @@ impl Directory {
     }
 
     fn known(&self, part: Identify) -> Option<StreamName> {
-        self.names.lock().get(&part).cloned()
+        let (name, expiry) = self.names.lock().get(&part).cloned()?;
+        expiry.is_none_or(|expiry| self.env.now() < expiry).then_some(name)
     }
 
     /// Asks a container's owner, or for `None` the controller. It is done by a task of its own, since the caller may
@@ -163,7 +184,8 @@ impl Directory {
             names.clear();
         }
         let parts = segments.into_iter().map(Identify::Segment).chain([part]);
-        names.extend(parts.map(|part| (part, name.clone())));
+        let expiry = name.as_changelog().map(|_| self.env.now() + CHANGELOG_NAME_LIFETIME);
+        names.extend(parts.map(|part| (part, (name.clone(), expiry))));
         name
     }
 

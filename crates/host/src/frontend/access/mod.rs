@@ -103,10 +103,8 @@ impl Access {
     ) -> Result<()> {
         require_few(segments)?;
         for segment in segments {
-            principal.require(
-                right,
-                &self.directory.stream(caller.client, container, Identify::Segment(*segment)).await?,
-            )?;
+            let rule = |name: &_| principal.require(right, name);
+            self.directory.require(caller.client, container, Identify::Segment(*segment), rule).await?;
         }
         Ok(())
     }
@@ -240,7 +238,9 @@ impl Gate for Access {
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {
                 let stream = Identify::Stream(call.peek::<GetMap>()?.stream);
-                principal.require_sight(&self.directory.stream(caller.client, None, stream).await?)?;
+                self.directory
+                    .require(caller.client, None, stream, |name| principal.require_sight(name))
+                    .await?;
             }
             method if method.service == ControlCall::NUMBER => {
                 let quotas = self.quotas.table().of(caller.client);

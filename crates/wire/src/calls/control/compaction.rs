@@ -17,6 +17,10 @@ pub struct SetCompaction {
     pub request_id: RequestId,
     pub stream: StreamId,
     pub compaction: Option<Compaction>,
+    /// The setting that this was made from, if any. The request is superseded if the stream now has another.
+    pub replaces: Option<Option<Compaction>>,
+    /// Even if a group could lose events that it has not read.
+    pub force: bool,
 }
 
 /// As much of the stream's base as has any of these keys, if a pass has ever been finished.

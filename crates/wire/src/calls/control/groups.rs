@@ -145,7 +145,15 @@ pub struct MemberDescription {
     pub waiting: bool,
 }
 
-/// Deletes its state too. Refused while the group has members.
+/// Takes a member's keys back to where its sink's database has them, so that the group's lag shows what that lacks.
+/// Keys that the group has no further on stay as they are. So a late copy can only make the lag seem greater for a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewind {
+    pub member: Membership,
+    pub to: Position,
+}
+
+/// Deletes its state too. Refused while the group has members, or another group reads its changelog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteGroup {
     pub request_id: RequestId,

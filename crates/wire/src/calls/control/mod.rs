@@ -69,6 +69,7 @@ crate::service! {
         45: DeleteGroup -> (),
         46: OpenChangelog -> ChangelogMap,
         47: ResetGroup -> GroupDescription,
+        48: Rewind -> (),
 
         60: GetStatus -> Status,
         61: ChangeNode -> Pending,

@@ -120,7 +120,7 @@ pub struct ConfigureStream {
 pub struct DeleteStream {
     pub request_id: RequestId,
     pub stream: StreamId,
-    /// Even if a group that reads it has workers.
+    /// Even if a group that reads it has workers, state, another source or unread events.
     pub force: bool,
 }
 
