@@ -12,7 +12,7 @@ use anabranch_wire::calls::releases::{NodeBuild, ServerRole};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, mpsc};
 
-use crate::records::{Cluster, ControllerRecord, HostRecord, LogServerRecord};
+use crate::records::{Cluster, HostRecord, LogServerRecord};
 use crate::registry::{decode_all, is_record};
 use crate::upgrade::require_runnable;
 use crate::watched::keep_following;
@@ -105,11 +105,10 @@ impl Registry {
     pub async fn builds(&self) -> Result<(Level, Vec<NodeBuild>)> {
         let level = self.get::<Cluster>(Cluster::KEY).await?.ok_or_else(no_cluster)?.value.level;
         let mut records = self.list::<BuildRecord>().await?.entries;
-        for (role, folder) in [
-            (ServerRole::Controller, ControllerRecord::FOLDER),
-            (ServerRole::Host, HostRecord::FOLDER),
-            (ServerRole::LogServer, LogServerRecord::FOLDER),
-        ] {
+        // Only an operator removes these. A controller loses its record just by being away.
+        for (role, folder) in
+            [(ServerRole::Host, HostRecord::FOLDER), (ServerRole::LogServer, LogServerRecord::FOLDER)]
+        {
             for (path, removal) in
                 self.backend.list(folder).await?.entries.iter().filter(|(_, it)| !is_record(it))
             {

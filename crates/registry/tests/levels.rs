@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Build, ClusterId, Level, ReleaseNumber};
+use anabranch_model::{BootId, Build, ClusterId, Level, ReleaseNumber};
 use anabranch_registry::embedded::{self, Client, MemoryStore};
-use anabranch_registry::records::ControllerRecord;
+use anabranch_registry::records::{ControllerRecord, HostRecord};
 use anabranch_registry::{Backend, Finalised, Registry};
 use anabranch_wire::calls::releases::ServerRole;
 use anabranch_world::World;
@@ -61,17 +61,27 @@ fn an_old_node_that_starts_while_an_upgrade_is_being_finalised_is_refused_or_sto
 fn an_upgrade_is_finalised_only_once_every_node_is_upgraded_removed_or_forgotten() {
     World::run(0, async |world| {
         let operator = old_cluster(&world).await;
-        let nodes = ["upgraded", "removed", "forgotten"].map(|name| node(&world, name, OLD));
+        let nodes = [
+            node(&world, "upgraded", OLD),
+            command(&world, "removed", OLD).for_node(ServerRole::Host, &"removed".parse().unwrap()),
+            node(&world, "forgotten", OLD),
+        ];
         futures::future::try_join_all(nodes.iter().map(Registry::find_cluster)).await.unwrap();
         let before = backend(&world, "test").list("").await;
         let refusal = operator.finalise().await.unwrap_err().to_string();
-        let all =
-            "0.6.0: controller forgotten (0.5.0), controller removed (0.5.0), controller upgraded (0.5.0).";
+        let all = "0.6.0: controller forgotten (0.5.0), controller upgraded (0.5.0), host removed (0.5.0).";
         assert!(refusal.contains(all), "{refusal}");
         assert_eq!(backend(&world, "test").list("").await, before);
 
         node(&world, "upgraded", NEW).find_cluster().await.unwrap();
         let (name, address) = ("removed".parse().unwrap(), "removed:1".parse().unwrap());
+        let (machine, boot) = ("m".parse().unwrap(), BootId(1));
+        let host = HostRecord { name, machine, zone: None, address, boot, containers: 1, draining: true };
+        operator.put(&host.name, &host).await.unwrap();
+        let revision = operator.get::<HostRecord>(&host.name).await.unwrap().unwrap().revision;
+        operator.delete::<HostRecord>(&host.name, revision).await.unwrap();
+        // The leader deletes the record of a controller that is only away, and that is no removal.
+        let (name, address) = ("forgotten".parse().unwrap(), "forgotten:1".parse().unwrap());
         let record = ControllerRecord { name, machine: "m".parse().unwrap(), zone: None, address };
         operator.put(&record.name, &record).await.unwrap();
         let revision = operator.get::<ControllerRecord>(&record.name).await.unwrap().unwrap().revision;

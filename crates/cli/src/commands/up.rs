@@ -60,6 +60,10 @@ pub struct Settings {
     #[arg(long, value_name = "LOCATION")]
     from_backup: Option<String>,
 
+    /// End the upgrade of a folder that the last release has used. That release refuses it afterwards
+    #[arg(long, alias = "finalize")]
+    finalise: bool,
+
     #[arg(from_global)]
     config: Option<PathBuf>,
 
@@ -74,7 +78,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     let folder = &settings.data_dir;
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
-    let mut cluster = settings.plan()?.start_with(super::upgrade::upgrade_if_released)?;
+    let mut cluster = settings.plan()?.start_with(|launcher, certs| {
+        super::upgrade::upgrade_if_released(launcher, certs, settings.finalise)
+    })?;
     if let Some(backups) = &settings.from_backup {
         ensure!(
             cluster.launcher.restore_command(backups).status()?.success(),

@@ -101,7 +101,7 @@ async fn finalise(env: &Env, registry: &Registry, gone: &[NodeName], output: Out
 }
 
 /// For `anabranch up`, whose lock on its folder shows that the old release has stopped.
-pub(super) fn upgrade_if_released(launcher: &Launcher, certs: Option<&Path>) -> Result<()> {
+pub(super) fn upgrade_if_released(launcher: &Launcher, certs: Option<&Path>, finalises: bool) -> Result<()> {
     let certs = certs.map(NodeCerts::load).transpose()?;
     Builder::new_current_thread().enable_all().build()?.block_on(async {
         let env = Env::real().with_tls(certs);
@@ -112,10 +112,18 @@ pub(super) fn upgrade_if_released(launcher: &Launcher, certs: Option<&Path>) -> 
                 let upgraded = upgrade(*cluster, &registry, &*storage).await;
                 note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
             }
+            FoundCluster::Current(_) if !finalises => {
+                if registry.builds().await?.0 < env.level().build.level {
+                    note("The last release can still run this folder, so this one's formats are not yet in use. \
+                         To end the upgrade for good, start with --finalise.");
+                }
+            }
             FoundCluster::Current(_) => {
                 let (_, nodes) = registry.builds().await?;
                 registry.forget_builds(nodes.into_iter().filter(|it| it.build != env.level().build)).await?;
-                registry.finalise().await?;
+                if registry.finalise().await? == Finalised::Now {
+                    note(format_args!("Finalised the upgrade to release {}.", ReleaseNumber::THIS));
+                }
             }
             FoundCluster::None => {}
         }
