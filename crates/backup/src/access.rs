@@ -10,7 +10,7 @@ use anabranch_wire::calls::backup::{Access, AccessRecords, GetAccess, GetKnownAc
 use bytes::Bytes;
 
 use crate::contents::Attachment;
-use crate::index::encode;
+use crate::migration::encode;
 use crate::target::Target;
 use crate::tuning::{ACCESS_REFRESH, ACCESS_TIMEOUT};
 
@@ -88,7 +88,7 @@ impl SavedAccess {
         records: &AccessRecords,
         name: impl FnOnce() -> Attachment,
     ) -> Result<()> {
-        let contents = encode(records);
+        let contents = encode(&target.env, records)?;
         let checksum = Checksum::of(&contents);
         if self.saved.is_none_or(|(_, saved)| saved != checksum) {
             let attachment = name();

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use anabranch_controller::Catalog;
 use anabranch_host::backup::{BackupObject, StreamCopy, cluster_folder};
-use anabranch_model::formats::{BACKUP, CONTAINER_LOG, Format, OBJECTS};
-use anabranch_model::{ClusterId, ContainerId, Cut, Error, Result, StreamId, codec};
+use anabranch_model::{ClusterId, ContainerId, Cut, Error, Result, StreamId};
 use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 use anabranch_wire::calls::control::BackupCut;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,11 +12,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::contents::{Attachment, Contents, IndexName};
+use crate::migration::{decode, learn_level};
 use crate::target::Target;
 use crate::tuning::CONCURRENT_FILES;
-
-/// Every index and attachment begins with their versions. A catalog and each token have their own.
-const FORMATS: [Format; 3] = [BACKUP, CONTAINER_LOG, OBJECTS];
 
 pub type Copies = BTreeMap<(ContainerId, StreamId), StreamCopy>;
 
@@ -63,15 +60,6 @@ pub struct Summary {
     pub event_bytes: u64,
 }
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    codec::encode(&(FORMATS.map(|it| it.version), value))
-}
-
-fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
-    FORMATS.into_iter().try_for_each(|format| format.require(codec::decode_next::<u8>(&mut bytes)?))?;
-    codec::decode(bytes)
-}
-
 impl Backup {
     pub fn decode(name: IndexName, bytes: &[u8]) -> Result<Self> {
         Ok(Self { name, index: decode(bytes)? })
@@ -81,7 +69,7 @@ impl Backup {
     pub async fn read(target: &Target, name: IndexName) -> Result<Option<Self>> {
         match target.read_file(&name.to_string()).await {
             Err(Error::NotFound(_)) => Ok(None),
-            bytes => Self::decode(name, &bytes?).map(Some),
+            bytes => Self::decode(name, &bytes.inspect(|it| learn_level(&target.env, it))?).map(Some),
         }
     }
 

@@ -12,6 +12,7 @@ mod fingerprint;
 mod folder;
 mod follow;
 mod index;
+mod migration;
 mod needs;
 mod progress;
 mod prune;

@@ -18,7 +18,8 @@ use crate::access::SavedAccess;
 use crate::contents::{Attachment, Contents, FOLDER, IndexName, Kind, containers_file, run_file};
 use crate::copy::{AllWanted, Copier, missing_bytes};
 use crate::folder::Folder;
-use crate::index::{AtCut, Backup, Index, encode};
+use crate::index::{AtCut, Backup, Index};
+use crate::migration::encode;
 use crate::needs::{Inventory, Needed};
 use crate::progress::Progress;
 use crate::target::Target;
@@ -201,6 +202,7 @@ impl Run {
         self.feeds.catch_up(&client).await?;
         let Some(cut) = cut::take(&client).await? else { return Ok(None) };
         let catalog = Catalog::decode(&cut)?;
+        self.env.level().raise(catalog.level);
         let segments = catalog.segments();
 
         // The bases of compaction have no named writers.
@@ -248,10 +250,10 @@ impl Run {
         }
         loop {
             let mut writes = Vec::new();
-            for (name, contents) in
+            for (name, events) in
                 self.feeds.spill(|| next_attachment(copier.uploader, &mut self.next_attachment))
             {
-                let target = &copier.target;
+                let (target, contents) = (&copier.target, encode(&self.env, &events)?);
                 writes.push(async move { target.write_file(&name.to_string(), contents).await });
             }
             let copy = copier.copy(&mut self.index.copies, wanted, self.env.now() + PROGRESS_SAVED_EVERY);
@@ -269,7 +271,7 @@ impl Run {
     async fn save_progress(&mut self) -> Result<()> {
         self.progress_time = self.env.wall_clock().max(Timestamp(self.progress_time.0 + 1));
         let (_, superseded) =
-            self.write_index(Kind::Progress, self.progress_time, encode(&self.index)).await?;
+            self.write_index(Kind::Progress, self.progress_time, encode(&self.env, &self.index)?).await?;
         self.copier.target.delete(&superseded).await
     }
 
@@ -289,7 +291,7 @@ impl Run {
         let (writers, access) = (self.feeds.saved(), self.access.attachment());
         let at_cut = Some(AtCut { cut, writers, access, next_attachment: self.next_attachment });
         let index = Index { at_cut, ..self.index.clone() };
-        let (name, superseded) = self.write_index(self.kind, time, encode(&index)).await?;
+        let (name, superseded) = self.write_index(self.kind, time, encode(&self.env, &index)?).await?;
         self.number += 1;
         Ok(Saved { backup: Backup { name, index }, copied_bytes, superseded })
     }

@@ -1,8 +1,7 @@
 //! Begins the log of a restored cluster's controller with the backup's state. No call is answered before that is durable.
 
 use anabranch_ledger::{Replicated, Stopped};
-use anabranch_model::formats::CONTROLLER_LOG;
-use anabranch_model::{Result, codec};
+use anabranch_model::Result;
 use anabranch_platform::Backoff;
 use anabranch_registry::Restoration;
 use anabranch_registry::first_start::{HostAnswer, Waiting};
@@ -12,6 +11,7 @@ use anabranch_wire::rpc::Peer;
 
 use crate::leader::ControllerContext;
 use crate::state::State;
+use crate::state::migration::VERSIONS;
 use crate::tuning::RESTORE_HOSTS_AWAITED_FOR;
 
 pub async fn plant_if_restored(
@@ -38,7 +38,7 @@ async fn fetch(ControllerContext { env, registry, peers, .. }: &ControllerContex
         for (_, host) in registry.list_patiently::<HostRecord>().await?.entries {
             let peer = peers.node(&host.value.name, &host.value.address);
             match fetch_from(peer.expect_boot(host.value.boot)).await {
-                Ok(seed) => return codec::decode_versioned(CONTROLLER_LOG, &seed),
+                Ok(seed) => return VERSIONS.decode(&seed),
                 Err(error) => {
                     tracing::warn!(host = %host.value.name, %error, "cannot get the backup's state yet")
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::formats::{Format, LEVEL};
+use anabranch_model::formats::{Format, LEVEL, OLDEST_LEVEL};
 use anabranch_model::{Level, Result, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +24,13 @@ impl Versions {
     pub fn migration(&self, version: u8) -> Option<&'static Migration> {
         let age = (self.format.version - 1).checked_sub(version)?;
         self.released.get(usize::from(age)).map(|it| LazyLock::force(it))
+    }
+
+    /// The lowest level at which this build would have written these bytes.
+    pub fn level_of(&self, bytes: &[u8]) -> Level {
+        let is_new =
+            bytes.first() == Some(&self.format.version) && self.released[0].is_written_at(OLDEST_LEVEL);
+        if is_new { LEVEL } else { OLDEST_LEVEL }
     }
 
     /// Reads a version, and then a value of that version.

@@ -20,7 +20,7 @@ pub use fold::{Folded, fold};
 use futures::future::try_join_all;
 
 use crate::contents::Attachment;
-use crate::index::{SavedFeed, encode};
+use crate::index::SavedFeed;
 use crate::tuning::{INLINE_WRITER_BYTES, LEAST_NEWS_BYTES, NEWS_PER_IMAGE};
 
 pub struct Feeds {
@@ -105,12 +105,12 @@ impl Feeds {
     }
 
     /// Moves what is too long for an index into attachments, which the caller must write.
-    pub fn spill(&mut self, mut name: impl FnMut() -> Attachment) -> Vec<(Attachment, Vec<u8>)> {
+    pub fn spill(&mut self, mut name: impl FnMut() -> Attachment) -> Vec<(Attachment, Vec<WriterEvent>)> {
         let saved = self.feeds.values_mut().map(|it| &mut it.saved);
         let spill = |saved: &mut SavedFeed| {
             let attachment = name();
             saved.attachments.push(attachment);
-            (attachment, encode(&take(&mut saved.newest)))
+            (attachment, take(&mut saved.newest))
         };
         saved.filter(|it| codec::encoded_bytes(&it.newest) > INLINE_WRITER_BYTES).map(spill).collect()
     }

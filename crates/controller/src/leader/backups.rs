@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use anabranch_model::formats::OLDEST_LEVEL;
 use anabranch_model::{Cut, Error, KeyRange, Result};
 use anabranch_wire::calls::control::{
     BackupCut, BegunBackupCut, ControlCall, GetAncestors, GetCatalogPart, HoldForBackup, NoteBackupFolder,
@@ -85,9 +86,16 @@ pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
     if let Some(scaling) = state.streams.iter().find(|it| !it.is_published()) {
         return leader.waits.hold(scaling.id(), call);
     }
+    // The last release's programs make the older call, and outlast the finalising.
+    let is_old = matches!(call, ControlCall::TakeBackupCut(_));
+    let catalog =
+        match state.encode_catalog(if is_old { OLDEST_LEVEL } else { leader.context.env.level().get() }) {
+            Ok(catalog) => catalog,
+            Err(error) => return leader.journal.when_confirmed(move || call.fail(&error)),
+        };
     let streams = Vec::from_iter(state.streams.iter().map(Stream::id));
     if streams.is_empty() {
-        let empty = BackupCut { cut: Cut { positions: Vec::new() }, catalog: state.encode_catalog().into() };
+        let empty = BackupCut { cut: Cut { positions: Vec::new() }, catalog: catalog.into() };
         return match call {
             ControlCall::BeginBackupCut(call) => {
                 let begun =
@@ -99,7 +107,6 @@ pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
         };
     }
     let admitted = state.admit_cut_of(&streams, KeyRange::ALL, &leader.bounds()).and_then(|record| {
-        let catalog = state.encode_catalog();
         if let ControlCall::TakeBackupCut(_) = call {
             let what =
                 "until every node and the backup's program are upgraded, a catalog of streams and groups";

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{
-    ClusterId, CommitNumber, Cut, Error, KeyRange, Offset, Result, SegmentId, StreamId,
+    ClusterId, CommitNumber, Cut, Error, KeyRange, Level, Offset, Result, SegmentId, StreamId,
     TXN_GAP_AFTER_RESTORE, TxnId, codec,
 };
 use anabranch_wire::calls::control::{Ancestor, BackupCut, CatalogSegment};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::Bill;
 use super::groups::Groups;
+use super::migration::VERSIONS;
 use super::transactions::Transactions;
 use super::{Clock, State, Streams};
 
@@ -38,6 +39,8 @@ pub(crate) type OwnedSavedState = SavedState<Streams, Groups, Ancestry>;
 pub struct Catalog {
     saved: OwnedSavedState,
     cut: Cut,
+    /// Its cluster had at least this level.
+    pub level: Level,
 }
 
 /// A restored cluster's controller, before any host has joined it.
@@ -51,7 +54,7 @@ pub struct ControllerSeed {
 
 impl State {
     /// It has no key, and nothing about nodes.
-    pub fn encode_catalog(&self) -> Vec<u8> {
+    pub fn encode_catalog(&self, level: Level) -> Result<Vec<u8>> {
         let Self { clock, streams, groups, ancestry, transactions, .. } = self;
         let saved = SavedState {
             clock: *clock,
@@ -60,7 +63,9 @@ impl State {
             ancestry,
             last_transaction: transactions.last_ids(),
         };
-        codec::encode_versioned(CONTROLLER_LOG.version, &saved)
+        VERSIONS.encode(level, &saved).map_err(|what| {
+            Error::Invalid(format!("the last release cannot back up {what}; upgrade the backup's program"))
+        })
     }
 
     /// Drops what belonged to scales, cuts, commits, passes and deletions that were under way, and charges the rest afresh.
@@ -90,13 +95,13 @@ impl State {
 
 impl Catalog {
     pub fn decode(BackupCut { cut, catalog }: &BackupCut) -> Result<Self> {
-        let saved: OwnedSavedState = codec::decode_versioned(CONTROLLER_LOG, catalog)?;
+        let saved: OwnedSavedState = VERSIONS.decode(catalog)?;
         let measured =
             cut.positions.iter().map(|it| (it.stream, Vec::from_iter(it.places.iter().map(|it| it.segment))));
         if !measured.eq(saved.streams.iter().map(|it| (it.id(), it.latest.segments.clone()))) {
             return Err(Error::Malformed("a backup's cut is not of its catalog's segments".into()));
         }
-        Ok(Self { saved, cut: cut.clone() })
+        Ok(Self { saved, cut: cut.clone(), level: VERSIONS.level_of(catalog) })
     }
 
     /// In the order of their ids.

@@ -11,7 +11,7 @@ mod log_pages;
 mod makers;
 mod marks;
 mod merges;
-mod migration;
+pub(crate) mod migration;
 mod number_pages;
 mod orders;
 mod restore;

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use super::copy::StreamCopy;
 use super::objects::{Uploader, open_file};
 use crate::container::ContainerContext;
+use crate::state::migration::VERSIONS;
 use crate::state::{MakerNumber, Makers, SavedWriter, State, is_hidden};
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
 
@@ -74,7 +75,7 @@ pub(crate) async fn plant_if_restored(
     while !machine.has_snapshot() {
         match read(context, cluster, LogId::Container(id)).await {
             Ok(None) => break,
-            Ok(Some(seed)) => machine.begin_with(codec::decode_versioned(CONTAINER_LOG, &seed)?).await?,
+            Ok(Some(seed)) => machine.begin_with(VERSIONS.decode(&seed)?).await?,
             Err(error) => {
                 tracing::warn!(container = %id, %error, "cannot read a restored container's seed yet");
                 backoff.wait(&context.env).await;

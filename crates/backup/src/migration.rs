@@ -1,0 +1,60 @@
+//! How a backup's indexes and attachments differ from those of each release. See `formats/README.md`.
+//!
+//! They are written at the level of the cluster that is backed up, so the last release can use a location until the
+//! upgrade is finalised. A catalog and each token have versions of their own.
+
+use std::sync::LazyLock;
+
+use anabranch_model::formats::BACKUP;
+use anabranch_model::{Level, Result};
+use anabranch_platform::{Env, not_finalised};
+use anabranch_schema::{Changes, Migration, Versions};
+use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::index::Index;
+
+/// A backup is never rewritten, so the rules for every release stay.
+static VERSIONS: Versions = Versions::new(BACKUP, &[&RELEASED]);
+
+/// Release 0.2.0 follows its version with those of a container's log and of objects.
+const FIRST_HEADER: [u8; 3] = [1, 7, 5];
+
+/// From release 0.2.0 to today's types.
+static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+    // That schema has the type of the writers' attachments, but does not list them.
+    Changes::since(concat!(
+        include_str!("../../../formats/released/backup-1.schema"),
+        "\nvalue list(WriterEvent)\n"
+    ))
+    .reads::<Index>("Index")
+    .reads::<AccessRecords>("list((text, bytes))")
+    .reads::<Vec<WriterEvent>>("list(WriterEvent)")
+    .build_reversible(Level(1))
+});
+
+pub fn encode(env: &Env, value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = VERSIONS.encode(env.level().get(), value).map_err(not_finalised)?;
+    if bytes[0] == FIRST_HEADER[0] {
+        bytes.splice(..1, FIRST_HEADER);
+    }
+    Ok(bytes)
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes.strip_prefix(&FIRST_HEADER) {
+        Some(value) => VERSIONS.decode(&[&FIRST_HEADER[..1], value].concat()),
+        None => VERSIONS.decode(bytes),
+    }
+}
+
+/// A file shows how far its cluster had been upgraded.
+pub fn learn_level(env: &Env, file: &[u8]) {
+    env.level().raise(VERSIONS.level_of(file));
+}
+
+#[test]
+fn formats_of_the_last_release_can_be_read_and_written() {
+    LazyLock::force(&RELEASED);
+}
