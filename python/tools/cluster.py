@@ -42,8 +42,8 @@ def up(profile: str, folder: Path, *flags: str) -> Iterator[Cluster]:
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
-            greeting = process.stdout.readline()
-            if "is ready at" not in greeting:
+            greeting = next((line for line in process.stdout if "is ready at" in line), None)
+            if greeting is None:
                 raise RuntimeError(f"the cluster did not start; see {folder}")
             yield Cluster(binary, greeting.split()[-1], process.pid)
         finally:

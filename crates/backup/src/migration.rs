@@ -34,8 +34,8 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     .build_reversible(Level(1))
 });
 
-pub fn encode(env: &Env, value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut bytes = VERSIONS.encode(env.level().get(), value).map_err(not_finalised)?;
+pub fn encode<T: Serialize>(env: &Env, value: &T) -> Result<Vec<u8>> {
+    let mut bytes = VERSIONS.encode_as::<T>(env.level().get(), value).map_err(not_finalised)?;
     if bytes[0] == FIRST_HEADER[0] {
         bytes.splice(..1, FIRST_HEADER);
     }

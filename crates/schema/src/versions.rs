@@ -7,7 +7,7 @@ use anabranch_model::{Level, Result, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Migration;
+use crate::{Direction, Migration};
 
 pub struct Versions {
     format: Format,
@@ -44,11 +44,17 @@ impl Versions {
     /// Writes the version that a cluster at `level` stores, and then the value. It fails as [`Migration::encode_into`] does.
     /// A kind of value that the last release never reads takes today's version.
     pub fn encode<T: Serialize>(&self, level: Level, value: &T) -> Result<Vec<u8>> {
+        let is_new = level >= LEVEL || self.released[0].root_of::<T>().is_err();
+        self.encode_as::<T>(if is_new { LEVEL } else { level }, value)
+    }
+
+    /// The same for a `T` that the last release reads, or for a value that borrows a `T`'s fields.
+    pub fn encode_as<T>(&self, level: Level, value: &impl Serialize) -> Result<Vec<u8>> {
         let last = self.released[0];
-        if level >= LEVEL || !last.is_written_at(level) || last.root_of::<T>().is_err() {
+        if level >= LEVEL || !last.is_written_at(level) {
             return Ok(codec::encode_versioned(self.format.version, value));
         }
-        let mut bytes = vec![self.format.version - 1];
-        last.encode_into(value, &mut bytes).map(|()| bytes)
+        let released = last.convert(last.root_of::<T>()?, Direction::ToRelease, &codec::encode(value))?;
+        Ok([&[self.format.version - 1], &released[..]].concat())
     }
 }

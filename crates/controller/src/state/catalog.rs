@@ -63,7 +63,7 @@ impl State {
             ancestry,
             last_transaction: transactions.last_ids(),
         };
-        VERSIONS.encode(level, &saved).map_err(|what| {
+        VERSIONS.encode_as::<OwnedSavedState>(level, &saved).map_err(|what| {
             Error::Invalid(format!("the last release cannot back up {what}; upgrade the backup's program"))
         })
     }

@@ -1,0 +1,113 @@
+"""Today's build opens what the real release 0.2.0 stored. formats/fixtures/0.2.0/make_site.py wrote it."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+from cluster import ROOT, TARGET, up
+
+import anabranch
+
+YEAR_2100 = 4_102_444_800
+
+
+@pytest.fixture(autouse=True)
+def site(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    monkeypatch.chdir(tmp_path)
+    subprocess.run(["tar", "-xJf", ROOT / "formats/fixtures/0.2.0/site.tar.xz"], check=True)
+    yield
+    shutil.rmtree(tmp_path)
+
+
+@contextmanager
+def running(folder: str, *flags: str) -> Iterator[anabranch.Client]:
+    with (
+        up("debug", Path(folder), "--secure", "--hosts=2", "--config=small.toml", *flags) as cluster,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setenv("ANABRANCH_CA", str(next(Path(folder, "certs").rglob("ca.pem"))))
+        patch.setenv("ANABRANCH_TOKEN", Path("cluster/admin.token").read_text().strip())
+        patch.setenv("ANABRANCH_CONNECT", cluster.address)
+        yield anabranch.connect(cluster.address)
+
+
+def told(what: str) -> Any:
+    return json.loads(Path("expected.json").read_text())[what]
+
+
+def check(client: anabranch.Client, last: int) -> None:
+    """The payments up to `last` have been written, and added to the balances."""
+    events = list(client.reader("payments", until="tail"))
+    assert {it.data.decode(): it.id for it in events if int(it.data) <= 100} == told("ids")
+    for start in [told("cut"), told("position")]:
+        rest = client.reader("payments", start=start, until="tail")
+        assert sorted(int(it.data) for it in rest) == list(range(51, last + 1))
+    for card in range(10):
+        key, amounts = f"card-{card}".encode(), list(range(card or 10, last + 1, 10))
+        assert [int(it.data) for it in events if it.key == key] == amounts
+        state = client.state_of("balances", key)
+        assert state is not None
+        assert (state.value, list(state.timers)) == (b"%d" % sum(amounts), [YEAR_2100])
+    assert len(list(client.reader("balances", until="tail"))) == last
+    table = {it.key: int(it.data) for it in client.reader("table", until="tail")}
+    assert sorted(table.values()) == list(range(39_990, 40_000))
+
+
+def go_on(client: anabranch.Client, last: int) -> None:
+    """The named writer sends all again with ten more, and the stage and the sink take only the new ones."""
+    with client.named_writer("payments", "till") as till:
+        for number in range(1, last + 1):
+            till.write(number, f"card-{number % 10}", str(number))
+    stage, seen = client.stage("balances", source="payments"), 0
+    for batch in stage:
+        for event in batch:
+            batch.state[event.key] = str(int(batch.state[event.key]) + int(event.data))
+            batch.write("balances", key=event.key, data=batch.state[event.key])
+            seen += 1
+        if seen >= 10:
+            stage.stop()
+    sunk: list[int] = []
+    sink, rows = client.sink("ledger", source="payments"), told("sink")
+    for turn in sink:
+        events, positions = turn.advance([rows.get(str(slot), "") for slot in turn.slots])
+        rows.update(zip(map(str, turn.slots), positions, strict=True))
+        sunk += [int(it.data) for it in events]
+        if len(sunk) >= last - 100:
+            sink.stop()
+    assert sorted(sunk) == list(range(101, last + 1))
+    check(client, last)
+
+
+def back_up(location: str) -> set[int]:
+    """Gives the versions of the indexes that it adds."""
+    before = set(Path(location).rglob("*index-*"))
+    subprocess.run([TARGET / "debug/anabranch", "backup", f"--to={location}"], check=True)
+    return {file.read_bytes()[0] for file in set(Path(location).rglob("*index-*")) - before}
+
+
+def test_a_killed_cluster_is_whole_and_is_backed_up_before_and_after_finalising() -> None:
+    with running("cluster") as client:
+        check(client, 100)
+        go_on(client, 110)
+        assert back_up("backup") == {1}, "until it is finalised, the release must be able to read it"
+    with running("cluster", "--finalise") as client:
+        client.commit(told("transaction"))
+        client.wait_until_readable(told("transaction"))
+        assert [it.data for it in client.reader("pending", until="tail")] == [b"undecided"]
+        go_on(client, 120)
+        assert back_up("standby") == {2}
+    for location, last in [("backup", 110), ("standby", 120)]:
+        with running(f"from-{location}", f"--from-backup={location}") as client:
+            check(client, last)
+
+
+@pytest.mark.parametrize("location", ["backup", "standby"])
+def test_the_releases_backups_are_restored(location: str) -> None:
+    with running("restored", f"--from-backup={location}") as client:
+        check(client, 100)
+        go_on(client, 110)
