@@ -8,6 +8,7 @@ pub mod ledger;
 pub mod overlap;
 pub mod requests;
 mod set;
+pub mod stale_registry;
 pub mod state;
 
 pub use set::Set;

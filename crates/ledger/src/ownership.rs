@@ -9,8 +9,11 @@ use anabranch_registry::{Registry, Revision, Swap, Versioned};
 
 use crate::{LogClient, Wait};
 
-/// No owner of a sound cluster opens so many.
+/// No owner of a sound cluster counts so far.
 const LEDGERS_BEFORE_SALVAGE: u32 = 1 << 31;
+/// An owner counts its ledgers from a random number below this. Two histories that go on from one snapshot use the same
+/// epochs, and must not take each other's entries for their own.
+const FIRST_COUNTS: u32 = 1 << 30;
 
 /// Why an owner can do no more.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,7 +41,7 @@ pub(crate) struct Ownership {
     log: LogId,
     record: LogRecord,
     revision: Revision,
-    ledgers_opened: u32,
+    ledger_count: u32,
 }
 
 impl Ownership {
@@ -73,7 +76,8 @@ impl Ownership {
             };
             match registry.swap(&log, expected, &record).await? {
                 Swap::Written(revision) => {
-                    return Ok(Self { registry, log, record, revision, ledgers_opened: 0 });
+                    let ledger_count = claim.0 as u32 % FIRST_COUNTS;
+                    return Ok(Self { registry, log, record, revision, ledger_count });
                 }
                 Swap::Conflict(other) => found = other,
             }
@@ -86,7 +90,7 @@ impl Ownership {
 
     /// A stale registry lets an epoch be claimed again, whose first owner's ledgers are still on the servers.
     pub fn avoid_lost_ledgers(&mut self) {
-        self.ledgers_opened = LEDGERS_BEFORE_SALVAGE;
+        self.ledger_count |= LEDGERS_BEFORE_SALVAGE;
     }
 
     /// Whether an earlier owner has already taken the log over in a read-only cluster.
@@ -97,8 +101,8 @@ impl Ownership {
 
     /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.
     pub fn next_ledger_number(&mut self) -> LedgerNumber {
-        self.ledgers_opened += 1;
-        LedgerNumber::new(self.record.owner.epoch, self.ledgers_opened)
+        self.ledger_count += 1;
+        LedgerNumber::new(self.record.owner.epoch, self.ledger_count)
     }
 
     /// Changes the record, and drops the ledgers that then hold nothing.

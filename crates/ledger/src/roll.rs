@@ -186,10 +186,7 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
     let servers: Vec<_> = ledger.servers().cloned().collect();
     let (record, known) = (log.record(), Testimony::known_to(&log.client, &ledger.members));
     let warning = Once::new();
-    let waiting = |silent: Vec<_>| {
-        warning
-            .call_once(|| tracing::warn!(log = %log.id, "a roll waits for {}", Wait::Witness(silent.clone())))
-    };
+    let waiting = |wait: Wait| warning.call_once(|| tracing::warn!(log = %log.id, "a roll waits for {wait}"));
     let tenure = || log.tenure.lock().clone();
     let confirm =
         || confirm_ownership(&log.client, log.id, log.epoch, record.ledgers.last(), tenure, waiting);

@@ -223,13 +223,12 @@ impl Takeover<'_> {
             return Ok(Heard::default());
         };
         self.client.roster_known().await;
-        await_witness(self.client, self.log, open, |silent| (self.waiting)(Wait::Witness(silent))).await
+        await_witness(self.client, self.log, open, self.waiting).await
     }
 
     async fn confirm_ownership(&self, tenure: &Testimony) -> Result<(), Stopped> {
-        let waiting = |silent| (self.waiting)(Wait::Witness(silent));
         let open = self.record.ledgers.last();
-        confirm_ownership(self.client, self.log, self.epoch, open, || tenure.clone(), waiting).await
+        confirm_ownership(self.client, self.log, self.epoch, open, || tenure.clone(), self.waiting).await
     }
 
     /// Makes the cluster read-only if the log went on past `end`, in a ledger that the registry has lost.

@@ -40,10 +40,7 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let details = match self {
             Self::Proof(members) => members.clone(),
-            Self::Witness(silent) => format!(
-                "its servers have restarted or been out of touch, and it may have gone on with {}, which have not answered",
-                Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ")
-            ),
+            Self::Witness(silent) => may_have_gone_on(silent),
             Self::UnreadableTail(error) => format!("its last entries cannot be read ({error})"),
             Self::TailCopies => {
                 return f.write_str("a quorum for the log's last entries: too few log servers took copies");
@@ -62,4 +59,11 @@ impl fmt::Display for Wait {
             LostDisk::COMMAND
         )
     }
+}
+
+pub(crate) fn may_have_gone_on(silent: &[NodeName]) -> String {
+    format!(
+        "its servers have restarted or been out of touch, and it may have gone on with those that are away: {}",
+        Vec::from_iter(silent.iter().map(|it| format!("{it} has not answered"))).join(", ")
+    )
 }

@@ -5,6 +5,8 @@
 //!
 //! A ledger's members may have been down or cut off for all the time that the registry lacks, while the log went on with
 //! others. So a takeover that finds no witness of that time must hear from enough other servers to meet one of those.
+//! A server that has restarted may have forgotten that time together with the registry, and nothing tells its old disk from
+//! its right one. So once any has restarted, the takeover must hear from them all.
 //!
 //! A witness shows that the registry is still in an incarnation in which the ledger was known to be open. That needs no
 //! clock, so it holds through an election or an outage of any length.
@@ -21,7 +23,9 @@ use anabranch_model::{LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::{Ledger, LogServerRecord, Member};
 use anabranch_registry::{Incarnation, Marks};
-use anabranch_wire::calls::log_server::{CheckIncarnations, GetReplicaStatus, ReplicaStatus, StillOpen};
+use anabranch_wire::calls::log_server::{
+    BootsDigest, CheckIncarnations, GetReplicaStatus, ReplicaStatus, StillOpen,
+};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -31,7 +35,8 @@ use crate::lost_disk::not_declared_lost;
 use crate::mark_check::MarkCheck;
 use crate::settings::{LEAST_QUORUM, quorum};
 use crate::survey::Answers;
-use crate::{LogClient, Stopped};
+use crate::wait::may_have_gone_on;
+use crate::{LogClient, Stopped, Wait};
 
 /// Each try asks the registry and every log server, and a wait may last until an operator acts.
 const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
@@ -55,6 +60,10 @@ impl Witnesses {
 
 fn retries() -> Backoff {
     Backoff::new(RETRY_AFTER.0, RETRY_AFTER.1)
+}
+
+fn boots_of(roster: &Roster) -> BootsDigest {
+    roster.values().map(|server| server.identity.boot).collect()
 }
 
 fn distinct<'a>(incarnations: impl Iterator<Item = &'a Incarnation>) -> Vec<Incarnation> {
@@ -85,7 +94,8 @@ impl Testimony {
 
     /// An owner's word, given these of its tenure.
     pub fn still_open(&self, ledger: &Ledger) -> StillOpen {
-        StillOpen { ledger: ledger.number, incarnations: distinct(self.incarnations.iter()) }
+        let (incarnations, boots) = (distinct(self.incarnations.iter()), Some(boots_of(&self.roster)));
+        StillOpen { ledger: ledger.number, incarnations, boots }
     }
 
     /// Those that had begun when `ledger` was last known to be open, if a member that has not restarted has answered.
@@ -142,7 +152,7 @@ pub(crate) async fn await_witness(
     client: &LogClient,
     log: LogId,
     ledger: &Ledger,
-    waiting: impl Fn(Vec<NodeName>),
+    waiting: impl Fn(Wait),
 ) -> Result<Heard> {
     let (env, needed) = (&client.env, quorum(ledger.copies));
     let testimony = |answers: &Answers| Testimony::for_ledger(ledger, answers);
@@ -186,7 +196,7 @@ pub(crate) async fn confirm_ownership(
     epoch: OwnerEpoch,
     open: Option<&Ledger>,
     tenure: impl Fn() -> Testimony,
-    waiting: impl Fn(Vec<NodeName>),
+    waiting: impl Fn(Wait),
 ) -> Result<(), Stopped> {
     let Testimony { incarnations, roster, .. } = tenure();
     // While etcd's leader is frozen, no member answers this for seconds, though a later call would succeed.
@@ -212,8 +222,24 @@ pub(crate) async fn confirm_ownership(
     }
 }
 
-/// Returns once too few servers are silent to have acknowledged an entry by themselves, or all of those are declared lost.
-/// A server that knows the registry to be stale does not start, and so stays among them. Gives all that it has `heard`.
+/// Whether every server that has been `heard` has kept running since the log was known not to have gone on: since the
+/// `open` ledger's owner last said so, or since this owner had the `earlier` roster.
+fn all_remember(heard: &Answers, roster: &Roster, earlier: &Roster, open: Option<&Ledger>) -> bool {
+    let members = open.map_or(&[][..], |open| &open.members);
+    let has_kept_running = |(server, now): (&NodeName, &ReplicaStatus)| {
+        members.iter().any(|it| it.identity == now.identity)
+            || earlier.get(server).is_some_and(|it| it.identity == now.identity)
+    };
+    // Boots that both this registry and a lost ledger's word name are from before the two parted.
+    let names_roster = |word: &StillOpen| {
+        open.is_some_and(|open| open.number <= word.ledger) && word.boots == Some(boots_of(roster))
+    };
+    heard.iter().all(has_kept_running)
+        || heard.values().flat_map(|it| &it.recency.still_open).any(names_roster)
+}
+
+/// Returns once one of any quorum has been heard that would remember a later ledger, or all the silent servers are declared
+/// lost. A server that knows the registry to be stale does not start, and so stays among them. Gives all that it has `heard`.
 ///
 /// The log may also have gone on with servers that came after the registry's time. Then a quorum of the named ones is
 /// silent, or less than a quorum of the ledger's members answers: see the log server's `join`. Servers that are
@@ -224,7 +250,7 @@ async fn await_enough_servers(
     ledger: Option<&Ledger>,
     earlier: &Roster,
     mut heard: Answers,
-    waiting: impl Fn(Vec<NodeName>),
+    waiting: impl Fn(Wait),
 ) -> Result<Answers> {
     let registry = &client.registry;
     let has_enough_members = |silent: &[NodeName], heard: &Answers| {
@@ -243,22 +269,30 @@ async fn await_enough_servers(
         let roster = client.roster();
         let named = BTreeSet::from_iter(roster.keys().chain(&joining));
         let silent = Vec::from_iter(named.into_iter().filter(|it| !heard.contains_key(*it)).cloned());
+        // Only a minority of a ledger's disks may fail, but that may be any server's that has restarted.
+        let forgetful = usize::from(!all_remember(&heard, &roster, earlier, ledger));
         // A process that has yet to read the list of servers has heard none.
-        if silent.len() < LEAST_QUORUM && has_enough_members(&silent, &heard) && !roster.is_empty() {
+        if silent.len() + forgetful < LEAST_QUORUM
+            && has_enough_members(&silent, &heard)
+            && !roster.is_empty()
+        {
             return Ok(heard);
         }
         if std::mem::replace(&mut has_asked_all, true) {
-            let awaited = not_declared_lost(registry, silent.clone()).await?;
+            let lacks_only_one = silent.len() == 1 && has_enough_members(&silent, &heard);
+            let awaited = not_declared_lost(registry, silent).await?;
             // A server that is declared lost may have made a quorum with any that is not. One that has not joined did not.
             joining.retain(|it| awaited.contains(it));
-            let are_few = silent.len() < LEAST_QUORUM && has_enough_members(&awaited, &heard);
             // A cluster that can only be read is known to have a stale registry.
-            if ((awaited.is_empty() || are_few) && !heard.is_empty())
-                || client.find_salvage().await?.is_some()
-            {
+            if (awaited.is_empty() && !heard.is_empty()) || client.find_salvage().await?.is_some() {
                 return Ok(heard);
             }
-            waiting(awaited);
+            // Every other server has been asked for a witness, so only a node that reaches that one could do better.
+            waiting(if lacks_only_one {
+                Wait::Proof(may_have_gone_on(&awaited))
+            } else {
+                Wait::Witness(awaited)
+            });
             retries.wait(&client.env).await;
         }
         heard.extend(client.survey_all(GetReplicaStatus::of(log), usize::MAX).await);

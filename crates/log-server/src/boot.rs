@@ -5,6 +5,7 @@
 //! lineage replaces the old in both, so a disk that lost something cannot clear its name by restarting again.
 //!
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
+//! So it is if the disk is from another history of the cluster, since the registry may be the copy's and the disk the original's.
 //! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
 //! If it is new, it waits until other servers have noted its coming (`join`), or `anabranch init` has named it (`first_start`).
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, Salvage, stale_registry};
-use anabranch_registry::{Marks, Registry, Swap, Versioned};
+use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 
 use crate::Settings;
@@ -24,11 +25,14 @@ use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::join::await_witnesses;
 use crate::journal::{Geometry, Journal, Manifest, Position, Turn};
-use crate::mark::{MarkFile, Noted, is_about};
+use crate::mark::{MarkFile, Noted, StoredMark, is_about};
 use crate::recency::AtBoot;
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::{await_clearance, require_no_twin};
 use crate::store::Store;
+
+/// Far more than an owner makes while a disk keeps one of its ledgers, and far fewer than lie between two random starts.
+const MAX_ROLLS_APART: u64 = 1 << 20;
 
 pub struct Booted {
     pub cluster: ClusterId,
@@ -37,8 +41,8 @@ pub struct Booted {
     pub manifests: Manifests,
     pub noted: Noted,
     pub confirmed: ConfirmedMarks,
-    /// The number of the last mark that was on the disk before this boot.
-    pub earlier_mark: MarkNumber,
+    /// The last mark that was on the disk before this boot, and the boot that made it.
+    pub earlier_mark: (MarkNumber, Option<BootId>),
     pub mark_file: MarkFile,
     pub at_boot: AtBoot,
 }
@@ -71,11 +75,14 @@ pub async fn boot(
     let (mark, incarnations) =
         futures::join!(registry.get_patiently::<JournalMark>(&settings.name), registry.incarnations());
     let mark = mark?;
-    let confirmed = MarkFile::read(&*disk).await;
+    let mut stored = MarkFile::read(&*disk).await;
     let found_mark = mark.as_ref().map(|mark| mark.value);
-    let marks = Marks::read(registry).await?;
+    let (marks, mut history) =
+        futures::try_join!(Marks::read(registry), MarkHistory::read(registry, &settings.name))?;
+    found_mark.iter().for_each(|mark| history.add(mark));
     let at_boot = AtBoot { incarnations };
-    accept_if_told(marks.require(&settings.name, confirmed), registry, settings).await?;
+    accept_if_told(marks.require(&settings.name, stored.confirmed), registry, settings).await?;
+    accept_if_told(require_same_history(&mut stored, &manifest, &history), registry, settings).await?;
     if let Some(cluster) = cluster
         && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
     {
@@ -96,8 +103,8 @@ pub async fn boot(
         logs.push((log, record.snapshot_bytes, record.deletions));
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
-    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed.own).await?;
-    let earlier_mark = confirmed.own;
+    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, history, stored).await?;
+    let earlier_mark = (stored.confirmed.own, stored.boot);
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
 
@@ -118,14 +125,48 @@ pub async fn boot(
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
 }
 
+/// Release 0.2.0 did not note which boot made its mark, so then any that ran on the disk will do, and is noted now.
+fn require_same_history(stored: &mut StoredMark, manifest: &Manifest, history: &MarkHistory) -> Result<()> {
+    let mark = stored.confirmed.own;
+    let makers = if stored.boot.is_some() { stored.boot.as_slice() } else { &manifest.boots };
+    if mark > MarkNumber(0) && !manifest.boots.is_empty() {
+        let unknown = || {
+            another_history(format!("the registry knows of no boot of this disk that made mark {}", mark.0))
+        };
+        stored.boot = Some(history.first_to_reach(mark, makers).ok_or_else(unknown)?);
+    }
+    Ok(())
+}
+
+fn another_history(evidence: String) -> Error {
+    Error::Damaged(format!(
+        "the data folder is from another history of the cluster than the registry, as after a restore or in a copy: \
+         {evidence}. Nothing has been changed. Check --registry and --data-dir, and see \"A disk from another history\" in \
+         the runbook"
+    ))
+}
+
 /// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.
 fn require_known_ledgers(index: &mut Index, log: LogId, record: &LogRecord) -> Result<()> {
     match (index.log(log).ledgers.keys().next_back(), record.ledgers.last()) {
         (Some(held), Some(open)) if held.owner() > open.number.owner() => Err(stale_registry(format!(
             "it does not know of ledger {held} of log {log}, which is on this disk"
         ))),
-        _ => Ok(()),
+        _ => require_no_foreign_ledger(index, log, record),
     }
+}
+
+/// An owner counts its ledgers one by one. The same epoch's owner in another history counts from somewhere else.
+fn require_no_foreign_ledger(index: &mut Index, log: LogId, record: &LogRecord) -> Result<()> {
+    for held in index.log(log).ledgers.keys() {
+        let siblings = record.ledgers.iter().filter(|it| it.number.owner() == held.owner());
+        if siblings.map(|it| it.number.0.abs_diff(held.0)).min() > Some(MAX_ROLLS_APART) {
+            return Err(another_history(format!(
+                "no owner that the registry knows opened ledger {held} of log {log}"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// A server goes on from a stale registry only if that says that the cluster is read-only. It says so first, if told to.
@@ -168,7 +209,8 @@ async fn settle_lineage(
     manifests: &Manifests,
     recovered: &mut Recovered,
     mut previous: Option<Versioned<JournalMark>>,
-    confirmed: MarkNumber,
+    mut history: MarkHistory,
+    stored: StoredMark,
 ) -> Result<Noted> {
     let (boot, journal) = (BootId(env.random()), &mut recovered.journal);
     let position = journal.durable();
@@ -192,7 +234,13 @@ async fn settle_lineage(
         }
         journal.manifest.damaged = recovered.damaged;
         manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;
-        let last = previous.as_ref().map_or(MarkNumber(0), |mark| mark.value.number).max(confirmed);
+        if let Some(previous) = &previous {
+            history.add(&previous.value);
+            history.trim(stored.boot);
+            registry.put(&journal.manifest.server, &history).await?;
+        }
+        let last =
+            previous.as_ref().map_or(MarkNumber(0), |mark| mark.value.number).max(stored.confirmed.own);
         let identity = Identity { boot, lineage: journal.manifest.lineage };
         let mark = JournalMark { identity, position: position.0, number: MarkNumber(last.0 + 1) };
         match registry.swap(&journal.manifest.server, previous.map(|mark| mark.revision), &mark).await? {

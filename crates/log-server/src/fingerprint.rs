@@ -7,15 +7,15 @@ use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
 
 use crate::folder::{MANIFEST_NAMES, file_name};
 use crate::journal::{Batch, Geometry, Manifest, Position, Record, Slot};
-use crate::mark::{FILE_NAME, MarkFile};
+use crate::mark::{FILE_NAME, StoredMark};
 
 #[test]
 fn formats_have_not_changed_without_their_versions() {
     let mut journal = Layout::default();
     journal.shape::<Manifest>().shape::<Vec<Record>>();
-    journal
-        .sample((MANIFEST_NAMES, file_name(Slot(1)), FILE_NAME))
-        .sample(MarkFile::encode(ConfirmedMarks { own: MarkNumber(1), total: 2 }));
+    journal.sample((MANIFEST_NAMES, file_name(Slot(1)), FILE_NAME)).sample(
+        StoredMark { confirmed: ConfirmedMarks { own: MarkNumber(1), total: 2 }, boot: None }.encode(),
+    );
 
     let geometry = Geometry { block_bytes: 64, file_bytes: 1024 };
     let mut batch = Batch::begin(Position(1), AlignedBuffer::with_capacity(1024));

@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
-use anabranch_model::{Checksum, Error, NodeName, Result};
+use anabranch_model::{BootId, Checksum, Error, NodeName, Result};
 use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
 use anabranch_registry::records::JournalMark;
 use anabranch_registry::{Registry, Revision, Swap};
@@ -42,37 +42,77 @@ impl Noted {
     }
 }
 
-/// What the registry last confirmed. It has a block of its own, so no entry waits for it.
-///
-/// ```text
-/// own number u64 | total u64 | checksum u32
-/// ```
+/// What the registry last confirmed, as the disk has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoredMark {
+    pub confirmed: ConfirmedMarks,
+    /// The boot that made the server's own mark. See [`MarkHistory`](anabranch_registry::MarkHistory).
+    pub boot: Option<BootId>,
+}
+
+impl StoredMark {
+    const BYTES: usize = 32;
+
+    /// Release 0.2.0 reads only the first part, and writes zeros after it.
+    ///
+    /// ```text
+    /// own number u64 | total u64 | checksum u32 [ boot u64 | checksum u32 ]
+    /// ```
+    pub fn encode(self) -> Vec<u8> {
+        let checked = |part: &[u8]| [part, &Checksum::of(part).0.to_le_bytes()].concat();
+        let mut bytes =
+            checked(&[self.confirmed.own.0.to_le_bytes(), self.confirmed.total.to_le_bytes()].concat());
+        bytes.extend(self.boot.into_iter().flat_map(|boot| checked(&boot.0.to_le_bytes())));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let number_at = |offset: usize| bytes.get(offset..)?.try_get_u64_le().ok();
+        let confirmed = ConfirmedMarks { own: MarkNumber(number_at(0)?), total: number_at(8)? };
+        let readings = [number_at(20).map(BootId), None].map(|boot| Self { confirmed, boot });
+        readings.into_iter().find(|it| bytes.starts_with(&it.encode()))
+    }
+}
+
+/// Holds a [`StoredMark`]. It has a block of its own, so no entry waits for it.
 pub struct MarkFile(Arc<dyn DiskFile>, usize);
 
 impl MarkFile {
     /// A file that is missing, torn or damaged proves nothing against the registry.
-    pub async fn read(disk: &dyn Disk) -> ConfirmedMarks {
-        let bytes = async { disk.open(FILE_NAME).await?.read(0, 20).await }.await.unwrap_or_default();
-        let mut rest = &bytes[..];
-        let mut next = || rest.try_get_u64_le().unwrap_or_default();
-        let confirmed = ConfirmedMarks { own: MarkNumber(next()), total: next() };
-        if bytes == Self::encode(confirmed) { confirmed } else { ConfirmedMarks::default() }
+    pub async fn read(disk: &dyn Disk) -> StoredMark {
+        let bytes = async { disk.open(FILE_NAME).await?.read(0, StoredMark::BYTES).await }.await;
+        StoredMark::decode(&bytes.unwrap_or_default()).unwrap_or_default()
     }
 
     pub async fn allocate(disk: &dyn Disk) -> io::Result<Self> {
         Ok(Self(disk.allocate(FILE_NAME, disk.block_bytes() as u64).await?, disk.block_bytes()))
     }
 
-    pub async fn write(&self, confirmed: ConfirmedMarks) -> io::Result<()> {
-        self.0.write_synced(0, AlignedBuffer::padded(&Self::encode(confirmed), self.1)).await.map(drop)
-    }
-
-    pub fn encode(confirmed: ConfirmedMarks) -> Vec<u8> {
-        let numbers = [confirmed.own.0.to_le_bytes(), confirmed.total.to_le_bytes()].concat();
-        [&numbers[..], &Checksum::of(&numbers).0.to_le_bytes()].concat()
+    pub async fn write(&self, mark: StoredMark) -> io::Result<()> {
+        self.0.write_synced(0, AlignedBuffer::padded(&mark.encode(), self.1)).await.map(drop)
     }
 }
 
 pub fn name_taken(name: &NodeName) -> Error {
     Error::Invalid(format!("another process has started as log server {name}; give each a name of its own"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_boot_follows_what_the_last_release_reads_and_may_be_absent() {
+        let released = StoredMark { confirmed: ConfirmedMarks { own: MarkNumber(1), total: 2 }, boot: None };
+        let present = StoredMark { boot: Some(BootId(3)), ..released };
+        let boot = 3u64.to_le_bytes();
+        assert_eq!(
+            present.encode(),
+            [&released.encode()[..], &boot, &Checksum::of(&boot).0.to_le_bytes()].concat()
+        );
+        for mark in [released, present] {
+            assert_eq!(StoredMark::decode(&AlignedBuffer::padded(&mark.encode(), 64)), Some(mark));
+        }
+        assert_eq!(StoredMark::decode(&[0; 64]), None);
+    }
 }

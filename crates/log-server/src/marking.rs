@@ -17,7 +17,7 @@ use anabranch_registry::{MarkTotal, Marks, Registry, Revision, Session, Watched}
 use anabranch_wire::calls::log_server::ConfirmedMarks;
 use tokio::sync::{Notify, watch};
 
-use crate::mark::{MarkFile, Noted, name_taken};
+use crate::mark::{MarkFile, Noted, StoredMark, name_taken};
 use crate::mark_total::{Marked, covers, publish_totals};
 use crate::server::Shared;
 use crate::tuning::{ABSENCE, MARK_INTERVAL};
@@ -148,7 +148,7 @@ impl Marker<'_> {
     fn confirm(&mut self, confirmed: ConfirmedMarks) {
         let (before, now) = (*self.shared.confirmed.borrow(), Moment::now(&self.shared.env));
         if confirmed.own != before.own && self.back_at.is_none_or(|back| now.since(back) >= ABSENCE) {
-            self.shared.state.lock().lasting_mark = confirmed.own;
+            self.shared.state.lock().lasting_mark = (confirmed.own, Some(self.noted.mark.identity.boot));
         }
         if confirmed != before {
             self.last_contact = now;
@@ -190,8 +190,8 @@ pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infa
     let mut marks = shared.confirmed.subscribe();
     loop {
         let total = marks.borrow_and_update().total;
-        let own = shared.state.lock().lasting_mark;
-        file.write(ConfirmedMarks { own, total }).await?;
+        let (own, boot) = shared.state.lock().lasting_mark;
+        file.write(StoredMark { confirmed: ConfirmedMarks { own, total }, boot }).await?;
         shared.state.lock().stored_mark = own;
         marks.changed().await.expect("the server outlives its tasks");
     }

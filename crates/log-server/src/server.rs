@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
+use anabranch_model::{BootId, ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Registry};
@@ -87,7 +87,7 @@ impl LogServer {
                 sync_group: SyncGroup::default(),
                 contacts: Contacts::new(&registry, at_boot),
                 lasting_mark: earlier_mark,
-                stored_mark: earlier_mark,
+                stored_mark: earlier_mark.0,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
@@ -170,8 +170,8 @@ pub(crate) struct State {
     pub store: Store,
     pub sync_group: SyncGroup,
     pub contacts: Contacts,
-    /// The last mark that the next boot will require of the registry. See [`remember_marks`].
-    pub lasting_mark: MarkNumber,
+    /// The last mark that the next boot will require of the registry, and the boot that made it. See [`remember_marks`].
+    pub lasting_mark: (MarkNumber, Option<BootId>),
     /// The last of those that has reached the disk.
     pub stored_mark: MarkNumber,
     queue: Queue,

@@ -115,7 +115,7 @@ counter!(
 );
 
 impl LedgerNumber {
-    /// The owner's `nth` ledger. No other owner can use the number.
+    /// No other owner can use the number. Each counts from a random start, so nor does the same epoch's in another history.
     pub fn new(owner: OwnerEpoch, nth: u32) -> Self {
         Self(owner.0 << 32 | u64::from(nth))
     }

@@ -105,9 +105,14 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Asks the store for its present incarnations, and gives each as it is learnt. It gives none if it cannot tell.
     ///
-    /// If two calls give the same one, in any processes, the store has not been restarted between them.
+    /// If two calls give the same one, in any processes, the server that it stands for has not been restarted between them.
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         Box::pin(stream::empty())
+    }
+
+    /// Whether the store can have forgotten nothing in a time through which all of these have lasted.
+    fn is_vouched_for_by(&self, lasting: &[Incarnation]) -> bool {
+        !lasting.is_empty()
     }
 }
 

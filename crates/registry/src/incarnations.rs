@@ -1,8 +1,10 @@
 //! Tells whether the registry can have gone back in time between two moments, with no clock and no polling.
 //!
-//! An *incarnation* names a span of time in which it has not. There are two ways back, and each ends the incarnation:
+//! An *incarnation* names a span of time in which it has not. There are three ways back, and each ends the incarnation:
 //!
 //! - A restore from a backup restarts the store, which the [`Backend`] notices.
+//! - A member of etcd loses its disk, and makes a quorum with one that was behind. That one need not have restarted, so the
+//!   backend says [how many must have lasted](Backend::is_vouched_for_by).
 //! - Old values are written over the keys while the store runs. The store counts the writes of each key, and a log server
 //!   raises its mark's number by exactly one with each write. So the marks' writes less their numbers, the *surplus*,
 //!   stays the same until some mark is set back. It is part of the incarnation's name.
@@ -50,10 +52,17 @@ impl Registry {
         let Ok(surplus) = surplus else { return false };
         self.incarnations.known.lock().surplus = Some(surplus);
         let is_wanted = |it: Incarnation| incarnations.contains(&name(it, surplus));
-        // A frozen member would be awaited for seconds, so the others are asked only if one of them could say yes.
-        first.is_some_and(is_wanted)
-            || (self.backend.begun_incarnations().into_iter().any(is_wanted)
-                && others.any(|it| ready(is_wanted(it))).await)
+        let mut lasting = Vec::new();
+        let mut completes_proof = |it: Incarnation| {
+            lasting.extend(is_wanted(it).then_some(it));
+            self.backend.is_vouched_for_by(&lasting)
+        };
+        // A frozen member would be awaited for seconds, so the others are asked only if they could say yes.
+        let hoped_for =
+            Vec::from_iter(self.backend.begun_incarnations().into_iter().filter(|it| is_wanted(*it)));
+        first.is_some_and(&mut completes_proof)
+            || (self.backend.is_vouched_for_by(&hoped_for)
+                && others.any(|it| ready(completes_proof(it))).await)
     }
 
     /// From now on, the process learns the incarnations again whenever its [`Session`] has changed.

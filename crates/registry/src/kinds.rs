@@ -18,6 +18,7 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<LogServerRecord>();
     kinds.add::<JournalMark>();
     kinds.add::<crate::MarkTotal>();
+    kinds.add::<crate::MarkHistory>();
     kinds.add::<LostDisk>();
     kinds.add::<WriteProbe>();
     kinds.add::<Heartbeat>();

@@ -18,6 +18,8 @@ fn changes() -> Changes {
         .dispensable("SetCompaction", "replaces")
         .added("SetCompaction", "force")
         .dispensable("SetCompaction", "force")
+        .added("StillOpen", "boots")
+        .dispensable("StillOpen", "boots")
 }
 
 #[test]

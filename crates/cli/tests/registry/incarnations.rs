@@ -1,4 +1,4 @@
-//! An incarnation lasts while any server that gave it runs, and never outlasts a restart of them all.
+//! An incarnation lasts while most of the servers that gave it run, and never outlasts a restart of them all.
 
 use std::time::Duration;
 
@@ -56,6 +56,24 @@ async fn an_incarnation_of_etcd_outlasts_its_leader() {
         let leader = deployment.cluster().leader().unwrap();
         deployment.cluster().member(leader).kill().unwrap();
         await_still_in(deployment, &registry, &before).await;
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+/// Those two may have taken writes that the third never had, and one of them may have returned without its disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_member_of_etcd_does_not_vouch_for_a_leader_and_a_follower_that_have_restarted() {
+    let test = async |deployment: &mut Deployment| {
+        let registry = Registry::new(&deployment.env, deployment.connect());
+        let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS + 1).await;
+        let leader = deployment.cluster().leader().unwrap();
+        for member in [leader, (leader + 1) % anabranch_processes::Etcd::MEMBERS] {
+            deployment.cluster().member(member).kill().unwrap();
+            deployment.cluster().member(member).restart().unwrap();
+        }
+        deployment.cluster().wait_until_healthy().unwrap();
+        while !registry.is_still_in_any(&learn(deployment, &registry, 1).await).await {}
+        assert!(!registry.is_still_in_any(&before).await);
     };
     Deployment::etcd().within_reason(test).await;
 }

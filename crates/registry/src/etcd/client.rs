@@ -161,6 +161,10 @@ impl Backend for Client {
         Ok(self.members.serving_incarnation())
     }
 
+    fn is_vouched_for_by(&self, lasting: &[Incarnation]) -> bool {
+        self.members.is_vouched_for_by(lasting)
+    }
+
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         self.members.incarnations()
     }

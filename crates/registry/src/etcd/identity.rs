@@ -60,6 +60,13 @@ impl Identity {
         Err(RegistryFault { kind: RegistryFaultKind::Foreign, detail })
     }
 
+    /// Whether these are most of the members that each of them lists. One that answers at two addresses counts once.
+    pub fn are_most<'a>(these: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let ids = BTreeSet::from_iter(these.clone().map(|it| it.member));
+        !ids.is_empty()
+            && these.into_iter().all(|it| 2 * it.members.intersection(&ids).count() > it.members.len())
+    }
+
     /// An address that does not answer still counts if the cluster advertises it, so one member is enough to start on.
     fn includes(&self, address: &Address, answer: Option<&Identity>) -> bool {
         self.advertised.contains(address.as_str())
@@ -98,6 +105,15 @@ mod tests {
                 assert_eq!(admitted("m", answers, pinned), [true, false, false]);
             }
         }
+    }
+
+    #[test]
+    fn most_members_are_counted_by_their_ids_in_the_list_that_etcd_gives() {
+        let are_most = |ids: &[u64], all: &[u64]| {
+            Identity::are_most(Vec::from_iter(ids.iter().filter_map(|id| member(7, *id, all))).iter())
+        };
+        assert!(are_most(&[1], &[1]) && are_most(&[1, 3], &[1, 2, 3]));
+        assert!(!are_most(&[], &[1]) && !are_most(&[1, 1], &[1, 2, 3]) && !are_most(&[1, 2], &[1, 2, 3, 4]));
     }
 
     #[test]

@@ -44,6 +44,11 @@ pub struct Route {
     member: usize,
 }
 
+/// Names one leader's term as one connection saw it. A term's number alone comes again after a restore.
+pub fn term_on(connection: Incarnation, term: u64) -> Incarnation {
+    Incarnation(connection.0.wrapping_add((term + 1).reverse_bits()))
+}
+
 struct State {
     members: Vec<Member>,
     /// The id of the first etcd cluster that has served this process.
@@ -118,6 +123,20 @@ impl Router {
 
     pub fn serving_incarnation(&self) -> Option<Incarnation> {
         self.state.borrow().route.as_ref().map(|route| route.connection.incarnation)
+    }
+
+    /// The latest term that the member in use has told of.
+    pub fn serving_term(&self) -> Option<Incarnation> {
+        self.state.borrow().route.as_ref().map(|route| term_on(route.connection.incarnation, route.term))
+    }
+
+    /// Whether these connections are still open, and lead to most of etcd's members.
+    pub fn are_most_members(&self, connections: &[Incarnation]) -> bool {
+        let state = self.state.borrow();
+        let is_named =
+            |index: &usize| state.usable(*index).is_some_and(|it| connections.contains(&it.incarnation));
+        let named = (0..state.members.len()).filter(is_named);
+        Identity::are_most(named.filter_map(|index| state.members[index].identity.as_ref()))
     }
 
     /// Waits until no search is on, and the route is one that is `wanted`.
@@ -222,6 +241,7 @@ impl Router {
                         biased;
                         fault = connection.ended(self.absent_key.clone()) => fault,
                         never = self.recheck_while_foreign(index, &connection) => match never {},
+                        never = self.recount_after_elections(index, &connection) => match never {},
                     };
                     if self.env.now() > opened + REQUEST_TIMEOUT {
                         failing_since = self.env.now();
@@ -255,6 +275,16 @@ impl Router {
             }
             let fault = self.state.borrow().require_registry(index).err();
             self.set_fault(index, fault);
+            self.within_timeout(self.identify(index, connection)).await.ok();
+        }
+    }
+
+    /// How many members are most matters only across an election, and some may have been added or removed before it.
+    async fn recount_after_elections(&self, index: usize, connection: &Connection) -> Infallible {
+        let term = |state: &State| state.route.as_ref().map(|route| route.term);
+        let mut counted_in = self.wait_for(term).await;
+        loop {
+            counted_in = self.wait_for(|state| term(state).filter(|it| *it != counted_in)).await;
             self.within_timeout(self.identify(index, connection)).await.ok();
         }
     }

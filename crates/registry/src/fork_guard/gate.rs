@@ -238,6 +238,10 @@ impl Backend for Gate {
         self.inner.begun_incarnations()
     }
 
+    fn is_vouched_for_by(&self, lasting: &[Incarnation]) -> bool {
+        self.inner.is_vouched_for_by(lasting)
+    }
+
     fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         let ask = move |session| {
             self.inner.incarnations().take_while(move |_| ready(self.require_if_closed(session).is_ok()))

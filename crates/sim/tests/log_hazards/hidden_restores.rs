@@ -185,19 +185,31 @@ fn a_roll_from_dead_members_waits_only_if_the_registry_has_restarted_since_they_
 }
 
 /// The registry is sound. The ledger is on two servers of three, and one of those dies while the registry is down.
+/// If the third has restarted, it may have forgotten a later owner's ledger on itself and the dead one.
 #[test]
 fn a_log_rolls_to_two_of_three_servers_though_the_registry_has_restarted() {
-    World::run(0, async |world| {
-        let scene = Scene::start(&world, 3).await;
-        scene.server(2).crash();
-        let log = scene.own(&scene.client("owner").await, 1).await;
-        world.sleep(3 * SECOND).await;
-        let registry = &scene.cluster.processes()[0];
-        [registry, scene.server(0)].iter().for_each(|process| process.crash());
-        world.sleep(3 * SECOND).await;
-        [registry, scene.server(2)].iter().for_each(|process| process.start());
-        world.env().timeout(10 * SECOND, append(&log, "entry")).await.expect("the log goes on");
-    });
+    for third_restarts in [false, true] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            match third_restarts {
+                true => scene.server(2).crash(),
+                false => world.cut(&scene.server(2).node, &world.node("owner")),
+            }
+            let log = scene.own(&scene.client("owner").await, 1).await;
+            world.sleep(3 * SECOND).await;
+            let registry = &scene.cluster.processes()[0];
+            [registry, scene.server(0)].iter().for_each(|process| process.crash());
+            world.sleep(3 * SECOND).await;
+            world.heal();
+            [registry, scene.server(2)].iter().for_each(|process| process.start());
+            let mut appended = std::pin::pin!(append(&log, "entry"));
+            if third_restarts {
+                assert!(world.env().timeout(10 * SECOND, &mut appended).await.is_none());
+                scene.cluster.declare_lost(scene.server(0)).await.unwrap();
+            }
+            world.env().timeout(10 * SECOND, appended).await.expect("the log goes on");
+        });
+    }
 }
 
 /// The log goes from five copies to three, and on with the only two servers that have the registry.

@@ -201,8 +201,11 @@ fn a_takeover_waits_for_other_servers_only_if_the_owner_was_lost_in_an_outage_of
 
             let successor = scene.client("successor").await;
             assert_eq!(scene.take_over(&successor, 2, 10 * SECOND).await.is_ok(), outlasts);
-            others.take(2).for_each(|server| server.start());
-            assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 1);
+            others.clone().take(2).for_each(|server| server.start());
+            // One of those may have made a quorum with the third, and have returned with an old disk.
+            assert!(scene.take_over(&successor, 3, 60 * SECOND).await.is_err());
+            others.for_each(|server| server.start());
+            assert_eq!(contents(&scene.own(&successor, 4).await).await.len(), 1);
         });
     }
 }

@@ -342,6 +342,19 @@ pub struct StillOpen {
     pub ledger: LedgerNumber,
     /// The members' last [`Recency::incarnations`]. Each began before the word was given.
     pub incarnations: Vec<Incarnation>,
+    /// Of all the cluster's log servers, from before the word was given. An owner of release 0.2.0 gives none.
+    pub boots: Option<BootsDigest>,
+}
+
+/// Stands for a set of boots, so it changes whenever one of their servers restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootsDigest(u64);
+
+impl FromIterator<BootId> for BootsDigest {
+    /// Boots are random, so their sum will do.
+    fn from_iter<I: IntoIterator<Item = BootId>>(boots: I) -> Self {
+        Self(boots.into_iter().fold(0, |sum, boot| sum.wrapping_add(boot.0)))
+    }
 }
 
 /// What a takeover needs to tell whether the log can have gone on in a time that the registry has lost.

@@ -28,3 +28,20 @@ fn a_claim_that_the_original_opposes_releases_nothing_and_is_cancelled() {
         assert_eq!(claim.unwrap().unwrap().value, DeletionClaim::default());
     });
 }
+
+#[test]
+#[should_panic(expected = "the copy may delete the original's objects")] // Known bug 423
+fn an_original_that_has_lost_its_registry_still_keeps_a_copy_from_claiming_its_storage() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        world.sleep(20 * SECOND).await;
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        world.node("registry").pause();
+        copy.start_host(copy.originals_storage());
+        copy.start_log_servers_and_controller().await;
+        world.sleep(30 * SECOND).await;
+        copy.claim_storage().await;
+        world.sleep(90 * SECOND).await;
+        assert_eq!(world.count("claim_granted"), 0, "the copy may delete the original's objects");
+    });
+}

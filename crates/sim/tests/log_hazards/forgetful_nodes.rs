@@ -1,0 +1,125 @@
+//! The registry goes back, and one of the two log servers that could show it has lost its disk too.
+
+use std::sync::Arc;
+
+use anabranch_sim::{Chance, Process};
+use anabranch_world::World;
+
+use crate::rig::SECOND;
+use crate::scene::{Scene, append, contents};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    Own,
+    Old,
+    Empty,
+}
+
+struct Story {
+    servers: usize,
+    /// What the forgetful server returns with.
+    disk: Disk,
+    /// The servers that miss the lost time are cut off. Otherwise they are down.
+    others_keep_running: bool,
+}
+
+/// The log goes on with two servers alone, of which the one that remembers is no member of the registry's last ledger.
+async fn forget(world: &World, Story { servers, disk, others_keep_running }: Story) {
+    let (scene, mut rng) = (Scene::start(world, servers).await, world.rng_for("roles"));
+    let (cluster, registry) = (&scene.cluster, scene.cluster.processes().remove(0));
+    let mut others = cluster.log_servers.clone();
+    rng.shuffle(&mut others);
+    let [keeper, forgetful]: [Arc<Process>; 2] = [(); 2].map(|()| others.pop().unwrap());
+
+    keeper.crash();
+    let log = scene.own(&scene.client("owner").await, 1).await;
+    append(&log, "first").await;
+    world.sleep(3 * SECOND + rng.span(3 * SECOND)).await;
+    let (backup, old_disk) = (cluster.registry_store.copy(), forgetful.node.disk().copy());
+    for server in &others {
+        match others_keep_running {
+            true => ["registry", "owner"].iter().for_each(|it| world.cut(&server.node, &world.node(it))),
+            false => server.crash(),
+        }
+    }
+    keeper.start();
+    append(&log, "second").await;
+    world.sleep(3 * SECOND + rng.span(3 * SECOND)).await;
+    drop(log);
+
+    [&registry, &keeper, &forgetful].iter().for_each(|it| it.lose_power());
+    let newest = cluster.registry_store.copy();
+    world.env().count("fault_registry_restored");
+    cluster.registry_store.restore(&backup);
+    match disk {
+        Disk::Own => {}
+        Disk::Old => forgetful.node.disk().restore(&old_disk),
+        Disk::Empty => forgetful.node.disk().wipe(),
+    }
+    world.heal();
+    let mut returning = Vec::from_iter(others.iter().chain([&registry, &forgetful]));
+    rng.shuffle(&mut returning);
+    for process in returning {
+        process.start();
+        world.sleep(rng.span(SECOND)).await;
+    }
+    match scene.take_over(&scene.client("successor").await, 2, 20 * SECOND).await {
+        Ok(log) => panic!("it went on with {:?}", contents(&log).await),
+        Err(why) => {
+            assert!(why.contains("may have gone on with") && why.contains(keeper.name().as_str()), "{why}")
+        }
+    }
+
+    cluster.processes().iter().for_each(|process| process.crash());
+    cluster.registry_store.restore(&newest);
+    cluster.log_servers.iter().chain([&registry]).for_each(|process| process.start());
+    assert_eq!(contents(&scene.own(&scene.client("last").await, 2).await).await, ["first", "second"]);
+}
+
+fn forget_among_three(disk: Disk) {
+    World::run(0, async |world| forget(&world, Story { servers: 3, disk, others_keep_running: false }).await);
+}
+
+#[test]
+fn a_server_with_an_empty_disk_does_not_vouch_for_the_registry() {
+    forget_among_three(Disk::Empty);
+}
+
+#[test]
+fn a_server_with_an_old_disk_does_not_vouch_for_the_registry() {
+    forget_among_three(Disk::Old);
+}
+
+#[test]
+fn control_a_server_with_its_own_disk_refuses_the_registry() {
+    forget_among_three(Disk::Own);
+}
+
+#[test]
+fn nothing_is_lost_in_storms_that_take_a_disk_and_the_registrys_last_writes() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        World::run(seed, async |world| {
+            let mut rng = world.rng_for("story");
+            let disk = rng.pick(&[Disk::Own, Disk::Old, Disk::Empty]);
+            forget(&world, Story { servers: rng.usize(3..=6), disk, others_keep_running: rng.bool() }).await;
+        });
+    }
+}
+
+/// There is no witness, since the registry has restarted.
+#[test]
+fn a_takeover_does_without_one_server_if_no_other_has_restarted() {
+    for lost in 0..5 {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 5).await;
+            let log = scene.own(&scene.client("owner").await, 1).await;
+            append(&log, "first").await;
+            world.sleep(3 * SECOND).await;
+            drop(log);
+            scene.server(lost).lose_for_good();
+            crate::scene::restart(&scene.cluster.processes()[0]);
+            assert_eq!(contents(&scene.own(&scene.client("successor").await, 2).await).await, ["first"]);
+        });
+    }
+}
