@@ -11,7 +11,6 @@ Causes come from reading. None has a fix or a test yet.
 | 703 | Draining a server with a slow disk takes over 60 s, against 8 s if it is dead | Repair fills draining servers too, one after another |
 | 704 | After `txn give-up`, no reader gets the 100 commits that were acknowledged while the piece waited | Cuts wait behind those commits, and only salvage can step over the marker |
 | 705 | After that, a compacted stream stays unreadable though every key is written again | The marker matches every key, and has the greatest time |
-| 706 | After a planned move, a stage refuses its own start if that lies among compacted events | The start is checked against the restore even if the group exists |
 | 707 | After a move, shares' positions cannot be joined if only some were saved again | Joining demands one cluster id |
 | 708 | Giving up one object of a compacted stream ends its reads, its compaction and the cluster's backups | The placeholder records no loss |
 | 709 | Six openings of a name each write 16,000 irregular numbers to two segments during a short stall, without a flush. All later batches are refused | A new opening's first append displaces no window in `marks/named.rs`, and eviction runs only after an append is stored |

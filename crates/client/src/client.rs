@@ -4,14 +4,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, ClusterId, CommitNumber, Cut, Error, GroupName, KeyRange, NodeName, Principal, Result, Secret,
-    StreamId, StreamMap, StreamName, StreamSettings, TokenId, TxnId,
+    Address, ClusterId, CommitNumber, Cut, Error, GroupName, NodeName, Principal, Result, Secret, StreamId,
+    StreamMap, StreamName, StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
     Abort, Begin, Commit, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome, GetStatus,
     GroupDescription, JoinTxn, ListGroups, ListStreams, ListTxns, NewRequestId, OpenStream, Renew, RequestId,
-    Status, StreamSummary, TakeCut, TxnStatus, TxnSummary,
+    Status, StreamSummary, TxnStatus, TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
@@ -80,15 +80,7 @@ impl Client {
 
     /// A cut that includes all that has been acknowledged. Its positions are in the order of `streams`.
     pub async fn cut(&self, streams: &[&Stream]) -> Result<Cut> {
-        for stream in streams {
-            self.hosts.require_cluster("that stream", stream.hosts().cluster())?;
-        }
-        let mut cut = self
-            .hosts
-            .query(&TakeCut { streams: streams.iter().map(|it| it.id()).collect(), keys: KeyRange::ALL })
-            .await?;
-        cut.positions.iter_mut().for_each(|it| position::name_cluster(it, &self.hosts));
-        Ok(cut)
+        position::cut(&self.hosts, streams).await
     }
 
     /// Begins a transaction, which the store aborts unless, within `timeout`, every participant has finished and a

@@ -62,7 +62,7 @@ impl Client {
             sources.push(self.stream(source.stream.as_str()).await?);
         }
         let (to, state, is_dry_run) =
-            (self.resolve(&sources, options.to).await?, options.state, options.dry_run);
+            (resolve(&Vec::from_iter(&sources), &options.to).await?, options.state, options.dry_run);
         let request = |request_id| ResetGroup {
             request_id,
             group: group.name.clone(),
@@ -77,19 +77,20 @@ impl Client {
         position::name_cluster_in_group(&mut after, &self.hosts);
         Ok(after)
     }
+}
 
-    async fn resolve(&self, sources: &[Stream], to: ResetTo) -> Result<Vec<Position>> {
-        let mut positions = Vec::new();
-        for source in sources {
-            let position = match &to {
-                ResetTo::Head => source.head().await?,
-                ResetTo::Tail => return Ok(self.cut(&Vec::from_iter(sources)).await?.positions),
-                ResetTo::Time(time) => source.position_at(*time).await?,
-                ResetTo::Cut(cut) => Token(cut.clone()).position_in(source.id(), source.name())?,
-            };
-            position::require_usable(&position, source).await?;
-            positions.push(position);
-        }
-        Ok(positions)
+/// Where a group starts in each source, whether it is new or reset.
+pub(crate) async fn resolve(sources: &[&Stream], to: &ResetTo) -> Result<Vec<Position>> {
+    let mut positions = Vec::new();
+    for source in sources {
+        let position = match to {
+            ResetTo::Head => source.head().await?,
+            ResetTo::Tail => return Ok(position::cut(source.hosts(), sources).await?.positions),
+            ResetTo::Time(time) => source.position_at(*time).await?,
+            ResetTo::Cut(cut) => Token(cut.clone()).position_in(source.id(), source.name())?,
+        };
+        position::require_usable(&position, source).await?;
+        positions.push(position);
     }
+    Ok(positions)
 }

@@ -1,7 +1,9 @@
 //! Cutting positions up by key, and putting them together.
 
-use anabranch_model::{Error, EventId, KeyRange, Place, Position, Result, StreamId};
-use anabranch_wire::calls::control::{Ancestor, GetAncestors};
+use std::sync::Arc;
+
+use anabranch_model::{Cut, Error, EventId, KeyRange, Place, Position, Result, StreamId};
+use anabranch_wire::calls::control::{Ancestor, GetAncestors, TakeCut};
 
 use crate::transport::Hosts;
 use crate::{GroupDescription, Stream};
@@ -15,6 +17,18 @@ pub fn name_cluster_in_group(group: &mut GroupDescription, hosts: &Hosts) {
     name_cluster(&mut group.position, hosts);
     group.start.iter_mut().for_each(|start| name_cluster(start, hosts));
     group.other_sources.iter_mut().for_each(|source| name_cluster(&mut source.position, hosts));
+}
+
+/// One cut of all these streams.
+pub async fn cut(hosts: &Arc<Hosts>, streams: &[&Stream]) -> Result<Cut> {
+    for stream in streams {
+        hosts.require_cluster("that stream", stream.hosts().cluster())?;
+    }
+    let mut cut = hosts
+        .query(&TakeCut { streams: streams.iter().map(|it| it.id()).collect(), keys: KeyRange::ALL })
+        .await?;
+    cut.positions.iter_mut().for_each(|it| name_cluster(it, hosts));
+    Ok(cut)
 }
 
 /// Checks a position that came from outside.
@@ -76,6 +90,11 @@ pub fn require_valid(position: &Position, stream: StreamId) -> Result<()> {
         return Err(Error::Malformed("a position's key ranges overlap, or stray from their segments".into()));
     }
     Ok(())
+}
+
+/// A position without any key.
+pub fn nowhere(stream: StreamId) -> Position {
+    Position { cluster: None, stream, places: Vec::new() }
 }
 
 /// The parts of `places` that lie in `range`.

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, GroupName, KeyRange, Position, Result};
+use anabranch_model::{Error, GroupName, KeyRange, MemberName, Position, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{
-    Attempt, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
+    Attempt, GroupOrigin, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
 };
+use futures::TryFutureExt;
 use tokio::sync::watch;
 
-use super::start::GroupStart;
+use super::start;
 use crate::resumable::Resumable;
 use crate::transport::{Hosts, Wait};
 use crate::tuning::NEVER;
-use crate::{Start, Stream};
+use crate::{Start, Stream, position};
 
 pub struct Member {
     hosts: Arc<Hosts>,
@@ -37,9 +38,9 @@ impl Member {
         start: Start,
         timeout: Duration,
     ) -> Result<(Self, Share)> {
-        let (hosts, mut other_sources) = (sources[0].hosts(), Vec::new());
-        for source in &sources[1..] {
-            hosts.require_cluster("that stream", source.hosts().cluster())?;
+        let (source, hosts) = (sources[0], sources[0].hosts());
+        for other in &sources[1..] {
+            hosts.require_cluster("that stream", other.hosts().cluster())?;
             if let Start::At(_) = start {
                 return Err(Error::Invalid(
                     "a group with several sources cannot start at a position; start it at the tail, stop it, and reset it \
@@ -47,25 +48,41 @@ impl Member {
                         .into(),
                 ));
             }
-            other_sources
-                .push((source.id(), GroupStart::resolve(source, &group, start.clone()).await?.position()));
         }
-        let start = GroupStart::resolve(sources[0], &group, start).await?;
-        let request = JoinGroup {
-            request_id: RequestId::default(),
-            group,
-            stream: sources[0].id(),
-            member: name.unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?,
-            start: start.position(),
-            origin: Some(start.origin),
-            timeout,
-            other_sources,
-            rejoin_of: None,
+        let member: MemberName =
+            name.unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?;
+        let origin = start::origin(&start);
+        let join = |mut starts: Vec<Option<Position>>| {
+            let request = JoinGroup {
+                request_id: RequestId::default(),
+                group: group.clone(),
+                stream: source.id(),
+                member: member.clone(),
+                start: starts.remove(0),
+                origin: Some(origin),
+                timeout,
+                other_sources: sources[1..].iter().map(|it| it.id()).zip(starts).collect(),
+                rejoin_of: None,
+            };
+            Self::join_with(hosts, request).map_err(cut_short)
         };
-        Self::join_with(hosts, request)
+        let asked = match &start {
+            Start::Head => Some(source.head().await?),
+            Start::At(position) => Some(position.clone()),
+            _ => None,
+        };
+        // The controller knows a lone source's head. A start without keys lets a worker only into a group that exists.
+        let needs_position = sources.len() > 1 || origin != GroupOrigin::Head;
+        match join(sources.iter().map(|it| needs_position.then(|| position::nowhere(it.id()))).collect())
             .await
-            .map_err(cut_short)
-            .inspect(|(member, _)| start.warn_unless_applied(&hosts.env, member))
+        {
+            Err(Error::Invalid(_)) if needs_position => {
+                let positions = Box::pin(start::resolve(sources, &start)).await?;
+                join(positions.into_iter().map(Some).collect()).await
+            }
+            joined if matches!(start, Start::Unspecified) => joined,
+            joined => joined.inspect(|(member, _)| start::warn_unless_applied(source, member, asked)),
+        }
     }
 
     /// For a member that is gone. It stays so if it was replaced, and not only timed out. Safe to cancel.

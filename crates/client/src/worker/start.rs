@@ -2,59 +2,48 @@
 //!
 //! A program gives the same start each time it runs, so the group's own is accepted, with a warning. So is the head, which
 //! is where a group starts anyway. Any other shows that someone means to move the group, and the controller refuses it.
+//!
+//! A start is looked up only for a group that turns out to be new. Retention, compaction or a restore can make it
+//! unusable later, and the program that made the group must still run.
 
-use anabranch_model::{Checksum, Error, GroupName, Position, Result, codec};
-use anabranch_platform::Env;
-use anabranch_wire::calls::control::{GroupOrigin, ListGroups};
+use anabranch_model::{Checksum, Position, Result, codec};
+use anabranch_wire::calls::control::GroupOrigin;
 
 use super::member::Member;
-use crate::{Start, Stream, position};
+use crate::{ResetTo, Start, Stream, groups, position};
 
-pub struct GroupStart {
-    pub origin: GroupOrigin,
-    asked: Option<Position>,
+pub fn origin(start: &Start) -> GroupOrigin {
+    match start {
+        Start::Unspecified | Start::Head => GroupOrigin::Head,
+        Start::Tail => GroupOrigin::Tail,
+        Start::Time(time) => GroupOrigin::At(Checksum::of(&codec::encode(time))),
+        Start::At(position) => GroupOrigin::At(Checksum::of(&codec::encode(&position.places))),
+    }
 }
 
-impl GroupStart {
-    pub async fn resolve(source: &Stream, group: &GroupName, start: Start) -> Result<Self> {
-        let (origin, asked) = match start {
-            Start::Unspecified => (GroupOrigin::Head, None),
-            Start::Head => (GroupOrigin::Head, Some(source.head().await?)),
-            Start::Tail => (GroupOrigin::Tail, Some(source.tail().await?)),
-            Start::Time(time) => {
-                let (found, own) = (source.position_at(time).await, ListGroups { only: Some(group.clone()) });
-                // Compaction passes any time in the end, and the program that made the group must still run.
-                let is_outlived = matches!(found, Err(Error::Truncated { .. }))
-                    && !source.hosts().query(&own).await?.is_empty();
-                (
-                    GroupOrigin::At(Checksum::of(&codec::encode(&time))),
-                    (!is_outlived).then_some(found).transpose()?,
-                )
-            }
-            Start::At(position) => {
-                position::require_usable(&position, source).await?;
-                (GroupOrigin::At(Checksum::of(&codec::encode(&position.places))), Some(position))
-            }
-        };
-        Ok(Self { origin, asked })
-    }
+/// A new group's position in each source.
+pub async fn resolve(sources: &[&Stream], start: &Start) -> Result<Vec<Position>> {
+    let to = match start {
+        Start::Unspecified | Start::Head => ResetTo::Head,
+        Start::Tail => ResetTo::Tail,
+        Start::Time(time) => ResetTo::Time(*time),
+        Start::At(position) => {
+            return position::require_usable(position, sources[0]).await.map(|()| vec![position.clone()]);
+        }
+    };
+    groups::resolve(sources, &to).await
+}
 
-    /// The head is left to the controller, since retention may move it.
-    pub fn position(&self) -> Option<Position> {
-        self.asked.clone().filter(|_| self.origin != GroupOrigin::Head)
-    }
-
-    pub fn warn_unless_applied(self, env: &Env, member: &Member) {
-        let Some(asked) = self.asked else { return };
-        let (group, first_position) = (member.membership.group.clone(), member.first_position());
-        let warn = async move {
-            if first_position.await.is_some_and(|found| position::differ(&found, &asked)) {
-                tracing::warn!(
-                    "group {group} goes on from its last commit, and not from the start that was given, which counts only \
-                     for a new group; to start there, stop its workers and reset or delete the group"
-                );
-            }
-        };
-        env.spawn(warn).detach();
-    }
+/// For a member of a group that may have existed. `asked` is the start's position, if that is known.
+pub fn warn_unless_applied(source: &Stream, member: &Member, asked: Option<Position>) {
+    let (group, first_position) = (member.membership.group.clone(), member.first_position());
+    let warn = async move {
+        if first_position.await.is_some_and(|found| asked.is_none_or(|it| position::differ(&found, &it))) {
+            tracing::warn!(
+                "group {group} goes on from its last commit, and not from the start that was given, which counts only \
+                 for a new group; to start there, stop its workers and reset or delete the group"
+            );
+        }
+    };
+    source.hosts().env.spawn(warn).detach();
 }

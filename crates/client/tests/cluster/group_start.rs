@@ -32,3 +32,17 @@ fn a_group_takes_its_own_start_or_the_head_again_and_refuses_any_other() {
         }
     });
 }
+
+#[test]
+fn a_group_takes_its_own_start_again_though_no_new_group_could_start_there() {
+    run(1, async |cluster| {
+        let stream = cluster.stream("events", 2).await;
+        let from = |position| WorkerOptions { start: Start::At(position), ..WorkerOptions::default() };
+        let mut start = stream.tail().await.unwrap();
+        stream.worker("old", from(start.clone())).await.unwrap().leave().await.unwrap();
+        // After a move, the program's position names the cluster that the group has come from.
+        start.cluster.as_mut().unwrap().0 ^= 1;
+        stream.worker("old", from(start.clone())).await.unwrap().leave().await.unwrap();
+        assert!(matches!(stream.worker("new", from(start)).await, Err(error) if error.is_refusal()));
+    });
+}
