@@ -12,7 +12,7 @@ A join took a cut of each source in turn. A reset had its own code, which took o
 
 ## Fix
 
-Joins and resets share one resolver, `groups::resolve`.
+Joins and resets share one resolver, `group_start::resolve`.
 
 ## Tests
 

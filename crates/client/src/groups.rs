@@ -1,16 +1,16 @@
 //! Resetting a reader group, and joining one that reads several streams.
 
-use anabranch_model::{Cut, Error, Position, Result, Timestamp, Token};
+use anabranch_model::{Cut, Error, Result, Timestamp, Token};
 use anabranch_wire::calls::control::{GroupDescription, RequestId, ResetGroup, StateReset};
 
-use crate::{Client, Stream, Worker, WorkerOptions, parse_time, position};
+use crate::{Client, Stream, Worker, WorkerOptions, group_start, parse_time, position};
 
 #[derive(Clone, Debug, Default)]
 pub enum ResetTo {
     #[default]
     Head,
     Tail,
-    /// The first events of this time or later.
+    /// The first events of this time or later, or so much earlier that no transaction is split.
     Time(Timestamp),
     /// It must have a position in each of the group's sources.
     Cut(Cut),
@@ -61,8 +61,11 @@ impl Client {
         for source in group.sources() {
             sources.push(self.stream(source.stream.as_str()).await?);
         }
-        let (to, state, is_dry_run) =
-            (resolve(&Vec::from_iter(&sources), &options.to).await?, options.state, options.dry_run);
+        let (to, state, is_dry_run) = (
+            group_start::resolve(&Vec::from_iter(&sources), &options.to).await?,
+            options.state,
+            options.dry_run,
+        );
         let request = |request_id| ResetGroup {
             request_id,
             group: group.name.clone(),
@@ -77,20 +80,4 @@ impl Client {
         position::name_cluster_in_group(&mut after, &self.hosts);
         Ok(after)
     }
-}
-
-/// Where a group starts in each source, whether it is new or reset.
-pub(crate) async fn resolve(sources: &[&Stream], to: &ResetTo) -> Result<Vec<Position>> {
-    let mut positions = Vec::new();
-    for source in sources {
-        let position = match to {
-            ResetTo::Head => source.head().await?,
-            ResetTo::Tail => return Ok(position::cut(source.hosts(), sources).await?.positions),
-            ResetTo::Time(time) => source.position_at(*time).await?,
-            ResetTo::Cut(cut) => Token(cut.clone()).position_in(source.id(), source.name())?,
-        };
-        position::require_usable(&position, source).await?;
-        positions.push(position);
-    }
-    Ok(positions)
 }

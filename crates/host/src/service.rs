@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Error, Result};
 use anabranch_wire::calls::events::{
-    ChangeWriter, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, ListSegments,
+    ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, ListSegments,
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
@@ -50,6 +50,7 @@ impl Host {
                 })
             }
             EventsCall::FindOldNumbers(call) => self.env.spawn(self.clone().find_old_numbers(call)).detach(),
+            EventsCall::FindCommit(call) => self.env.spawn(self.clone().find_commit(call)).detach(),
             EventsCall::FindTime(call) => self.env.spawn(self.clone().find_time(call)).detach(),
             EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
                 request.client = self.believe(request.client);
@@ -120,6 +121,22 @@ impl Host {
                 },
                 Owner::Remote(owner) => {
                     owner.call_while_wanted(&FindTime { no_relay: true, ..request }).await
+                }
+            }
+        };
+        answer_unless_left(responder, find).await;
+    }
+
+    async fn find_commit(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindCommit>) {
+        let find = async {
+            match self.local_or_relay(request.container, request.no_relay)? {
+                Owner::Local(container) => tokio::select! {
+                    biased;
+                    found = container.find_commit(&request) => found,
+                    () = container.closed() => Err(Error::NotOwner(container.id)),
+                },
+                Owner::Remote(owner) => {
+                    owner.call_while_wanted(&FindCommit { no_relay: true, ..request }).await
                 }
             }
         };

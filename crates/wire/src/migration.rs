@@ -14,6 +14,8 @@ static TRANSLATOR: LazyLock<Translator> = LazyLock::new(|| Translator::new(chang
 /// Since release 0.2.0.
 fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-19.schema"))
+        .added("StreamDescription", "last_shared_commit")
+        .dispensable("StreamDescription", "last_shared_commit")
         .added("SetCompaction", "replaces")
         .dispensable("SetCompaction", "replaces")
         .added("SetCompaction", "force")

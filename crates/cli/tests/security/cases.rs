@@ -7,9 +7,9 @@ use anabranch_wire::calls::backup::{
 };
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, CheckLeader, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetRoutes,
-    GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes,
-    Write, WriterChange,
+    Append, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
+    GetRoutes, GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe,
+    WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
@@ -396,6 +396,17 @@ impl Scene {
                     client: Default::default(),
                     from: Offset(0),
                     time: Default::default(),
+                }),
+                READERS,
+            ),
+            (
+                Request::of(FindCommit {
+                    no_relay: false,
+                    container: self.segment.container,
+                    segment: self.segment.id,
+                    from: Offset(0),
+                    until: Offset(0),
+                    least: None,
                 }),
                 READERS,
             ),

@@ -2,6 +2,7 @@
 
 mod allowance;
 pub(crate) mod base;
+pub(crate) mod commit_search;
 pub(crate) mod cursor;
 mod options;
 mod stored_event;

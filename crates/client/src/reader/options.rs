@@ -14,7 +14,7 @@ pub enum Start {
     At(Position),
     /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
     Unspecified,
-    /// See [`Stream::position_at`](crate::Stream::position_at).
+    /// See [`Stream::position_at`](crate::Stream::position_at). A group starts so much earlier that it splits no transaction.
     Time(Timestamp),
 }
 

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{ClientId, Error, KeyRange, Offset, Place, Position, Result, Segment, Timestamp};
-use anabranch_wire::calls::control::{Base, BasePart, GetBase};
+use anabranch_wire::calls::control::{Base, BasePart, GetBase, SegmentDescription, StreamDescription};
 use anabranch_wire::calls::events::{FindTime, FoundTime};
 use futures::{StreamExt, stream};
 
@@ -33,46 +33,74 @@ pub fn parse_time(text: &str, now: Timestamp) -> Result<Timestamp> {
     })
 }
 
-pub async fn position_at(stream: &Stream, time: Timestamp) -> Result<Position> {
-    let mut head = stream.head().await?;
-    loop {
-        match search(stream, &head, time).await {
-            Err(error @ (Error::Truncated { .. } | Error::NotFound(_))) => {
-                if std::mem::replace(&mut head, stream.head().await?) == head {
-                    return Err(error);
-                }
-            }
-            found => return Ok(Position { places: found?, ..head }),
+/// Where a stream's events begin.
+pub struct Head {
+    pub position: Position,
+    pub base: Option<Base>,
+}
+
+impl Head {
+    pub async fn of(stream: &Stream) -> Result<Self> {
+        let position = stream.head().await?;
+        let base = match position.places.iter().any(Place::is_compacted) {
+            true => stream.hosts().query(&GetBase { stream: stream.id(), keys: KeyRange::ALL }).await?,
+            false => None,
+        };
+        Ok(Self { position, base })
+    }
+
+    /// The segments that follow it and its base, each with where its events then begin.
+    pub fn segments<'a>(
+        &self,
+        stream: &'a StreamDescription,
+    ) -> Result<Vec<(&'a SegmentDescription, Offset)>> {
+        let start = match &self.base {
+            Some(base) => base.parts.iter().map(|part| part.cut).collect(),
+            None => self.position.places.clone(),
+        };
+        let unread = |it: &'a SegmentDescription| {
+            let start = Place::overlapping(&start, it.segment.range).first()?;
+            (it.segment.id >= start.segment.id)
+                .then_some((it, if it.segment == start.segment { start.offset } else { Offset(0) }))
+        };
+        let segments = Vec::from_iter(stream.segments.iter().filter_map(unread));
+        match start
+            .iter()
+            .find(|it| segments.binary_search_by_key(&it.segment.id, |it| it.0.segment.id).is_err())
+        {
+            Some(gone) => Err(Error::NotFound(format!("segment {}", gone.segment.id))),
+            None => Ok(segments),
         }
     }
 }
 
-async fn search(stream: &Stream, head: &Position, time: Timestamp) -> Result<Vec<Place>> {
-    let (mut found, mut start) = (Found::default(), head.places.clone());
-    if head.places.iter().any(Place::is_compacted)
-        && let Some(base) =
-            &stream.hosts().query(&GetBase { stream: stream.id(), keys: KeyRange::ALL }).await?
-    {
+pub async fn position_at(stream: &Stream, time: Timestamp) -> Result<Position> {
+    let mut head = Head::of(stream).await?;
+    loop {
+        match search(stream, &head, time).await {
+            Err(error @ (Error::Truncated { .. } | Error::NotFound(_))) => {
+                if std::mem::replace(&mut head, Head::of(stream).await?).position == head.position {
+                    return Err(error);
+                }
+            }
+            found => return found,
+        }
+    }
+}
+
+pub async fn search(stream: &Stream, head: &Head, time: Timestamp) -> Result<Position> {
+    let mut found = Found::default();
+    if let Some(base) = &head.base {
         base.horizon.require_no_missed_deletion_from(time)?;
         let searches = Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, time)));
         let mut answers = stream::iter(searches).buffered(SEGMENTS_SEARCHED_AT_ONCE);
         while let Some(answer) = answers.next().await {
             answer?.into_iter().for_each(|place| found.add(place));
         }
-        start = base.parts.iter().map(|part| part.cut).collect();
     }
-    let unread = |segment: Segment| {
-        let start = Place::overlapping(&start, segment.range).first()?;
-        (segment.id >= start.segment.id)
-            .then_some((segment, if segment == start.segment { start.offset } else { Offset(0) }))
-    };
+    let description = stream.describe().await?;
     let segments =
-        Vec::from_iter(stream.describe().await?.segments.iter().filter_map(|it| unread(it.segment)));
-    if let Some(gone) =
-        start.iter().find(|it| segments.binary_search_by_key(&it.segment.id, |it| it.0.id).is_err())
-    {
-        return Err(Error::NotFound(format!("segment {}", gone.segment.id)));
-    }
+        Vec::from_iter(head.segments(&description)?.into_iter().map(|(it, from)| (it.segment, from)));
     let ask = |(segment, from)| async move { (segment, find(stream, segment, from, time).await) };
     let (mut answers, mut passed) =
         (stream::iter(segments).map(ask).buffered(SEGMENTS_SEARCHED_AT_ONCE), Vec::new());
@@ -85,7 +113,7 @@ async fn search(stream: &Stream, head: &Position, time: Timestamp) -> Result<Vec
     }
     // Any that are left are in segments that have been sealed since the stream was described.
     passed.into_iter().rev().for_each(|place| found.add(place));
-    Ok(found.places.into_values().collect())
+    Ok(Position { places: found.places.into_values().collect(), ..head.position })
 }
 
 async fn search_part(
@@ -120,13 +148,19 @@ async fn find(stream: &Stream, segment: Segment, from: Offset, time: Timestamp) 
 
 /// The first place that was given for each key.
 #[derive(Default)]
-struct Found {
+pub struct Found {
     /// By the ends of their ranges.
     places: BTreeMap<u64, Place>,
     keys: u64,
 }
 
 impl Found {
+    pub fn first_of(places: Vec<Place>) -> Vec<Place> {
+        let mut found = Self::default();
+        places.into_iter().for_each(|place| found.add(place));
+        found.places.into_values().collect()
+    }
+
     fn add(&mut self, place: Place) {
         let (mut start, end) = (place.range.start(), place.range.end());
         while start < end && !self.has_every_key() {

@@ -10,7 +10,7 @@ use anabranch_model::{Checksum, Position, Result, codec};
 use anabranch_wire::calls::control::GroupOrigin;
 
 use super::member::Member;
-use crate::{ResetTo, Start, Stream, groups, position};
+use crate::{ResetTo, Start, Stream, group_start, position};
 
 pub fn origin(start: &Start) -> GroupOrigin {
     match start {
@@ -31,7 +31,7 @@ pub async fn resolve(sources: &[&Stream], start: &Start) -> Result<Vec<Position>
             return position::require_usable(position, sources[0]).await.map(|()| vec![position.clone()]);
         }
     };
-    groups::resolve(sources, &to).await
+    group_start::resolve(sources, &to).await
 }
 
 /// For a member of a group that may have existed. `asked` is the start's position, if that is known.

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{Client, Event, ReadOptions, Result, Start, Stream, Timestamp, WorkerOptions};
+use anabranch_client::{
+    Client, Error, Event, Force, ReadOptions, ResetOptions, ResetTo, Result, Retention, ScalePlan, Start,
+    Stream, StreamSettings, Timestamp, WorkerOptions,
+};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, run};
@@ -76,5 +79,87 @@ fn a_join_that_starts_at_the_tail_splits_no_transaction() {
             counts.push(bank.unread(group).await.len());
         }
         assert!(counts[0] > counts[1] && counts[1] > 0, "no transfers were under way: {counts:?}");
+    });
+}
+
+#[test]
+fn a_start_or_a_reset_at_a_time_goes_back_to_the_first_transaction_that_has_such_an_event() {
+    run(2, async |cluster| {
+        let (bank, mut rng) = (Bank::open(&cluster, 3).await, cluster.world.rng_for("times"));
+        let times = Vec::from_iter((0..60).map(|it| [(); 2].map(|()| 10 * it + rng.u64(..60))));
+        for (number, &times) in (0..).zip(&times) {
+            bank.transfer(number, times).await;
+            if number % 8 == 7 {
+                bank.streams[rng.usize(..2)].scale(ScalePlan::To(rng.u32(1..6))).await.unwrap();
+                cluster.world.sleep(SECOND * 10).await;
+            }
+        }
+        bank.make_group("reset", Start::Head).await.unwrap();
+        for time in (0..700).step_by(23) {
+            let first = times.iter().position(|it| it.iter().any(|&own| own >= time)).unwrap_or(60) as u64;
+            let (new, to) = (format!("new-{time}"), ResetTo::Time(Timestamp(time)));
+            bank.make_group(&new, Start::Time(Timestamp(time))).await.unwrap();
+            bank.client.reset_group("reset", ResetOptions { to, ..Default::default() }).await.unwrap();
+            for group in [&new, "reset"] {
+                assert_eq!(bank.unread(group).await, Vec::from_iter(first..60), "{group} at {time}");
+            }
+        }
+    });
+}
+
+/// Leaves the stream with about its last ten events.
+async fn truncate(cluster: &Cluster, stream: &Stream) {
+    let (head, retention) = (stream.head().await.unwrap(), Retention { age: Some(SECOND * 10), bytes: None });
+    stream.configure_with(StreamSettings { retention, ..Default::default() }, Force::Yes).await.unwrap();
+    cluster.until(async || stream.head().await.unwrap() != head).await;
+    stream.configure(StreamSettings::default()).await.unwrap();
+}
+
+async fn keep_for_an_hour(stream: &Stream) {
+    let retention = Retention { age: Some(SECOND * 3600), bytes: None };
+    stream.configure(StreamSettings { retention, ..Default::default() }).await.unwrap();
+}
+
+#[test]
+fn a_join_is_refused_a_start_from_which_retention_has_left_half_of_a_transaction() {
+    run(1, async |cluster| {
+        let bank = Bank::open(&cluster, 2).await;
+        keep_for_an_hour(&bank.streams[0]).await;
+        for number in 0..30 {
+            bank.transfer(number, [number; 2]).await;
+            cluster.world.sleep(SECOND).await;
+        }
+        truncate(&cluster, &bank.streams[0]).await;
+        for number in 30..33 {
+            bank.transfer(number, [number; 2]).await;
+        }
+        bank.make_group("late", Start::Time(Timestamp(31))).await.unwrap();
+        assert_eq!(bank.unread("late").await, [31, 32]);
+        bank.make_group("late", Start::Head).await.unwrap();
+
+        let reset = bank.client.reset_group("late", ResetOptions::default()).await;
+        let mut refusals = vec![reset.map(drop)];
+        for start in [Start::Unspecified, Start::Head, Start::Time(Timestamp(3))] {
+            refusals.push(bank.make_group("early", start).await);
+        }
+        for refusal in refusals {
+            assert!(matches!(&refusal, Err(Error::Invalid(why)) if why.contains("only half")), "{refusal:?}");
+        }
+    });
+}
+
+#[test]
+fn a_join_starts_at_the_heads_of_truncated_streams_that_share_no_transaction() {
+    run(1, async |cluster| {
+        let bank = Bank::open(&cluster, 2).await;
+        keep_for_an_hour(&bank.streams[0]).await;
+        for number in 0..30 {
+            let streams = [(); 2].map(|()| bank.streams[number as usize % 2].clone());
+            Bank { streams, ..bank.clone() }.transfer(number, [0, 0]).await;
+            cluster.world.sleep(SECOND).await;
+        }
+        truncate(&cluster, &bank.streams[0]).await;
+        bank.make_group("both", Start::Unspecified).await.unwrap();
+        assert_eq!(bank.unread("both").await[..2], [1, 3]);
     });
 }

@@ -79,7 +79,9 @@ impl Leader {
 
     fn admit_create(&mut self, request: &CreateStream) -> Result<Record> {
         request.name.require_not_changelog("create")?;
-        Ok(Record::CreateStream(request.clone().into(), self.place_stream(request)?, self.bounds().client()))
+        let is_finalised = self.context.env.level().is_finalised();
+        let record = if is_finalised { Record::CreateTrackedStream } else { Record::CreateStream };
+        Ok(record(request.clone().into(), self.place_stream(request)?, self.bounds().client()))
     }
 
     pub(super) fn place_stream(&mut self, request: &CreateStream) -> Result<Vec<Site>> {
@@ -273,6 +275,7 @@ impl Leader {
                 epochs,
                 segments: segments.collect(),
                 containers: self.state().placement.seats.len() as u32,
+                last_shared_commit: stream.last_shared_commit,
             }
         });
         self.journal.answer_freshly(responder, description);

@@ -7,7 +7,8 @@ use std::slice;
 
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::{
-    AbortReason, ContainerId, Error, KeyRange, Offset, Result, Segment, ShadowId, ShadowPart, StreamId, TxnId,
+    AbortReason, CommitNumber, ContainerId, Error, KeyRange, Offset, Result, Segment, ShadowId, ShadowPart,
+    StreamId, TxnId,
 };
 use anabranch_wire::calls::control::Receipt;
 use anabranch_wire::calls::orders::{Order, Piece};
@@ -240,7 +241,16 @@ impl State {
             self.expect_merge(stream, &pieces);
             self.queues.push_merge(container, Order::Merge { commit, stream, pieces }, bytes);
         }
+        self.note_shared(commit, merges.chunk_by(|a, b| a.0.0 == b.0.0).map(|it| it[0].0.0).collect());
         self.follow_merging(txn);
+    }
+
+    /// A group that reads several streams needs to know whether it could start between a commit's parts.
+    fn note_shared(&mut self, commit: CommitNumber, mut streams: Vec<StreamId>) {
+        streams.retain(|&id| self.streams.get(id).is_ok_and(|it| it.name.as_changelog().is_none()));
+        for &id in streams.iter().filter(|_| streams.len() > 1) {
+            self.streams.stream_mut(id).last_shared_commit.iter_mut().for_each(|last| *last = commit);
+        }
     }
 }
 

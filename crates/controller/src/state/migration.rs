@@ -23,6 +23,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
         .added("State", "backup_folders")
+        .added("Stream", "last_shared_commit")
         .added("Group", "is_freed")
         .added("Member", "is_guest")
         .added("Record::FreeClient", "passes_groups_on")

@@ -154,6 +154,8 @@ pub enum Record {
         to: Vec<Position>,
         clears_state: bool,
     },
+    /// As `CreateStream`, for a stream that notes the last commit which it shared with another.
+    CreateTrackedStream(Box<CreateStream>, Vec<Site>, Owner),
     /// The first join of a group whose owner has been freed.
     InheritGroup(Box<inheritance::Inheritance>),
     /// A join of another client's group.
@@ -221,6 +223,9 @@ impl State {
             Record::Request(request) => self.settle_request(*request),
 
             Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),
+            Record::CreateTrackedStream(request, sites, owner) => {
+                self.create_tracked_stream(*request, &sites, owner)
+            }
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
             Record::AdoptStream(stream, client) => self.adopt_stream(stream, client),
             Record::DeleteStream(_) | Record::DeleteGroup(_) => self.remove(removal),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Autoscale, ClientName, ContainerId, Epoch, Error, KeyRange, Offset, Result, Segment,
-    SegmentId, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
+    AbortReason, Autoscale, ClientName, CommitNumber, ContainerId, Epoch, Error, KeyRange, Offset, Result,
+    Segment, SegmentId, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
@@ -89,6 +89,8 @@ pub struct Stream {
     pub compacted: Compacted,
     /// It is a base of this stream. It then has that one's name, so that the same rights apply, and is in no listing.
     pub base_of: Option<StreamId>,
+    /// The last commit that wrote to it and to another stream, or 0. `None` if that has not been tracked from its creation.
+    pub last_shared_commit: Option<CommitNumber>,
     pub(super) bill: Bill,
 }
 
@@ -365,6 +367,11 @@ impl State {
         self.streams.names.insert(request.name, id);
     }
 
+    pub(super) fn create_tracked_stream(&mut self, request: CreateStream, sites: &[Site], owner: Owner) {
+        self.create_stream(request, sites, owner);
+        self.streams.stream_mut(self.streams.last_stream).last_shared_commit = Some(CommitNumber(0));
+    }
+
     /// With a segment beside each of the stream's present ones.
     pub(super) fn create_base(&mut self, of: StreamId) -> StreamId {
         let stream = self.streams.stream_mut(of);
@@ -410,6 +417,7 @@ impl State {
             successors_bytes: 0,
             compacted: Compacted::default(),
             base_of,
+            last_shared_commit: None,
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),
         };

@@ -84,3 +84,25 @@ fn a_stage_that_began_at_a_time_restarts_after_compaction_has_passed_that() {
         assert!(matches!(rig.stream.worker("new", options()).await, Err(Error::Truncated { .. })));
     });
 }
+
+#[test]
+fn a_group_that_starts_at_a_time_among_compacted_events_gets_whole_transactions() {
+    World::run(1, async |world| {
+        let rig = start(&world, hasty(), 3600 * SECOND).await;
+        for events in [[("a", 10), ("b", 20)], [("c", 30), ("d", 40)], [("e", 50), ("f", 60)]] {
+            let mut transaction = rig.client.begin(60 * SECOND).await.unwrap();
+            for (key, time) in events {
+                let event = Event::encode(&mut Default::default(), key.as_bytes(), b"1", Timestamp(time));
+                transaction.write_event(&rig.stream, &event.unwrap()).await.unwrap();
+            }
+            transaction.commit().await.unwrap();
+        }
+        await_pass(&rig).await;
+        for (time, wanted) in [(15, "abcdef"), (35, "cdef"), (55, "ef"), (65, "")] {
+            let (group, start) = (format!("from-{time}"), Start::Time(Timestamp(time)));
+            rig.stream.worker(&group, WorkerOptions { start, ..Default::default() }).await.unwrap();
+            let position = rig.client.group(&group).await.unwrap().position;
+            assert_eq!(keys(&rig, Start::At(position)).await.unwrap(), wanted);
+        }
+    });
+}

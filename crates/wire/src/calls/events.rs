@@ -32,6 +32,7 @@ crate::service! {
         14: ListSegments -> Vec<Segment>,
         15: CheckLeader -> (),
         30: FindTime -> FoundTime,
+        31: FindCommit -> Option<FoundCommit>,
     }
 }
 
@@ -418,6 +419,25 @@ pub struct FoundTime {
     pub offset: Offset,
     /// There is none, and the segment is sealed.
     pub is_past_the_end: bool,
+}
+
+/// Finds the first event in a stretch of a segment that a commit has written. It must be sent as a stream, which has one reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCommit {
+    pub no_relay: bool,
+    pub container: ContainerId,
+    pub segment: SegmentId,
+    pub from: Offset,
+    /// No further than a cut.
+    pub until: Offset,
+    /// Commits with lower numbers are passed over.
+    pub least: Option<CommitNumber>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FoundCommit {
+    pub offset: Offset,
+    pub commit: CommitNumber,
 }
 
 /// When a reader commits what it has made of its events. It gains nothing by having them long before.

@@ -172,7 +172,8 @@ impl Story {
         let request =
             CreateStream { request_id, name: name.clone(), segments, settings: StreamSettings::default() };
         let ranges = self.state.streams.admit_create(&request, &self.limits).unwrap();
-        self.apply(Record::CreateStream(
+        let create = if segments > 1 { Record::CreateTrackedStream } else { Record::CreateStream };
+        self.apply(create(
             request.into(),
             ranges.into_iter().zip(CONTAINERS.into_iter().cycle()).collect(),
             self.bounds().client(),

@@ -30,6 +30,7 @@ macro_rules! kinds {
 
 kinds! {
     Clock Placement Progress RequestIdsIssued Request CreateStream ConfigureStream DeleteStream OpenStream PlanScale Scale
+    CreateTrackedStream
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
     ResetGroup InheritGroup JoinAsGuest BackupFolder

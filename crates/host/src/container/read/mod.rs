@@ -6,6 +6,7 @@
 pub mod cache;
 pub(super) mod failures;
 pub mod fetch;
+mod find_commit;
 mod find_time;
 pub mod read_ahead;
 pub mod reader_lines;

@@ -18,8 +18,8 @@ use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess, GetKnownAccess};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, CheckLeader, EventsCall, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
-    GetRoutes, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
+    Append, ChangeWriter, CheckLeader, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks,
+    GetMarks, GetRoutes, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
 };
 use anabranch_wire::calls::releases::GetReleases;
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
@@ -195,6 +195,10 @@ impl Gate for Access {
                 let Subscribe { container, segment, .. } = call.peek()?;
                 self.require(caller, principal, Right::Read, Some(container), &[segment]).await?;
                 call.set_body(codec::encode(&caller.client).into());
+            }
+            FindCommit::METHOD => {
+                let FindCommit { container, segment, .. } = call.peek()?;
+                self.require(caller, principal, Right::Read, Some(container), &[segment]).await?;
             }
             FindTime::METHOD => {
                 let request: FindTime = call.peek()?;

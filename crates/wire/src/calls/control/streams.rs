@@ -1,8 +1,8 @@
 //! Streams, their epochs, and cuts.
 
 use anabranch_model::{
-    Compaction, ContainerId, Epoch, KeyRange, Offset, Place, Segment, SegmentId, StreamId, StreamName,
-    StreamSettings, Timestamp,
+    CommitNumber, Compaction, ContainerId, Epoch, KeyRange, Offset, Place, Segment, SegmentId, StreamId,
+    StreamName, StreamSettings, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,9 @@ pub struct StreamDescription {
     pub segments: Vec<SegmentDescription>,
     /// How many the whole cluster has. They are numbered from 0.
     pub containers: u32,
+    /// The last commit that wrote to it and to another stream, changelogs aside. It is 0 if none has, and `None` if that is
+    /// not known, as for a changelog or a stream from release 0.2.0.
+    pub last_shared_commit: Option<CommitNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,147 @@
+//! Finds commits among the events that a stream keeps.
+//!
+//! Their numbers ascend for each key, through all its segments. A base has its events in the order of their ids, and their
+//! commits in their trailers, so there they are in no order, and must be read.
+
+use std::ops::Range;
+
+use anabranch_model::{CommitNumber, Epoch, EventId, Offset, Place, Position, Result, Segment};
+use anabranch_wire::calls::control::{Base, BasePart};
+use anabranch_wire::calls::events::{FindCommit, FoundCommit};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::base::{leg_in, parts_for, restore_origin};
+use super::subscription::LegReader;
+use super::time::{Found, Head};
+use crate::Stream;
+use crate::transport::{Need, Wait, retry_query};
+use crate::tuning::{MIN_READ_WINDOW_BYTES, SEGMENTS_SEARCHED_AT_ONCE};
+
+/// What a stream has between its head and a cut.
+pub struct CommitSearch<'a> {
+    pub stream: &'a Stream,
+    base: Option<&'a Base>,
+    segments: Vec<(Segment, Range<Offset>)>,
+    /// Retention may have removed events.
+    pub is_truncated: bool,
+    /// As in [`StreamDescription`](crate::StreamDescription).
+    pub last_shared_commit: Option<CommitNumber>,
+}
+
+impl<'a> CommitSearch<'a> {
+    pub async fn new(stream: &'a Stream, head: &'a Head, cut: &Position) -> Result<Self> {
+        let (description, mut segments, mut has_moved) = (stream.describe().await?, Vec::new(), false);
+        for (it, from) in head.segments(&description)? {
+            let is_first =
+                Place::overlapping(&head.position.places, it.segment.range)[0].segment == it.segment;
+            has_moved |= is_first && (it.created, from) != (Epoch(0), Offset(0));
+            let end = Place::overlapping(&cut.places, it.segment.range)[0];
+            if it.segment.id <= end.segment.id {
+                segments
+                    .push((it.segment, from..if it.segment == end.segment { end.offset } else { it.length }));
+            }
+        }
+        let (base, last_shared_commit) = (head.base.as_ref(), description.last_shared_commit);
+        Ok(Self { stream, base, segments, is_truncated: has_moved && base.is_none(), last_shared_commit })
+    }
+
+    /// No commit that has events after the position has a lower number.
+    pub async fn lowest_after(&self, position: &Position) -> Result<Option<CommitNumber>> {
+        let after = |(segment, kept): &(Segment, Range<Offset>)| {
+            Some((*segment, offsets_in(position, *segment, kept).min()?..kept.end))
+        };
+        let found = self.find_in(self.segments.iter().filter_map(after).collect(), None).await?;
+        let mut lowest = found.iter().map(|(_, it)| it.commit).min();
+        let Some(base) = self.base else { return Ok(lowest) };
+        let parts = Vec::from_iter(position.places.iter().flat_map(|place| parts_for(base, place)));
+        for (part, place) in parts {
+            let note = |_, commit| lowest = Some(lowest.unwrap_or(commit).min(commit));
+            self.read_part(base, part, place, note).await?;
+        }
+        Ok(lowest)
+    }
+
+    /// Moves each key back to its first event of the commit `least` or a later one, unless that follows already.
+    pub async fn move_back(&self, position: &mut Position, least: CommitNumber) -> Result<()> {
+        let before = |(segment, kept): &(Segment, Range<Offset>)| {
+            Some((*segment, kept.start..offsets_in(position, *segment, kept).max()?))
+        };
+        let found = self.find_in(self.segments.iter().filter_map(before).collect(), Some(least)).await?;
+        let mut places = position.places.clone();
+        places.extend(found.iter().map(|&(segment, it)| Place {
+            range: segment.range,
+            segment,
+            offset: it.offset,
+        }));
+        // A base ends at a cut, so its commits are lower than any that follow it.
+        if let Some(base) = self.base
+            && self.find_in(self.segments.clone(), None).await?.iter().all(|(_, it)| it.commit > least)
+        {
+            for part in &base.parts {
+                let (at, mut first) = (|id| Place::compacted(part.cut.range, id, base.horizon.pass), None);
+                let note = |id, commit| first = first.or((commit >= least).then_some(id));
+                self.read_part(base, part, at(EventId::default()), note).await?;
+                places.extend(first.map(at));
+            }
+        }
+        places.sort_by_key(Place::next_id);
+        position.places = Found::first_of(places);
+        Ok(())
+    }
+
+    async fn find_in(
+        &self,
+        stretches: Vec<(Segment, Range<Offset>)>,
+        least: Option<CommitNumber>,
+    ) -> Result<Vec<(Segment, FoundCommit)>> {
+        let (hosts, mut searches) = (self.stream.hosts(), Vec::new());
+        for (segment, Range { start: from, end: until }) in
+            stretches.into_iter().filter(|it| !it.1.is_empty())
+        {
+            let Segment { id, container, .. } = segment;
+            let ask = move || async move {
+                let route = hosts.route(Need::Relay(container))?;
+                let request =
+                    FindCommit { no_relay: route.direct, container, segment: id, from, until, least };
+                let found =
+                    hosts.await_reply(&route, Wait::Suspicious, route.peer.call_while_wanted(&request));
+                Ok(found.await?.map(|found| (segment, found)))
+            };
+            searches.push(async move { retry_query(hosts.retries(Some(container)), None, ask).await });
+        }
+        let found: Vec<_> = stream::iter(searches).buffered(SEGMENTS_SEARCHED_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// Tells of each event of a commit that the part has from `place` on.
+    async fn read_part(
+        &self,
+        base: &Base,
+        part: &BasePart,
+        place: Place,
+        mut note: impl FnMut(EventId, CommitNumber),
+    ) -> Result<()> {
+        if place.next_id() >= part.cut.next_id() {
+            return Ok(());
+        }
+        let mut reader =
+            LegReader::new(self.stream.hosts(), base.id, leg_in(part, &place), MIN_READ_WINDOW_BYTES, None);
+        while let Some(verified) = reader.next().await? {
+            for mut event in verified.events {
+                restore_origin(&mut event)?;
+                if let Some(commit) = event.commit.filter(|_| event.id() >= place.next_id()) {
+                    note(event.id(), commit);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How far the segment's keys have come in what it keeps. Those that are in other segments are at one of its ends.
+fn offsets_in(position: &Position, segment: Segment, kept: &Range<Offset>) -> impl Iterator<Item = Offset> {
+    let [start, end] = [kept.start, kept.end].map(|offset| EventId { segment: segment.id, offset });
+    Place::overlapping(&position.places, segment.range)
+        .iter()
+        .map(move |it| it.next_id().max(start).min(end).offset)
+}
