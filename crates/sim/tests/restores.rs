@@ -114,6 +114,15 @@ impl LongTerm for Subfolder {
     }
 }
 
+fn elsewhere(site: &Deployment) -> Target {
+    Target::new(&site.world().env(), Arc::new(Subfolder(storage(site), "elsewhere/")), None)
+}
+
+async fn back_up_elsewhere(site: &Deployment, client: &Client) {
+    let mut run = Run::start(client, &elsewhere(site), Kind::Single, &Progress::default()).await.unwrap();
+    run.back_up().await.unwrap();
+}
+
 /// It lists no cluster's objects until it is mended.
 struct BrokenLink {
     storage: FileStore,
@@ -247,28 +256,96 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
 
 #[test]
 fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_brought() {
+    for has_imported in [false, true] {
+        World::run(1, async |world| {
+            world.set_tls(Credential::node());
+            let ((old, client, _), env) = (start(&world).await, world.env());
+            let (backup, secret) = (back_up(&old, &client).await, Secret(std::array::from_fn(|_| 1)));
+            let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
+            Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
+            back_up_elsewhere(&old, &client).await;
+
+            let site = replace(&old, Some(backup.heir()), 1).await;
+            let registry = site.registry();
+            let tokens = async || Tokens::list(&registry).await.unwrap().len();
+            site.hosts()[0].node.pause();
+            let between =
+                Restore { target: elsewhere(&site), storage: Some(target(&site)), ..promotion(&site) };
+            for restore in [&promotion(&site), &between] {
+                assert!(env.timeout(20 * SECOND, restore.run()).await.is_none());
+                let doing = restore.progress.step().doing;
+                assert!(doing.starts_with("waiting for a host to find the backup"), "{doing}");
+            }
+            assert_eq!(tokens().await, 0);
+            site.hosts()[0].node.resume();
+            if has_imported {
+                // It stands still while the tokens are counted.
+                let mut running = Box::pin(between.run());
+                while tokens().await == 0 {
+                    assert!(futures::poll!(&mut running).is_pending());
+                }
+                drop(running);
+                let outcome = env.timeout(60 * SECOND, promotion(&site).run()).await;
+                assert!(
+                    matches!(&outcome, Some(Err(Error::Invalid(why))) if why.contains("has bound")),
+                    "{outcome:?}"
+                );
+                assert_eq!(registry.find_cluster().await, Ok(None), "a cluster has another backup's token");
+                return target(&site).contents().await.unwrap().require_unpromoted().unwrap();
+            }
+            site.finish("the promotion", promotion(&site).run()).await;
+            let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
+            assert!(matches!(outcome, Err(Error::Denied(_))), "a token that the backup lacks works");
+        });
+    }
+}
+
+#[test]
+fn a_restored_registry_reports_success_only_for_the_restore_that_made_its_cluster() {
+    for is_in_place in [false, true] {
+        World::run(1, async |world| {
+            let (old, client, _) = start(&world).await;
+            back_up_elsewhere(&old, &client).await;
+            back_up(&old, &client).await;
+            let (site, restore) = restore_of(&old, &back_up(&old, &client).await, is_in_place).await;
+            let restore = Restore { backup: (!is_in_place).then_some(1), ..restore };
+            site.finish("the restore", restore.run()).await;
+            if !is_in_place {
+                prune(&target(&site), Keep::default(), &Progress::default()).await.unwrap();
+            }
+            for (location, is_own) in [(target(&site), true), (elsewhere(&site), false)] {
+                for storage in [None, Some(target(&site))] {
+                    let is_same = is_own && storage.is_none() == is_in_place;
+                    match (Restore { target: location.clone(), storage, ..promotion(&site) }).run().await {
+                        Ok(again) => assert!(is_same && again.existed),
+                        Err(error) => {
+                            assert!(!is_same && error.to_string().contains("already holds"), "{error}")
+                        }
+                    }
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_promotion_finds_damage_that_came_while_it_waited_for_its_nodes() {
     World::run(1, async |world| {
-        world.set_tls(Credential::node());
-        let ((old, client, _), env) = (start(&world).await, world.env());
-        let (backup, secret) = (back_up(&old, &client).await, Secret(std::array::from_fn(|_| 1)));
-        let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
-        Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
-        let elsewhere =
-            |site: &Deployment| Target::new(&env, Arc::new(Subfolder(storage(site), "elsewhere/")), None);
-        let mut run =
-            Run::start(&client, &elsewhere(&old), Kind::Single, &Progress::default()).await.unwrap();
-        run.back_up().await.unwrap();
-
-        let site = replace(&old, Some(backup.heir()), 1).await;
+        let (old, client, stream) = start(&world).await;
+        back_up(&old, &client).await;
+        write(&stream, "late").await;
+        let last = back_up(&old, &client).await;
+        let (site, restore) = restore_of(&old, &last, true).await;
         site.hosts()[0].node.pause();
-        assert!(env.timeout(20 * SECOND, promotion(&site).run()).await.is_none());
-        let between = Restore { target: elsewhere(&site), storage: Some(target(&site)), ..promotion(&site) };
-        assert!(env.timeout(20 * SECOND, between.run()).await.is_none());
+        let mut running = Box::pin(restore.run());
+        assert!(world.env().timeout(20 * SECOND, &mut running).await.is_none());
+        let is_new =
+            |name: &String| name.starts_with("cluster-") && name.contains(&last.name.run.to_string());
+        site.backend.damage(&site.backend.objects().into_keys().find(is_new).unwrap(), |it| it[2] ^= 1);
         site.hosts()[0].node.resume();
-        site.finish("the promotion", promotion(&site).run()).await;
-
-        let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
-        assert!(matches!(outcome, Err(Error::Denied(_))), "a token that the backup lacks works");
+        let outcome = running.await;
+        assert!(matches!(outcome, Err(Error::Damaged(_))), "{outcome:?}");
+        target(&site).contents().await.unwrap().require_unpromoted().unwrap();
     });
 }
 
@@ -284,7 +361,7 @@ async fn restore_of(old: &Deployment, backup: &Backup, is_in_place: bool) -> (Ar
 
 #[test]
 fn a_restore_that_was_tried_before_the_last_backup_takes_the_last_backup() {
-    for (is_in_place, gives_up) in [(false, true), (true, true), (true, false)] {
+    for (is_in_place, gives_up) in [(false, true), (false, false), (true, true), (true, false)] {
         World::run(1, async |world| {
             let ((old, client, stream), env) = (start(&world).await, world.env());
             write(&stream, "early").await;

@@ -4,13 +4,14 @@
 //! either no cluster, or one that finishes starting by itself. Run again, it goes on where it stopped.
 //!
 //! Until the new nodes have answered, a restore decides nothing: it claims no location, and gives the registry no token.
-//! Its [`Restoration`] then binds the registry to one backup for good.
+//! It then looks at the location again, and its [`Restoration`] binds the registry to one backup for good.
 
 mod objects;
 mod promotion;
 mod seeds;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anabranch_client::Client;
 use anabranch_host::backup::{cluster_folder, seal_file};
@@ -70,7 +71,10 @@ impl Restore {
             Some(cluster) => {
                 let from = Restoration::of(&self.registry, cluster).await?;
                 let from = from.filter(|it| self.backup.is_none_or(|number| number == it.backup.0));
-                (cluster, from.ok_or_else(|| is_taken(cluster))?)
+                match from {
+                    Some(from) if self.has_made(cluster, &from).await? => (cluster, from),
+                    _ => return Err(is_taken(cluster)),
+                }
             }
             None => self.create().await?,
         };
@@ -80,11 +84,28 @@ impl Restore {
         Ok(Restored { cluster, from, cut, existed: existing.is_some() })
     }
 
+    /// Whether the cluster came from this location, and in this way.
+    async fn has_made(&self, cluster: ClusterId, from: &Restoration) -> Result<bool> {
+        let Some(RestoreNonce(nonce)) = RestoreNonce::find(&self.registry).await? else { return Ok(false) };
+        let contents = self.target.contents().await?;
+        if self.storage.is_none() || !contents.promoters.is_empty() {
+            return Ok(self.storage.is_none() && contents.promoters.contains(&nonce));
+        }
+        // Its own backup may have been pruned since, but all of a location's backups give a registry the same id.
+        Ok(contents.backups().any(|it| (it.number, it.time) == from.backup)
+            || self.id_for(&Backup::find(&self.target, &contents, None).await?, nonce) == cluster)
+    }
+
+    fn id_for(&self, backup: &Backup, nonce: u64) -> ClusterId {
+        if self.storage.is_none() { backup.heir() } else { ClusterId((backup.heir().0 ^ nonce).max(1)) }
+    }
+
     async fn create(&self) -> Result<(ClusterId, Restoration)> {
         let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
         let mut verifier = Verifier::new(&self.target, &self.progress);
+        let mut have_nodes_answered = false;
         loop {
-            match self.try_to_create(nonce, &mut verifier).await {
+            match self.try_to_create(nonce, &mut verifier, &mut have_nodes_answered).await {
                 Ok(cluster) => {
                     let from = Restoration::of(&self.registry, cluster).await?;
                     return Ok((cluster, from.ok_or_else(|| is_taken(cluster))?));
@@ -104,13 +125,18 @@ impl Restore {
         }
     }
 
-    async fn try_to_create(&self, nonce: u64, verifier: &mut Verifier) -> Result<ClusterId> {
+    async fn try_to_create(
+        &self,
+        nonce: u64,
+        verifier: &mut Verifier,
+        have_nodes_answered: &mut bool,
+    ) -> Result<ClusterId> {
         let (target, is_in_place) = (&self.target, self.storage.is_none());
         self.progress.begin("checking the backup", 0);
         let contents = target.contents().await?;
         contents.require_no_promoter_but(is_in_place.then_some(nonce))?;
         let backup = Backup::find(target, &contents, self.backup).await?;
-        let cluster = if is_in_place { backup.heir() } else { ClusterId((backup.heir().0 ^ nonce).max(1)) };
+        let cluster = self.id_for(&backup, nonce);
         self.require_no_other_backup(cluster, &backup).await?;
 
         let seeds = match &self.storage {
@@ -139,11 +165,19 @@ impl Restore {
         };
         self.plant(cluster, from.nonce, seeds.logs).await?;
 
+        let has_waited = AtomicBool::new(false);
         let decide = async {
+            if is_in_place && !self.is_unverified && has_waited.load(Relaxed) {
+                *verifier = Verifier::new(target, &self.progress);
+                promotion::check(verifier, &contents, &backup).await?;
+            }
             self.progress.begin("creating the cluster", 0);
             self.require_no_other_backup(cluster, &backup).await?;
             if is_in_place {
                 promotion::claim(target, nonce, contents).await?;
+            } else if !std::mem::replace(have_nodes_answered, true) {
+                // Only once, or it would never catch up with a standby.
+                self.require_still_chosen(&backup).await?;
             }
             from.clone().record(&self.registry, cluster).await?;
             self.require_no_other_backup(cluster, &backup).await?;
@@ -151,12 +185,26 @@ impl Restore {
                 .await
         };
         let init = Init { id: cluster, copies: self.copies, shares_storage: true };
-        let waiting = |what| self.progress.wait_for(what);
+        let waiting = |what| {
+            has_waited.store(true, Relaxed);
+            self.progress.wait_for(what)
+        };
         match init.run_with_seeds(&target.env, &self.registry, Some(from.nonce), waiting, decide).await? {
             Initialised::Already(other) if other != cluster => Err(is_taken(other)),
             Initialised::Already(_) => self.require_no_other_backup(cluster, &backup).await.map(|()| cluster),
             Initialised::Created(_) => Ok(cluster),
         }
+    }
+
+    /// Fails with `Error::Superseded` if a restore that began now would take a later backup.
+    async fn require_still_chosen(&self, backup: &Backup) -> Result<()> {
+        if self.backup.is_none() && Restoration::all(&self.registry).await?.is_empty() {
+            let newest = Backup::find(&self.target, &self.target.contents().await?, None).await?;
+            if newest.name > backup.name {
+                return Err(Error::Superseded);
+            }
+        }
+        Ok(())
     }
 
     async fn require_no_other_backup(&self, cluster: ClusterId, backup: &Backup) -> Result<()> {
