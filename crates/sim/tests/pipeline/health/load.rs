@@ -110,7 +110,7 @@ impl Load {
 
     async fn work_until_replaced(&self, source: &Stream, sink: &Stream, options: WorkerOptions) -> Error {
         let (history, mut worker) = (&self.history, source.worker(SINK, options).await.unwrap());
-        let author = history.new_author();
+        let mut author = history.new_author();
         loop {
             let events = match worker.step().await {
                 Ok(Step::Events(events)) => events,
@@ -122,9 +122,12 @@ impl Load {
                     self.waits.end(wait);
                     txn.zip(answer.clone().transpose()).inspect(|(txn, answer)| history.end(*txn, answer));
                     match answer {
-                        Ok(_) | Err(Error::Aborted { .. }) => continue,
+                        Ok(_) => {}
+                        // What it wrote is rightly missing before what it writes next.
+                        Err(Error::Aborted { .. }) => author = history.new_author(),
                         Err(error) => return error,
                     }
+                    continue;
                 }
                 Err(error) => return error,
             };
