@@ -30,13 +30,14 @@ pub struct Member {
 }
 
 impl Member {
-    /// Without a name, it draws one.
+    /// Without a name, it draws one. A sink's group must also record a start at the head as a position.
     pub async fn join(
         sources: &[&Stream],
         group: GroupName,
         name: Option<String>,
         start: Start,
         timeout: Duration,
+        is_sink: bool,
     ) -> Result<(Self, Share)> {
         let (source, hosts) = (sources[0], sources[0].hosts());
         for other in &sources[1..] {
@@ -72,7 +73,7 @@ impl Member {
             _ => None,
         };
         // The controller knows a lone source's head. A start without keys lets a worker only into a group that exists.
-        let needs_position = sources.len() > 1 || origin != GroupOrigin::Head;
+        let needs_position = is_sink || sources.len() > 1 || origin != GroupOrigin::Head;
         match join(sources.iter().map(|it| needs_position.then(|| position::nowhere(it.id()))).collect())
             .await
         {

@@ -20,6 +20,7 @@ mod owed;
 mod renewal;
 mod scope;
 mod sink;
+mod sink_start;
 mod slow_start;
 mod spare;
 mod start;
@@ -174,7 +175,8 @@ impl Worker {
             options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
         }
         let (name, start) = (options.name.take(), std::mem::take(&mut options.start));
-        let (member, share) = Member::join(sources, group, name, start, options.member_timeout).await?;
+        let (member, share) =
+            Member::join(sources, group, name, start, options.member_timeout, false).await?;
         let (position, Share { version, wanted, .. }) = (Positions::of(&share), share.clone());
         let mut state = StateStore::new(hosts, &member.membership, &options);
         state.grant(&position::keys(&share.position), share.has_state);

@@ -5,16 +5,20 @@
 //! and updates the rows. Events are given out only if the rows are just as the sink left them. Otherwise it goes to where
 //! they say. That comparison is the fence: a rollback, a crash, a paused worker that has lost its keys and a database that
 //! was restored all end in it. The group only shares out the keys, and is told of progress for its lag and retention.
+//!
+//! Empty rows are filled only by a transaction that has every slot's row. So the rows themselves record how many slots there
+//! are, and a worker with another number meets one that is not its own before it can start any key again.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, GroupName, KeyRange, Position, Result, Token};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Advance, Ancestor, Begin, ListGroups, Membership, Rewind};
+use anabranch_wire::calls::control::{Advance, Ancestor, Begin, Membership, Rewind};
 use futures::FutureExt;
 
 use super::member::{Member, share_now};
+use super::sink_start;
 use crate::reader::BatchLimit;
 use crate::transport::{Hosts, Probe};
 use crate::tuning::{MAX_SINK_SLOTS, SINK_CHECK_INTERVAL};
@@ -24,7 +28,7 @@ use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, Worker
 pub struct SinkOptions {
     /// How many rows the database has for this group. Workers that share a row take turns at it.
     pub slots: u32,
-    /// Where a slot starts if its row is empty. It is fixed when the group is made, as [`WorkerOptions::start`] is.
+    /// Where a slot starts if its row is empty. It counts only for a new group, as [`WorkerOptions::start`] does.
     pub start: Start,
     /// These are as in [`WorkerOptions`].
     pub name: Option<String>,
@@ -56,7 +60,10 @@ pub struct Sink {
     keys: Vec<KeyRange>,
     /// Each slot's keys.
     slots: Vec<KeyRange>,
-    start: Position,
+    /// The next transaction takes every slot's row, since some may be empty.
+    needs_all_rows: bool,
+    /// What an empty row stands for, in that one transaction.
+    start: Option<Result<Position>>,
     max_batch_events: usize,
     reader: Reader,
     /// Where `events` begin, and so what the database should have. `None` until it has been looked at.
@@ -76,19 +83,8 @@ impl Sink {
             )));
         }
         let ancestors = position::ancestors_of(source).await?;
-        let (member, _) = Member::join(&[source], group.clone(), name, start, member_timeout).await?;
-        // The tail is elsewhere for each worker, and the first may die before it has stored any row.
-        let described = source
-            .hosts()
-            .query(&ListGroups { only: Some(group.clone()) })
-            .await
-            .map_err(Error::in_doubt)?
-            .pop();
-        let first = match described.ok_or_else(|| Error::NotFound(format!("group {group}")))?.start {
-            Some(start) => start,
-            None => source.head().await.map_err(Error::in_doubt)?,
-        };
-        let nowhere = Position { places: Vec::new(), ..first };
+        let (member, _) = Member::join(&[source], group.clone(), name, start, member_timeout, true).await?;
+        let nowhere = position::nowhere(source.id());
         let reading = ReadOptions { from: Start::At(nowhere.clone()), ..ReadOptions::default() };
         Ok(Self {
             source: source.clone(),
@@ -97,7 +93,8 @@ impl Sink {
             version: None,
             keys: Vec::new(),
             slots: KeyRange::ALL.divide(slots).collect(),
-            start: first,
+            needs_all_rows: true,
+            start: None,
             max_batch_events,
             reader: Reader::new(source, nowhere, reading, None),
             expected: None,
@@ -107,7 +104,8 @@ impl Sink {
         })
     }
 
-    /// Waits until it is time for a transaction, and gives the slots whose rows that must lock, in order. Safe to cancel.
+    /// Waits until it is time for a transaction, and gives the slots whose rows that must lock, in order. At first, and
+    /// after an empty row, those are all the slots. Safe to cancel.
     pub async fn ready(&mut self) -> Result<Vec<u32>> {
         let env = self.source.hosts().env.clone();
         loop {
@@ -122,7 +120,19 @@ impl Sink {
             let has_keys = !self.keys.is_empty();
             if has_keys && (self.expected.is_none() || !self.events.is_empty() || env.now() >= self.check_at)
             {
-                return Ok(self.own_slots().map(|(number, _)| number).collect());
+                if self.needs_all_rows {
+                    // A start that is gone matters only if a row turns out to be empty.
+                    self.start = match Box::pin(sink_start::look_up(
+                        &self.source,
+                        &self.member.membership.group,
+                    ))
+                    .await
+                    {
+                        Err(error) if !error.is_refusal() => return Err(error),
+                        start => Some(start),
+                    };
+                }
+                return Ok(self.locked_slots().map(|(number, _)| number).collect());
             }
             let most = self.max_batch_events;
             let limit = |taken| move || BatchLimit { events: most - taken, bytes: usize::MAX };
@@ -145,7 +155,7 @@ impl Sink {
     /// Call it in the database's transaction, with what the locked rows hold: an empty text for one that is new. Apply
     /// the events and store the positions in that same transaction. If it is not committed, the events come again.
     pub fn advance(&mut self, stored: &[impl AsRef<str>]) -> Result<SinkBatch> {
-        let slots = Vec::from_iter(self.own_slots());
+        let slots = Vec::from_iter(self.locked_slots());
         if stored.len() != slots.len() {
             return Err(Error::Invalid(format!(
                 "this batch needs the rows of {} slots, not {}",
@@ -153,9 +163,20 @@ impl Sink {
                 stored.len()
             )));
         }
-        let rows =
-            slots.iter().zip(stored).map(|(&(number, keys), text)| self.parse(number, keys, text.as_ref()));
-        let whole = Position::join(rows.collect::<Result<Vec<_>>>()?)?;
+        let (start, mut rows) = (self.start.take(), Vec::new());
+        for (&(number, keys), text) in slots.iter().zip(stored) {
+            rows.push(match (text.as_ref(), &start) {
+                ("", Some(start)) => start.as_ref().map_err(|error| self.explain(error))?.narrow(keys)?,
+                ("", None) => {
+                    (self.needs_all_rows, self.expected) = (true, None);
+                    let positions = stored.iter().map(|it| it.as_ref().to_owned()).collect();
+                    return Ok(SinkBatch { events: Vec::new(), positions });
+                }
+                (text, _) => self.parse(number, keys, text)?,
+            });
+        }
+        let whole = Position::join(rows)?;
+        self.needs_all_rows = false;
         let own =
             Position::join(self.keys.iter().map(|&keys| whole.narrow(keys)).collect::<Result<Vec<_>>>()?)?;
         let mut events = std::mem::take(&mut self.events);
@@ -175,16 +196,23 @@ impl Sink {
         self.member.leave().await
     }
 
-    fn own_slots(&self) -> impl Iterator<Item = (u32, KeyRange)> {
+    fn locked_slots(&self) -> impl Iterator<Item = (u32, KeyRange)> {
         (0..)
             .zip(self.slots.iter().copied())
-            .filter(|&(_, slot)| self.keys.iter().any(|keys| keys.overlaps(slot)))
+            .filter(|&(_, slot)| self.needs_all_rows || self.keys.iter().any(|keys| keys.overlaps(slot)))
+    }
+
+    fn explain(&self, error: &Error) -> Error {
+        tracing::error!(
+            %error,
+            "a sink has empty rows, and cannot read from where group {} started; restore the rows, or stop its workers \
+             and reset the group to where the sink should start now",
+            self.member.membership.group
+        );
+        error.clone()
     }
 
     fn parse(&self, number: u32, keys: KeyRange, text: &str) -> Result<Position> {
-        if text.is_empty() {
-            return self.start.narrow(keys);
-        }
         let position = text.parse::<Token>()?.position_in(self.source.id(), self.source.name())?;
         position::require_usable_given(&self.ancestors, &position, &self.source)?;
         if position::keys(&position) != [keys] {

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use anabranch_client::{Client, Error, Result, ScalePlan, SinkOptions, Start, StoredEvent};
+use anabranch_client::{Client, Error, Result, ScalePlan, Sink, SinkOptions, Start, StoredEvent};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
-use crate::cluster::run;
+use crate::cluster::{Cluster, run};
 use crate::events::{require_exactly, write};
+use crate::whole_starts::truncate;
 use crate::{MILLISECOND, SECOND};
 
 const SLOTS: usize = 5;
@@ -112,5 +113,76 @@ fn empty_rows_stand_for_the_tail_as_it_was_when_the_group_was_made() {
             assert_eq!(env.timeout(SECOND * 60, work).await, None);
             require_exactly(&database.lock().events, 50..100);
         }
+    });
+}
+
+/// Runs transactions for ten seconds, and gives their events.
+async fn fill(cluster: &Cluster, sink: &mut Sink, rows: &Mutex<Vec<String>>) -> Result<Vec<StoredEvent>> {
+    let (env, mut events) = (cluster.world.env(), Vec::new());
+    let end = env.now() + SECOND * 10;
+    while let Some(slots) = env.timeout(end.saturating_duration_since(env.now()), sink.ready()).await {
+        let (slots, mut rows) = (slots?, rows.lock());
+        let batch = sink.advance(&Vec::from_iter(slots.iter().map(|&slot| &rows[slot as usize])))?;
+        slots.iter().zip(batch.positions).for_each(|(&slot, position)| rows[slot as usize] = position);
+        events.extend(batch.events);
+    }
+    Ok(events)
+}
+
+fn empty_rows() -> Mutex<Vec<String>> {
+    Mutex::new(vec![String::new(); 32])
+}
+
+#[test]
+fn a_worker_with_another_number_of_slots_is_refused_beside_the_first() {
+    run(1, async |cluster| {
+        let input = cluster.stream("in", 2).await;
+        write(&input, 0..50).await;
+        for (first, second) in [(16, 32), (32, 16)] {
+            let (group, rows) = (format!("of-{first}"), empty_rows());
+            let join = async |slots| input.sink(&group, SinkOptions { slots, ..options() }).await.unwrap();
+            let mut old = join(first).await;
+            require_exactly(&fill(&cluster, &mut old, &rows).await.unwrap(), 0..50);
+            let mut new = join(second).await;
+            let (old, new) = futures::join!(fill(&cluster, &mut old, &rows), fill(&cluster, &mut new, &rows));
+            assert!(matches!(&new, Err(Error::Invalid(why)) if why.contains("number of slots")), "{new:?}");
+            assert!(old.unwrap().is_empty());
+        }
+    });
+}
+
+#[test]
+fn empty_rows_are_refused_once_retention_has_passed_the_start_until_a_reset_gives_another() {
+    run(1, async |cluster| {
+        let (input, rows) = (cluster.stream("in", 2).await, empty_rows());
+        let mut sink = input.sink("ledger", options()).await.unwrap();
+        write(&input, 0..50).await;
+        require_exactly(&fill(&cluster, &mut sink, &empty_rows()).await.unwrap(), 0..50);
+        truncate(&cluster, &input).await;
+        write(&input, 50..60).await;
+        for _ in 0..2 {
+            assert!(matches!(fill(&cluster, &mut sink, &rows).await, Err(Error::Truncated { .. })));
+            assert!(rows.lock().iter().all(String::is_empty));
+            sink.leave().await.unwrap();
+            sink = input.sink("ledger", options()).await.unwrap();
+        }
+        sink.leave().await.unwrap();
+        cluster.client("admin").await.reset_group("ledger", Default::default()).await.unwrap();
+        for group in ["ledger", "new"] {
+            let mut sink = input.sink(group, options()).await.unwrap();
+            require_exactly(&fill(&cluster, &mut sink, &empty_rows()).await.unwrap(), 50..60);
+        }
+    });
+}
+
+#[test]
+fn empty_rows_are_filled_if_retention_has_passed_no_event() {
+    run(1, async |cluster| {
+        let input = cluster.stream("in", 2).await;
+        let mut sink = input.sink("ledger", options()).await.unwrap();
+        input.scale(ScalePlan::To(3)).await.unwrap();
+        truncate(&cluster, &input).await;
+        write(&input, 0..50).await;
+        require_exactly(&fill(&cluster, &mut sink, &empty_rows()).await.unwrap(), 0..50);
     });
 }

@@ -107,8 +107,8 @@ fn a_start_or_a_reset_at_a_time_goes_back_to_the_first_transaction_that_has_such
     });
 }
 
-/// Leaves the stream with about its last ten events.
-async fn truncate(cluster: &Cluster, stream: &Stream) {
+/// Leaves the stream with only its last ten seconds.
+pub async fn truncate(cluster: &Cluster, stream: &Stream) {
     let (head, retention) = (stream.head().await.unwrap(), Retention { age: Some(SECOND * 10), bytes: None });
     stream.configure_with(StreamSettings { retention, ..Default::default() }, Force::Yes).await.unwrap();
     cluster.until(async || stream.head().await.unwrap() != head).await;

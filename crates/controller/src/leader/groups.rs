@@ -176,9 +176,11 @@ impl Leader {
     }
 
     pub(super) fn reset_group(&mut self, Inbound { request, responder, .. }: Inbound<ResetGroup>) {
-        let admit = |leader: &mut Self| leader.state().admit_reset(&request, &leader.bounds()).map(Some);
+        let sets_start = self.context.env.level().is_finalised();
+        let admit =
+            |leader: &mut Self| leader.state().admit_reset(&request, sets_start, &leader.bounds()).map(Some);
         let not_applied = match request.is_dry_run {
-            true => self.state().admit_reset(&request, &self.bounds()).and_then(|reset| {
+            true => self.state().admit_reset(&request, sets_start, &self.bounds()).and_then(|reset| {
                 loss_checks::require_no_loss(self, request.request_id, &reset).map(|()| Some(reset))
             }),
             false => self

@@ -67,7 +67,7 @@ pub(super) struct Group {
     pub other_sources: BTreeMap<StreamId, Spots>,
     /// `None` if no former member may rejoin.
     rejoins: Option<Rejoins>,
-    /// Where it began in `stream`, unless that was the head. A sink's empty rows stand for this.
+    /// Where in `stream` it was made or last reset, unless it was left to start at the head. A sink's empty rows stand for this.
     pub start: Option<Position>,
 }
 
@@ -122,6 +122,11 @@ impl Group {
             0 => Ok(()),
             members => Err(Error::Invalid(format!("group {name} has {members} members; stop them first"))),
         }
+    }
+
+    pub fn describe_start(&self) -> Option<Position> {
+        let unknown = || Position { cluster: None, stream: self.stream, places: Vec::new() };
+        self.start.clone().or_else(|| self.origin.is_none().then(unknown))
     }
 
     pub fn describe_members(&self) -> Vec<MemberDescription> {
@@ -328,8 +333,10 @@ impl State {
             {
                 return invalid(format!("has {} members already", limits.members));
             }
-            Some(&Group { origin: Some(origin), .. })
-                if request.origin.is_some_and(|asked| asked != origin && asked != GroupOrigin::Head) =>
+            Some(group)
+                if let Some(origin) = self.origin_of(group)
+                    && request.rejoin_of.is_none()
+                    && request.origin.is_some_and(|asked| asked != origin && asked != GroupOrigin::Head) =>
             {
                 let place = match origin {
                     GroupOrigin::Head => "the head",
@@ -375,6 +382,14 @@ impl State {
             None if owner != bounds.client() => Record::JoinAsGuest(request.into(), owner),
             None => Record::JoinGroup(request.into(), owner, is_administrator),
         }))
+    }
+
+    /// Release 0.1.0 recorded none. A group that is still at its stream's very beginning has started at the head.
+    fn origin_of(&self, group: &Group) -> Option<GroupOrigin> {
+        let is_first = |id| self.streams.segment(id).is_some_and(|life| life.created.0 == 0);
+        let is_at_beginning =
+            || group.committed.iter().all(|(_, it)| it.offset.0 == 0 && is_first(it.segment));
+        group.origin.or_else(|| (group.start.is_none() && is_at_beginning()).then_some(GroupOrigin::Head))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {

@@ -24,6 +24,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
         .added("State", "backup_folders")
         .added("Stream", "last_shared_commit")
+        .added("Record::ResetGroup", "sets_start")
         .added("Group", "is_freed")
         .added("Member", "is_guest")
         .added("Record::FreeClient", "passes_groups_on")

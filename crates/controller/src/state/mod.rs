@@ -153,6 +153,8 @@ pub enum Record {
         group: GroupName,
         to: Vec<Position>,
         clears_state: bool,
+        /// That is the group's start from now on.
+        sets_start: bool,
     },
     /// As `CreateStream`, for a stream that notes the last commit which it shared with another.
     CreateTrackedStream(Box<CreateStream>, Vec<Site>, Owner),
@@ -265,8 +267,8 @@ impl State {
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
-            Record::ResetGroup { group, to, clears_state } => {
-                self.reset_group(&group, &to, clears_state);
+            Record::ResetGroup { group, to, clears_state, sets_start } => {
+                self.reset_group(&group, &to, clears_state, sets_start);
                 self.remove(removal);
             }
             Record::CreateChangelog(group, plan, sites, owner) => {

@@ -82,7 +82,7 @@ impl State {
         to_spots(spots_of(&start.unwrap_or_else(head)))
     }
 
-    pub fn admit_reset(&self, request: &ResetGroup, bounds: &Bounds) -> Result<Record> {
+    pub fn admit_reset(&self, request: &ResetGroup, sets_start: bool, bounds: &Bounds) -> Result<Record> {
         let ResetGroup { group: name, to, state, .. } = request;
         let group = self.groups.groups.get(name).ok_or_else(|| Error::NotFound(format!("group {name}")))?;
         group.require_stopped(name)?;
@@ -96,10 +96,18 @@ impl State {
         let to: Vec<_> =
             to.iter().map(|it| self.admit_start(name, it.stream, it, bounds)).collect::<Result<_>>()?;
         to.iter().try_for_each(|position| self.streams.require_kept(position))?;
-        let added = to.iter().map(|it| it.places.len()).sum::<usize>().saturating_sub(group.places());
+        let copies = |it: &Position| 1 + usize::from(sets_start && it.stream == group.stream);
+        let held =
+            group.places() + group.start.as_ref().filter(|_| sets_start).map_or(0, |it| it.places.len());
+        let added = to.iter().map(|it| copies(it) * it.places.len()).sum::<usize>().saturating_sub(held);
         let more = (MetadataBytes, FRAGMENT_BYTES * added as u64);
         self.accounts.require(&group.bill.owner, more, Purpose::Start, bounds)?;
-        Ok(Record::ResetGroup { group: name.clone(), to, clears_state: *state == Some(StateReset::Clear) })
+        Ok(Record::ResetGroup {
+            group: name.clone(),
+            to,
+            clears_state: *state == Some(StateReset::Clear),
+            sets_start,
+        })
     }
 
     /// Takes each key back to the given place, unless it is no further on than that.
@@ -128,12 +136,23 @@ impl State {
             group: name.clone(),
             to,
             clears_state: false,
+            sets_start: false,
         }))
     }
 
-    pub(super) fn reset_group(&mut self, name: &GroupName, to: &[Position], clears_state: bool) {
+    pub(super) fn reset_group(
+        &mut self,
+        name: &GroupName,
+        to: &[Position],
+        clears_state: bool,
+        sets_start: bool,
+    ) {
+        let group = self.groups.group_mut(name);
         for position in to {
-            *self.groups.group_mut(name).committed_mut(position.stream) = to_spots(spots_of(position));
+            *group.committed_mut(position.stream) = to_spots(spots_of(position));
+            if sets_start && position.stream == group.stream {
+                group.start = Some(Position { cluster: None, ..position.clone() });
+            }
         }
         if clears_state {
             self.groups.group_mut(name).changelog = None;
@@ -153,7 +172,7 @@ impl State {
 
     /// The group as it would be after a reset that has been admitted.
     pub fn describe_reset(&self, reset: &Record, length: impl Fn(SegmentId) -> Offset) -> GroupDescription {
-        let Record::ResetGroup { group, to, clears_state } = reset else { unreachable!("it is a reset") };
+        let Record::ResetGroup { group, to, clears_state, .. } = reset else { unreachable!("it is a reset") };
         let mut description = self.describe_group(group, to, &mut BTreeMap::new(), length);
         description.changelog.take_if(|_| *clears_state);
         description
@@ -186,7 +205,7 @@ impl State {
             name: name.clone(),
             stream,
             position,
-            start: group.start.clone(),
+            start: group.describe_start(),
             other_sources: sources,
             lag_bytes,
             lag_events: None,

@@ -1,6 +1,6 @@
 //! A reader from a time learns of every deletion since then, or is refused.
 
-use anabranch_client::{Error, Event, ReadOptions, Result, Start, Timestamp, WorkerOptions};
+use anabranch_client::{Error, Event, ReadOptions, Result, SinkOptions, Start, Timestamp, WorkerOptions};
 use anabranch_world::World;
 
 use crate::rig::{Rig, SECOND};
@@ -104,5 +104,30 @@ fn a_group_that_starts_at_a_time_among_compacted_events_gets_whole_transactions(
             let position = rig.client.group(&group).await.unwrap().position;
             assert_eq!(keys(&rig, Start::At(position)).await.unwrap(), wanted);
         }
+    });
+}
+
+#[test]
+fn a_sink_whose_rows_are_emptied_gets_the_whole_table_though_a_tombstone_has_gone() {
+    World::run(1, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        let mut sink = rig.stream.sink("copy", SinkOptions { slots: 1, ..Default::default() }).await.unwrap();
+        write(&rig, "a", Some("1"), 10).await;
+        write(&rig, "a", None, 20).await;
+        write(&rig, "b", Some("1"), 30).await;
+        let mut fill = async || {
+            let (mut rows, mut keys, end) =
+                (vec![String::new()], Vec::new(), world.env().now() + 15 * SECOND);
+            while world.env().now() < end {
+                sink.ready().await.unwrap();
+                let batch = sink.advance(&rows).unwrap();
+                keys.extend(batch.events.iter().map(|event| text(event.key())));
+                rows = batch.positions;
+            }
+            keys
+        };
+        assert!(fill().await.contains(&"a".into()));
+        await_keys(&rig, "b").await;
+        assert_eq!(fill().await, ["b"]);
     });
 }

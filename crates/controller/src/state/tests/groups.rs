@@ -1,3 +1,5 @@
+use anabranch_wire::calls::control::GroupOrigin;
+
 use super::*;
 
 fn one_member(segments: u32) -> (Story, StreamId, Membership) {
@@ -227,4 +229,39 @@ fn group_is_deleted_only_when_empty_or_with_its_stream() {
     story.enact(story.state.streams.admit_delete(stream)).unwrap();
     assert_eq!(story.status(writer), TxnStatus::Aborted(AbortReason::StreamDeleted));
     assert_eq!(story.state.describe_groups(|_| true, |_| Offset(0)), []);
+}
+
+fn join_at_the_tail(story: &mut Story, stream: StreamId) -> Result<Membership> {
+    let request = JoinGroup { origin: Some(GroupOrigin::Tail), ..story.join_request(stream, "bob") };
+    story.send_join(&request)
+}
+
+#[test]
+fn group_that_recorded_no_start_has_none_until_it_is_reset() {
+    let (mut story, stream, ann) = one_member(1);
+    let start = |story: &Story| story.state.groups.groups[&ann.group].describe_start().unwrap();
+    assert_eq!(start(&story).places, []);
+    assert!(matches!(join_at_the_tail(&mut story, stream), Err(Error::Invalid(_))));
+
+    story.apply(Record::LeaveGroup(ann.clone()));
+    let (group, to) = (ann.group.clone(), at(stream, &[(story.segments(stream)[0], 5)]));
+    let reset = ResetGroup {
+        request_id: story.request_id(),
+        group,
+        to: vec![to.clone()],
+        state: None,
+        is_dry_run: false,
+    };
+    story.apply(story.state.admit_reset(&reset, true, &story.bounds()).unwrap());
+    assert_eq!(start(&story), to);
+}
+
+#[test]
+#[should_panic(expected = "another start was accepted")] // Known bug 566
+fn group_that_recorded_no_start_refuses_another_after_it_has_moved() {
+    let (mut story, stream, ann) = one_member(1);
+    story.append(story.segments(stream)[0].id, 100);
+    let advance = reading(&story, &ann, 30);
+    commit(&mut story, &[advance]).unwrap();
+    assert!(join_at_the_tail(&mut story, stream).is_err(), "another start was accepted");
 }

@@ -199,7 +199,7 @@ impl Caller {
                 let state = self.any([StateReset::Keep, StateReset::Clear]);
                 let reset =
                     ResetGroup { request_id: RequestId::default(), group, to, state, is_dry_run: false };
-                self.story.state.admit_reset(&reset, &self.story.bounds()).ok()?
+                self.story.state.admit_reset(&reset, true, &self.story.bounds()).ok()?
             }
         };
         self.request(record)
