@@ -255,6 +255,11 @@ impl Worker {
         if committed.is_ok() && self.owed.error().is_some() {
             Box::pin(self.forget_what_others_committed()).await;
         }
+        if committed.is_ok() && !self.is_stale && !self.advances().is_empty() {
+            // It has passed only others' events, so a failure loses no work.
+            self.work();
+            _ = Box::pin(self.commit()).await;
+        }
         let left = self.member.leave().await;
         let has_committed = committed?.is_some();
         match self.owed.error() {

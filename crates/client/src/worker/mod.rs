@@ -368,11 +368,14 @@ impl Worker {
     }
 
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
-        if self.work.is_none() && now >= self.idle_commit_at {
+        let is_giving_up_keys = !self.wanted.is_empty() && !self.is_stale;
+        if self.work.is_none() && (now >= self.idle_commit_at || is_giving_up_keys) {
             self.idle_commit_at = now + self.options.idle_commit_every;
             if !self.advances().is_empty() {
                 self.source.hosts().env.count("worker_committed_idle_position");
-                self.work().tick.due = now;
+                // An early commit would split a round that all the workers share.
+                let (is_shared, tick) = (self.options.mode == CommitMode::Stage, &mut self.work().tick);
+                tick.due = if is_shared { tick.due } else { now };
             }
         }
         if self.state.has_failed() || (self.is_stale && self.work.is_some()) {

@@ -42,7 +42,7 @@ pub struct WorkerOptions {
     /// runtime, so no one event may block all of that runtime's threads for so long.
     pub member_timeout: Duration,
     /// How often to commit a position that has moved only past other workers' events, or past sealed segments.
-    /// Otherwise retention might overtake it.
+    /// Otherwise retention, whose rounds are 5 s apart, might overtake it. In [`CommitMode::Stage`] that waits for a tick.
     pub idle_commit_every: Duration,
     /// See [`ReadOptions::buffer_bytes`].
     pub buffer_bytes: u32,
@@ -68,7 +68,7 @@ impl Default for WorkerOptions {
             max_batch_events: 500,
             transaction_timeout: Duration::from_secs(60),
             member_timeout: Duration::from_secs(10),
-            idle_commit_every: Duration::from_secs(60),
+            idle_commit_every: Duration::from_secs(5),
             buffer_bytes: ReadOptions::default().buffer_bytes,
             explicit_finish: false,
             state_memory_bytes: 256 << 20,
