@@ -17,6 +17,7 @@ use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
 use futures::FutureExt;
 use tokio::sync::watch;
 
+use crate::FailureDomains;
 use crate::LogSettings;
 use crate::witnesses::Witnesses;
 
@@ -219,6 +220,17 @@ impl LogClient {
     /// Whether a server is in the registry, and not draining.
     pub(crate) fn is_staying(&self, server: &NodeName) -> bool {
         self.roster.borrow().get(server).is_some_and(|record| !record.draining)
+    }
+
+    pub(crate) fn failure_domains(&self) -> FailureDomains {
+        FailureDomains::new(self.settings.copies, self.roster().values().map(|record| &record.zone))
+    }
+
+    /// How many copies on these servers would count towards a quorum.
+    pub(crate) fn independent_copies<'a>(&self, servers: impl IntoIterator<Item = &'a NodeName>) -> usize {
+        let roster = self.roster();
+        let staying = servers.into_iter().filter_map(|server| roster.get(server)).filter(|it| !it.draining);
+        self.failure_domains().count(staying.map(|it| (&it.machine, &it.zone)))
     }
 
     /// How many machines these servers are on. Servers that fail together count as one copy.

@@ -1,8 +1,8 @@
 //! Which servers a ledger should have.
 //!
 //! The servers form a ring in which zones take turns, and an owner prefers those that follow its own machine. So one
-//! copy needs no network, and with an owner on each machine every server has the same load. No two copies share a
-//! machine, and no zone gets a second copy while another that could take one has none.
+//! copy needs no network, and with an owner on each machine every server has the same load. Within the limits of
+//! `failure_domains`, no zone gets a second copy while another that could take one has none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,22 +11,22 @@ use anabranch_model::{Machine, NodeName, Zone};
 use anabranch_registry::records::{LogServerRecord, Member};
 use anabranch_wire::calls::log_server::LogSpace;
 
-use crate::Node;
 use crate::settings::quorum;
+use crate::{FailureDomains, Node};
 
 /// A server with less than this share of its room left is used only for want of others.
 const CRAMPED_BELOW: u64 = 8;
 
-/// A server that is answering.
+/// A server that is answering, and is not draining.
 #[derive(Clone, Debug)]
 pub(crate) struct Candidate {
     pub member: Member,
     pub machine: Machine,
     pub zone: Option<Zone>,
     pub room: LogSpace,
-    /// It has a verdict, so a second copy in another zone is better.
+    /// It has a verdict, so any other server is better.
     pub sick: bool,
-    /// It is draining, or has lately failed to keep up, so it is used only to make up a quorum.
+    /// It has lately failed to keep up, so it is used only to make up a quorum.
     pub shunned: bool,
 }
 
@@ -54,28 +54,6 @@ pub(crate) fn ring<'a>(
     ring
 }
 
-/// Takes up to `count` of `items`, on distinct machines. Each time, it takes the first of those with the least `cost`,
-/// which is told how many have been taken in the item's zone.
-pub(crate) fn spread<T, Cost: Ord>(
-    mut items: Vec<T>,
-    count: usize,
-    place: impl Fn(&T) -> (&Machine, &Option<Zone>),
-    cost: impl Fn(&T, usize) -> Cost,
-) -> Vec<T> {
-    let mut taken = Vec::new();
-    while taken.len() < count {
-        let in_zone_of = |item: &T| {
-            let (_, zone) = place(item);
-            taken.iter().filter(|other| zone.is_some() && place(other).1 == zone).count()
-        };
-        let best = (0..items.len()).min_by_key(|&it| cost(&items[it], in_zone_of(&items[it])));
-        let Some(best) = best.map(|it| items.remove(it)) else { break };
-        items.retain(|item| place(item).0 != place(&best).0);
-        taken.push(best);
-    }
-    taken
-}
-
 impl Candidate {
     pub fn place(&self) -> (&Machine, &Option<Zone>) {
         (&self.machine, &self.zone)
@@ -87,18 +65,10 @@ impl Candidate {
     }
 }
 
-/// The first of `items` on each machine.
-pub(crate) fn on_distinct_machines<T>(
-    items: impl IntoIterator<Item = T>,
-    machine: impl Fn(&T) -> Machine,
-) -> Vec<T> {
-    let mut taken = BTreeSet::new();
-    items.into_iter().filter(|item| taken.insert(machine(item))).collect()
-}
-
 /// The best members among `candidates`, which are in ring order, or `None` if they cannot make a quorum.
-pub(crate) fn choose(candidates: Vec<Candidate>, copies: usize) -> Option<Vec<Candidate>> {
-    let mut chosen = spread(candidates, copies, Candidate::place, Candidate::cost);
+pub(crate) fn choose(candidates: Vec<Candidate>, domains: FailureDomains) -> Option<Vec<Candidate>> {
+    let copies = domains.copies;
+    let mut chosen = domains.spread(candidates, Candidate::place, Candidate::cost);
     let fit = chosen.iter().filter(|candidate| !candidate.shunned).count();
     chosen.truncate(fit.clamp(quorum(copies), copies));
     (chosen.len() >= quorum(copies)).then_some(chosen)

@@ -14,8 +14,8 @@ use anabranch_registry::Registry;
 use anabranch_registry::first_start::{HostAnswer, LogServerAnswer, RollCall, Waiting};
 use anabranch_registry::records::{Founding, Ledger, LogRecord, LogServerRecord, Member};
 
+use crate::FailureDomains;
 use crate::LogSettings;
-use crate::ensemble::spread;
 use crate::settings::quorum;
 
 /// How long a roll call waits for nodes that it could do without.
@@ -115,8 +115,11 @@ impl Init {
     }
 
     fn first_members(&self, servers: &[LogServerRecord]) -> Vec<Member> {
-        let chosen =
-            spread(Vec::from_iter(servers), self.copies, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
+        let chosen = FailureDomains::machines_only(self.copies).spread(
+            Vec::from_iter(servers),
+            |it| (&it.machine, &it.zone),
+            |_, in_zone| in_zone,
+        );
         chosen.into_iter().map(|it| Member { server: it.name.clone(), identity: it.identity }).collect()
     }
 

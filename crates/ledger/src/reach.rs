@@ -99,8 +99,10 @@ pub(crate) async fn find_acknowledged(
 /// A ledger that is short of members is fenced with as many fewer answers. Other servers then make up the quorum.
 async fn ask_quorum(client: &LogClient, log: LogId, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>)> {
     let is_member = |server: &NodeName| ledger.members.iter().any(|member| member.server == *server);
-    let (roster, vacancies) = (client.roster(), ledger.copies - ledger.members.len());
-    let others = roster.keys().filter(|server| vacancies > 0 && !is_member(server));
+    let vacancies = ledger.copies - ledger.members.len();
+    // While a zone is down every ledger is short, so only the nearest are asked.
+    let nearest = if vacancies > 0 { client.nearest_servers() } else { Vec::new() };
+    let others = nearest.iter().filter(|server| !is_member(server));
     let servers = ledger.members.iter().map(|member| &member.server).chain(others);
     let mut answers = FuturesUnordered::new();
     for server in servers {

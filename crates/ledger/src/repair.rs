@@ -15,12 +15,12 @@ use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
-use crate::ensemble::{Candidate, is_cramped, spread};
+use crate::ensemble::{Candidate, is_cramped};
 use crate::ranges::{holds_all, missing_from};
 use crate::settings::quorum;
 use crate::shared::Shared;
 use crate::survey::Answers;
-use crate::{LogClient, LogReader, Stopped};
+use crate::{FailureDomains, LogClient, LogReader, Stopped};
 
 /// A server that takes this long over one batch of copies is left until the next round.
 const COPY_TIMEOUTS: u32 = 10;
@@ -57,7 +57,8 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
                 continue;
             }
             let since = *short_since.entry(ledger.number).or_insert(env.now());
-            if whole < quorum(ledger.copies) || env.now() >= since + settings.repair_after {
+            let is_at_risk = log.client.independent_copies(holders()) < quorum(ledger.copies);
+            if is_at_risk || env.now() >= since + settings.repair_after {
                 repair(log, ledger, entries, &answers, &mut refusals).await?;
             }
         }
@@ -143,7 +144,7 @@ async fn add_stand_ins(log: &Shared, ledger: &Ledger, usable: &Answers) -> Resul
         let is_new = !is_holder(&it.member.server);
         (is_new && it.sick, in_zone, is_new)
     };
-    let chosen = spread(candidates, ledger.copies, Candidate::place, cost);
+    let chosen = FailureDomains::machines_only(ledger.copies).spread(candidates, Candidate::place, cost);
     let added = Vec::from_iter(chosen.into_iter().map(|it| it.member.server).filter(|it| !is_holder(it)));
     if added.is_empty() {
         return Ok(());

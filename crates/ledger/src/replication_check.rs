@@ -11,10 +11,10 @@ use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::future::join_all;
 
-use crate::LogClient;
 use crate::ranges::holds_all;
 use crate::settings::quorum;
 use crate::survey::Answers;
+use crate::{FailureDomains, LogClient};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
@@ -81,8 +81,16 @@ impl LogClient {
         let is_sound = |Member { server, identity }: &Member| {
             stays(server) && answers.get(server).is_some_and(|holdings| holdings.identity == *identity)
         };
-        if open.members.len() < wanted(open) || !open.members.iter().all(is_sound) {
-            return Some(format!("log {log} to roll to {} sound servers", wanted(open)));
+        let domains = FailureDomains::new(open.copies, roster.values().map(|it| &it.zone));
+        let may_be_down = |zone: &Option<Zone>| {
+            let has_member =
+                open.servers().filter_map(|server| roster.get(server)).any(|it| it.zone == *zone);
+            leaving.is_some() && domains.limits_zones() && !has_member
+        };
+        let usable = roster.values().filter(|it| stays(&it.name) && !may_be_down(&it.zone));
+        let members = domains.count(usable.map(|it| (&it.machine, &it.zone)));
+        if open.members.len() < members || !open.members.iter().all(is_sound) {
+            return Some(format!("log {log} to roll to {members} sound servers"));
         }
         if self.zones_of(open.servers()) < zones.min(wanted(open)) {
             return Some(format!("log {log} to roll to servers in {} zones", zones.min(wanted(open))));

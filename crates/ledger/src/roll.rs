@@ -1,7 +1,7 @@
 //! Moves the log to a new ledger whenever a better set of servers exists.
 //!
-//! Appends go on throughout, to both ledgers until the registry has answered. So a roll costs no stall, even if
-//! the registry fails in the middle of it.
+//! A roll begins only once the registry has answered a read. Appends then go to both ledgers until it has answered the
+//! write. So a roll that keeps a quorum of the old members costs no stall, even if the registry fails in the middle of it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Lsn, NodeName};
 use anabranch_platform::Task;
-use anabranch_registry::records::{Ledger, LogRecord};
+use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord};
+use futures::future::try_join_all;
 
-use crate::ensemble::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
+use crate::ensemble::{Candidate, choose, is_better, is_cramped};
 use crate::ranges::holds_all;
 use crate::shared::Shared;
 use crate::survey::Answers;
@@ -40,6 +41,7 @@ pub(crate) async fn keep_best_servers(
     let mut next_tick = env.now();
     // The entry that was waiting at the last roll, and how long the next ledger gets if it is waiting still.
     let (mut resent, mut grace) = (None, settings.upkeep_interval);
+    admit_members(log).await?;
     loop {
         if env.now() >= next_tick {
             next_tick = env.rough_deadline(settings.upkeep_interval);
@@ -108,7 +110,8 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         shunning(answering.clone(), |server| shunned.contains(server, env.now()) || is_unproven(server));
     // Without a third copy, trouble at either of the others stalls the log. So a doubtful one is soon tried again.
     let fit = candidates.iter().filter(|candidate| !candidate.shunned);
-    if on_distinct_machines(fit, |candidate| candidate.machine.clone()).len() < copies {
+    let domains = client.failure_domains();
+    if domains.count(fit.map(Candidate::place)) < copies {
         let is_shunned = |server: &NodeName| {
             shunned.failed_within(server, client.settings.upkeep_interval, env.now()) || is_unproven(server)
         };
@@ -120,16 +123,18 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         followers.iter().any(|follower| follower.member == candidate.member && !follower.health.is_final())
     };
     let usable: Vec<_> = candidates.iter().filter(is_usable).cloned().collect();
-    let chosen = choose(candidates, copies);
+    let chosen = choose(candidates, domains);
     note_enough(chosen.is_some());
     chosen.filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
 }
 
 /// A ledger whose members are all sound can gain only by servers that come earlier in the ring, or are in another zone.
-/// While a zone is down every log is in that state, and they must not all keep asking every server.
+/// While a zone is down every log is short of members, and they must not all keep asking every server.
 async fn survey_for_better(log: &Shared, followers: &[Follower], shunned: &Shunned) -> Answers {
     let (client, copies) = (&log.client, log.client.settings.copies);
-    if followers.len() == copies && followers.iter().all(|it| is_sound(client, it, shunned)) {
+    let domains = client.failure_domains();
+    let sound = followers.iter().filter(|it| is_sound(client, it, shunned)).count();
+    if sound >= if domains.limits_zones() { domains.quorum() } else { copies } {
         client.survey(log.survey_request(), client.nearest_servers(), copies).await
     } else {
         client.survey_all(log.survey_request(), copies).await
@@ -175,8 +180,17 @@ fn shunning(mut candidates: Vec<Candidate>, is_shunned: impl Fn(&NodeName) -> bo
 
 async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) -> Result<(), Stopped> {
     let mut ownership = log.ownership.lock().await;
-    let (members, rooms) = chosen.into_iter().map(|candidate| (candidate.member, candidate.room)).unzip();
+    let (members, rooms): (Vec<_>, _) =
+        chosen.into_iter().map(|candidate| (candidate.member, candidate.room)).unzip();
     let (number, copies) = (ownership.next_ledger_number(), log.client.settings.copies);
+    let record = log.record();
+    let warning = Once::new();
+    let waiting = |wait: Wait| warning.call_once(|| tracing::warn!(log = %log.id, "a roll waits for {wait}"));
+    let tenure = || log.tenure.lock().clone();
+    let confirm =
+        || confirm_ownership(&log.client, log.id, log.epoch, record.ledgers.last(), tenure, waiting);
+    let known = Testimony::known_to(&log.client, &members);
+    log.check_registry(confirm()).await?;
     let ledger = log.change_window(|window| {
         let ledger = Ledger { number, first: window.acknowledged(), copies, members, stand_ins: Vec::new() };
         window.begin_roll(&ledger, rooms);
@@ -184,18 +198,25 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
     });
     let new_feeds = replicator::start(log, &ledger);
     let servers: Vec<_> = ledger.servers().cloned().collect();
-    let (record, known) = (log.record(), Testimony::known_to(&log.client, &ledger.members));
-    let warning = Once::new();
-    let waiting = |wait: Wait| warning.call_once(|| tracing::warn!(log = %log.id, "a roll waits for {wait}"));
-    let tenure = || log.tenure.lock().clone();
-    let confirm =
-        || confirm_ownership(&log.client, log.id, log.epoch, record.ledgers.last(), tenure, waiting);
-    log.update_if(&mut ownership, confirm, |record| record.ledgers.push(ledger)).await?;
+    ownership.update(|record| record.ledgers.push(ledger)).await?;
+    futures::try_join!(log.check_registry(confirm()), admit_members(log))?;
+    log.record.send_replace(Arc::new(ownership.record().clone()));
     log.tenure.lock().extend(known);
     log.change_window(|window| window.finish_roll());
     *feeds = new_feeds;
     tracing::info!(log = %log.id, ?servers, "rolled to a new ledger");
     log.client.env.count("ledger_rolled");
+    Ok(())
+}
+
+/// For a ledger that the registry has. The roster will not do, since it may not have heard of a drain yet.
+async fn admit_members(log: &Shared) -> Result<(), Stopped> {
+    let followers = log.window.lock().newest_ledger().followers.clone();
+    let newcomers = followers.iter().filter(|follower| !follower.is_admitted);
+    let reads = newcomers.map(|it| log.client.registry.get_patiently::<LogServerRecord>(&it.member.server));
+    let records = try_join_all(reads).await?.into_iter().flatten().map(|it| it.value);
+    let staying = Vec::from_iter(records.filter(|it| !it.draining).map(|it| it.name));
+    log.change_window(|window| window.admit(&staying));
     Ok(())
 }
 

@@ -135,18 +135,12 @@ impl Shared {
         Ok(())
     }
 
-    /// As [`Shared::update`], for a roll. Both times it reads every mark, and makes one more `check`.
-    pub async fn update_if<F: Future<Output = Result<(), Stopped>>>(
+    /// What a roll requires both before and after its write: every mark, and one more `check`.
+    pub async fn check_registry(
         &self,
-        ownership: &mut Ownership,
-        check: impl Fn() -> F,
-        change: impl FnOnce(&mut LogRecord),
+        check: impl Future<Output = Result<(), Stopped>>,
     ) -> Result<(), Stopped> {
         let LogClient { witnesses, registry, .. } = &self.client;
-        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check())?;
-        ownership.update(change).await?;
-        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check())?;
-        self.record.send_replace(Arc::new(ownership.record().clone()));
-        Ok(())
+        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check).map(drop)
     }
 }

@@ -14,9 +14,10 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use crate::LogClient;
-use crate::ensemble::{Candidate, ring, spread};
+use crate::ensemble::{Candidate, ring};
+use crate::settings::quorum;
 use crate::window::{Follower, Health};
+use crate::{FailureDomains, LogClient};
 
 /// How long after it began a survey that has enough answers still waits for the rest.
 const STRAGGLERS_WAIT: Duration = Duration::from_millis(50);
@@ -32,8 +33,8 @@ const DIALS_AT_ONCE: usize = 8;
 pub(crate) type Answers = BTreeMap<NodeName, ReplicaStatus>;
 
 impl LogClient {
-    /// Surveys `servers`, until all have answered or failed, or `enough` machines have answered and a moment has
-    /// passed. That moment is not spent on servers that are avoided, if a ledger can do without them.
+    /// Surveys `servers`, until all have answered or failed, or `enough` machines with a quorum among them have answered
+    /// and a moment has passed. That moment is not spent on servers that are avoided, if a ledger can do without them.
     pub(crate) async fn survey(
         &self,
         survey: GetReplicaStatus,
@@ -60,25 +61,28 @@ impl LogClient {
         let (mut answers, mut machines) = (Answers::new(), BTreeSet::new());
         let [mut stragglers_wait, mut hurried_wait] =
             [STRAGGLERS_WAIT, HURRIED_WAIT].map(|span| self.env.sleep(span));
-        let copies = self.settings.copies;
+        let (copies, mut independent) = (self.settings.copies, 0);
+        let needed = enough.min(quorum(copies));
         loop {
             tokio::select! {
-                biased;
-                reply = calls.next() => {
-                    let Some((name, reply)) = reply else { return answers };
-                    awaited.remove(&name);
-                    if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
-                        self.witnesses.note_holdings(&name, &holdings);
-                        machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
-                        answers.insert(name, holdings);
-                    }
-                    if suffice(&answers) || (awaited.is_empty() && machines.len() >= enough.max(copies)) {
-                        return answers;
-                    }
-                }
-                () = &mut stragglers_wait, if machines.len() >= enough => return answers,
-                () = &mut hurried_wait, if enough < copies && machines.len() >= copies => return answers,
-            }
+                           biased;
+                           reply = calls.next() => {
+                               let Some((name, reply)) = reply else { return answers };
+                               awaited.remove(&name);
+                               if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
+                                   self.witnesses.note_holdings(&name, &holdings);
+                                   machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
+                                   answers.insert(name, holdings);
+            if enough <= copies && independent < needed { independent = self.independent_copies(answers.keys()); }
+                               }
+                               let can_do_without_rest = machines.len() >= enough.max(copies) && independent >= needed;
+            if suffice(&answers) || (awaited.is_empty() && can_do_without_rest) {
+                                   return answers;
+                               }
+                           }
+                           () = &mut stragglers_wait, if machines.len() >= enough && independent >= needed => return answers,
+                           () = &mut hurried_wait, if enough < copies && machines.len() >= copies && independent >= needed => return answers,
+                       }
         }
     }
 
@@ -106,7 +110,7 @@ impl LogClient {
         while dials.next().await.is_some() {}
     }
 
-    /// The servers that answered, in ring order but with the avoided ones last. Only those that are draining are shunned.
+    /// The servers that answered and are not draining, in ring order but with the avoided ones last.
     pub(crate) fn candidates(&self, answers: &Answers) -> Vec<Candidate> {
         self.candidates_with(answers, &[])
     }
@@ -125,7 +129,7 @@ impl LogClient {
                 let member = Member { server: server.name.clone(), identity };
                 let (machine, zone, sick) =
                     (server.machine.clone(), server.zone.clone(), self.is_avoided(&server.name));
-                Some(Candidate { member, machine, zone, room, sick, shunned: server.draining })
+                (!server.draining).then_some(Candidate { member, machine, zone, room, sick, shunned: false })
             });
         let mut candidates = Vec::from_iter(candidates);
         candidates.sort_by_key(|candidate| candidate.sick);
@@ -134,22 +138,23 @@ impl LogClient {
 
     /// The servers that this process's logs are on when all is well.
     pub(crate) fn preferred_servers(&self) -> Vec<LogServerRecord> {
-        self.first_servers(self.settings.copies)
+        self.first_servers(self.failure_domains())
     }
 
     /// Those, and the ones that would take their places, with any others on the same machines.
     pub(crate) fn nearest_servers(&self) -> Vec<NodeName> {
-        let (nearest, roster) = (self.first_servers(NEAREST_PER_COPY * self.settings.copies), self.roster());
+        let domains = FailureDomains::machines_only(NEAREST_PER_COPY * self.settings.copies);
+        let (nearest, roster) = (self.first_servers(domains), self.roster());
         let near = roster.values().filter(|server| nearest.iter().any(|it| it.machine == server.machine));
         near.map(|server| server.name.clone()).collect()
     }
 
-    fn first_servers(&self, count: usize) -> Vec<LogServerRecord> {
+    fn first_servers(&self, domains: FailureDomains) -> Vec<LogServerRecord> {
         let roster = self.roster();
         let staying = ring(&roster, &self.controllers_machines(), &self.node)
             .into_iter()
             .filter(|server| !server.draining);
-        let preferred = spread(staying.collect(), count, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
+        let preferred = domains.spread(staying.collect(), |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
         preferred.into_iter().cloned().collect()
     }
 

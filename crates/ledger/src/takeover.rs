@@ -19,7 +19,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use crate::copier::Copier;
-use crate::ensemble::{choose, on_distinct_machines};
+use crate::ensemble::{Candidate, choose};
 use crate::find_tail::FenceReplies;
 use crate::lost_disk::lost_members;
 use crate::ownership::Ownership;
@@ -32,7 +32,7 @@ use crate::survey::Answers;
 use crate::witnesses::{
     Heard, Stray, Testimony, await_witness, confirm_ownership, find_lost_ledger, find_strays,
 };
-use crate::{LogClient, Stopped, Wait};
+use crate::{FailureDomains, LogClient, Stopped, Wait};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How often a takeover that waits looks for an operator's word.
@@ -100,6 +100,7 @@ pub(crate) async fn open_next_ledger(
     let known = Testimony::known_to(client, &members);
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
+    tracing::debug!(%log, servers = ?Vec::from_iter(next.servers()), "opening a ledger");
     let close_and_open = |record: &mut LogRecord| {
         if let Some(closed) = record.ledgers.last_mut() {
             closed.stand_ins = stand_ins;
@@ -290,8 +291,11 @@ impl Takeover<'_> {
         let has_all = |server: &NodeName| {
             evidence.tail(server).is_some_and(|tail| missing(entries.clone(), tail.held.clone()).is_empty())
         };
-        let needed = quorum(ledger.copies);
-        if entries.is_empty() || ledger.servers().filter(|server| has_all(server)).count() >= needed {
+        let (needed, roster) = (quorum(ledger.copies), self.client.roster());
+        let domains = FailureDomains::new(ledger.copies, roster.values().map(|it| &it.zone));
+        let holders =
+            ledger.servers().filter(|server| has_all(server)).filter_map(|server| roster.get(server));
+        if entries.is_empty() || domains.count(holders.map(|it| (&it.machine, &it.zone))) >= needed {
             return Ok(Vec::new());
         }
         env.count("takeover_wrote_back");
@@ -302,13 +306,10 @@ impl Takeover<'_> {
         let copies = copies.map_err(Wait::UnreadableTail)?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
-        let mut targets = self.client.candidates(&answers);
-        targets.sort_by_key(|target| {
+        let targets = domains.spread(self.client.candidates(&answers), Candidate::place, |target, _| {
             let server = &target.member.server;
             (!has_all(server), failures.get(server).copied(), !is_member(server))
         });
-        let mut targets = on_distinct_machines(targets, |target| target.machine.clone());
-        targets.truncate(ledger.copies);
 
         let copier = Copier {
             client: self.client,
@@ -367,17 +368,23 @@ impl Takeover<'_> {
 
     /// Waits until a quorum can be had. Gives the next ledger's members, and the survey by which they were chosen.
     async fn choose_members(&self, mut recent: Option<Answers>) -> (Vec<Member>, Answers) {
-        let copies = self.client.settings.copies;
-        let needed = quorum(copies);
+        let needed = quorum(self.client.settings.copies);
         loop {
             let answers = match recent.take() {
                 Some(answers) => answers,
                 None => self.survey(needed).await,
             };
-            if let Some(chosen) = choose(self.client.candidates(&answers), copies) {
+            let domains = self.client.failure_domains();
+            if let Some(chosen) = choose(self.client.candidates(&answers), domains) {
                 return (chosen.into_iter().map(|candidate| candidate.member).collect(), answers);
             }
-            (self.waiting)(Wait::Servers { needed, answered: answers.len() });
+            let drained = answers.keys().filter(|server| !self.client.is_staying(server)).cloned().collect();
+            (self.waiting)(Wait::Servers {
+                needed,
+                in_two_zones: domains.limits_zones(),
+                answered: answers.len(),
+                drained,
+            });
             self.client.env.sleep(RETRY_AFTER).await;
         }
     }

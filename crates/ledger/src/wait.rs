@@ -17,8 +17,8 @@ pub enum Wait {
     UnreadableTail(Error),
     /// Too few servers took copies of those entries.
     TailCopies,
-    /// Too few servers answer for the next ledger.
-    Servers { needed: usize, answered: usize },
+    /// Too few servers answer for the next ledger. Those that answered but are `drained` do not count.
+    Servers { needed: usize, in_two_zones: bool, answered: usize, drained: Vec<NodeName> },
     /// The registry has gone back to before the cluster was created.
     Init,
     /// Earlier entries cannot be read.
@@ -45,8 +45,15 @@ impl fmt::Display for Wait {
             Self::TailCopies => {
                 return f.write_str("a quorum for the log's last entries: too few log servers took copies");
             }
-            Self::Servers { needed, answered } => {
-                return write!(f, "log servers on {needed} machines; {answered} have answered");
+            Self::Servers { needed, in_two_zones, answered, drained } => {
+                let zones = if *in_two_zones { ", in two zones" } else { "" };
+                write!(f, "log servers on {needed} machines{zones}; {answered} have answered")?;
+                return drained.first().map_or(Ok(()), |server| {
+                    write!(
+                        f,
+                        ", but {server} is drained. To use it again, run `anabranch node undrain log-server {server} --direct`"
+                    )
+                });
             }
             Self::Init => return write!(f, "an operator: {AWAITING_INIT}"),
             Self::Unreadable(error) => return error.fmt(f),

@@ -2,6 +2,10 @@
 //!
 //! An entry is acknowledged once a quorum of *every* open ledger has it. There are two open ledgers during a
 //! roll, when the owner cannot know which of them a takeover would read.
+//!
+//! Only members that have been *admitted* count. A drain waits for the logs whose records name its server, so a member is
+//! admitted once the record names it, if it is then found not to be draining. Either the drain sees the ledger, or the
+//! owner sees the drain.
 
 use std::collections::VecDeque;
 
@@ -56,6 +60,7 @@ pub(crate) struct Follower {
     pub durable: Lsn,
     pub room: LogSpace,
     pub health: Health,
+    pub is_admitted: bool,
     /// The entry that it was waiting to store at the last tick.
     awaited: Option<Lsn>,
 }
@@ -65,7 +70,7 @@ pub(crate) enum Health {
     Well,
     /// The last call to it failed. It may come back, and go on where it was.
     OutOfTouch,
-    /// It has restarted or lost an entry, and takes no more of this ledger.
+    /// It has restarted, lost an entry or been refused admission, and takes no more of this ledger.
     Broken,
     /// It fell so far behind that the entries it lacks were dropped.
     LeftBehind,
@@ -92,6 +97,7 @@ impl OpenLedger {
             durable: ledger.first,
             room,
             health: Health::Well,
+            is_admitted: false,
             awaited: None,
         };
         let followers = ledger.members.iter().zip(rooms).map(follower).collect();
@@ -100,8 +106,8 @@ impl OpenLedger {
 
     /// A quorum has every entry before this.
     fn durable(&self) -> Lsn {
-        let on_quorum =
-            |lsn: &Lsn| self.followers.iter().filter(|other| other.durable >= *lsn).count() >= self.quorum;
+        let admitted = || self.followers.iter().filter(|follower| follower.is_admitted);
+        let on_quorum = |lsn: &Lsn| admitted().filter(|other| other.durable >= *lsn).count() >= self.quorum;
         self.followers.iter().map(|follower| follower.durable).filter(on_quorum).max().unwrap_or(self.first)
     }
 
@@ -250,13 +256,30 @@ impl Window {
         self.advance();
     }
 
-    /// Opens `ledger` beside the old one.
+    /// Admits those of the newest ledger's members that are `staying`, and gives up the others that wait for that.
+    pub fn admit(&mut self, staying: &[NodeName]) {
+        let newest = self.ledgers.last_mut().expect("a ledger is always open");
+        for follower in newest.followers.iter_mut().filter(|follower| !follower.is_admitted) {
+            match staying.contains(&follower.member.server) {
+                true => follower.is_admitted = true,
+                false => follower.set_health(Health::Broken),
+            }
+        }
+        self.advance();
+    }
+
+    /// Opens `ledger` beside the old one. Servers that are in both stay admitted.
     pub fn begin_roll(&mut self, ledger: &Ledger, rooms: Vec<LogSpace>) {
         assert!(
             self.ledgers.len() == 1 && ledger.first == self.acknowledged,
             "a roll starts at what is acknowledged"
         );
-        self.ledgers.push(OpenLedger::new(ledger, rooms));
+        let mut next = OpenLedger::new(ledger, rooms);
+        for follower in &mut next.followers {
+            let mut old = self.ledgers[0].followers.iter();
+            follower.is_admitted = old.any(|it| it.is_admitted && it.member.server == follower.member.server);
+        }
+        self.ledgers.push(next);
     }
 
     /// The registry has the new ledger, so the old one no longer matters.

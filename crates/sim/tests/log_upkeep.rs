@@ -1,5 +1,7 @@
 //! One log on real servers: what its owner does about snapshots, missing copies and a stale registry.
 
+#[path = "log_upkeep/placement.rs"]
+mod placement;
 #[path = "log_upkeep/upgrade.rs"]
 mod upgrade;
 
@@ -10,6 +12,7 @@ use anabranch_ledger::{
     BodyPlace, IfMissing, Log, LogClient, LogSettings, Node, Replicated, SpaceClass, StateMachine, Stopped,
 };
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
+use anabranch_registry::Registry;
 use anabranch_sim::{Auditor, Cluster, Shape};
 use anabranch_wire::calls::log_server::LimitWrites;
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -49,22 +52,29 @@ impl<const LIMIT: u8> StateMachine for Picky<LIMIT> {
     }
 }
 
-async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
+fn shape(log_servers: usize) -> Shape {
     let budget_bytes = BUDGET_BYTES as u64;
-    let shape =
-        Shape { copies: 3, log_servers, zones: 1, file_bytes: 8 << 10, budget_bytes, believe_after: None };
-    let cluster = Cluster::start(world, shape).await;
-    let (id, address) = (cluster.id, world.node("owner").address(1));
-    let node =
-        Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address, zone: None };
+    Shape { copies: 3, log_servers, zones: 1, file_bytes: 8 << 10, budget_bytes, believe_after: None }
+}
+
+async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
+    let cluster = Cluster::start(world, shape(log_servers)).await;
+    let (client, _) = add_client(&cluster, "owner").await;
+    (cluster, client)
+}
+
+async fn add_client(cluster: &Cluster, name: &str) -> (LogClient, Registry) {
+    let (id, address) = (cluster.id, cluster.world.node(name).address(1));
+    let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
     let settings = LogSettings { entry_bytes: 4 << 10, replay_bytes: 64 << 10, ..LogSettings::default() };
     let (sender, mut clients) = tokio::sync::mpsc::channel(1);
-    cluster.add("owner", move |env, registry| {
-        assert!(sender.try_send(LogClient::new(&env, &registry, id, node.clone(), settings.clone())).is_ok());
+    cluster.add(name, move |env, registry| {
+        let client = LogClient::new(&env, &registry, id, node.clone(), settings.clone());
+        assert!(sender.try_send((client, registry)).is_ok());
         std::future::pending()
     });
-    world.sleep(5 * SECOND).await;
-    (cluster, clients.recv().await.unwrap())
+    cluster.world.sleep(5 * SECOND).await;
+    clients.recv().await.unwrap()
 }
 
 async fn take_over(client: &LogClient, id: LogId, epoch: u64) -> Log {

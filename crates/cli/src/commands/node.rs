@@ -7,6 +7,7 @@ use std::time::Duration;
 use anabranch_client::Error;
 use anabranch_client::NodeRole;
 use anabranch_model::NodeName;
+use anabranch_registry::Location;
 use anabranch_registry::records::{DeletionClaim, StorageClaim};
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
@@ -33,7 +34,18 @@ enum Command {
     /// Moves a node's work elsewhere, and waits until it is safe to stop. It stays drained through restarts
     Drain(Target),
     /// Lets a drained node have work again
-    Undrain(Target),
+    Undrain {
+        #[command(flatten)]
+        target: Target,
+
+        /// Writes to the registry, and needs no controller. It is for a log server without which the logs have no quorum
+        #[arg(long, requires = "registry")]
+        direct: bool,
+
+        /// The registry that --direct writes to, as the nodes are given it
+        #[arg(long, value_name = "LOCATION")]
+        registry: Option<Location>,
+    },
     /// Drains a node, running or dead, and takes it out of the cluster
     Remove(Target),
     /// Says that a log server's data is gone for good, so that nothing waits for it. Events that only it had are lost
@@ -115,6 +127,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Command::DeclareLost { server, registry } = &settings.command {
         return declare_lost(&settings.client, server, registry);
     }
+    if let Command::Undrain { target, direct: true, registry: Some(registry) } = &settings.command {
+        return undrain_directly(&settings.client, target, registry);
+    }
     if let Command::ClaimStorage(claim) = &settings.command {
         return claim_storage(&settings.client, claim);
     }
@@ -124,7 +139,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.drain_node(target.role(), &target.node, show_progress).await?;
                 ("drained", format!("{} is drained, and can be stopped.", target.node))
             }
-            Command::Undrain(target) => {
+            Command::Undrain { target, .. } => {
                 client.undrain_node(target.role(), &target.node).await?;
                 ("undrained", format!("{} may have work again.", target.node))
             }
@@ -148,6 +163,19 @@ pub fn run(settings: &Settings) -> Result<()> {
             Command::Wait { .. } => output.show(&json!({ "state": state }), text),
             _ => output.confirm(&json!({ "state": state }), text),
         }
+    })
+}
+
+fn undrain_directly(args: &ClientArgs, target: &Target, registry: &Location) -> Result<()> {
+    if target.role() != NodeRole::LogServer {
+        return Err(Error::Invalid("only a log server can be undrained with --direct".into()).into());
+    }
+    let server: NodeName = target.node.parse()?;
+    args.run_as_node(async |env, output| {
+        let registry = registry.connect(env);
+        anabranch_ledger::undrain(&registry, &server).await?;
+        record_command(env, &registry, &format!("node undrain log-server {server}")).await;
+        output.confirm(&json!({ "state": "undrained" }), format!("{server} may have work again."))
     })
 }
 

@@ -1,16 +1,15 @@
 //! Draining and removing nodes, and replacing the key that they share.
 //!
-//! A drain is one flag in the node's record, which owners and the placer follow as they do any change there. It is
-//! only a preference: a draining node is still used when nothing else would do. So what makes a stop safe is not the
-//! flag, but finding that nothing is pending.
+//! A drain is one flag in the node's record, which owners and the placer follow as they do any change there. A
+//! draining host is still used when nothing else would do, but a draining log server gets no new copy that counts. So a
+//! stop is safe once the flag is set and nothing is pending.
 //!
 //! The record is not in the controller's log, so a change takes three steps: read the record, have the request
 //! admitted in the log, and write the record unless it has been written since. A request is finished only by such a
 //! write, even if that changes nothing. So a leader that pauses between two steps cannot undo a later request.
 //! Any copy of a request may finish what another began, until a later request about the node has been admitted.
 
-use std::collections::BTreeSet;
-
+use anabranch_ledger::FailureDomains;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
@@ -236,13 +235,14 @@ async fn require_another_host(registry: &Registry, leaving: &NodeName, up: &[Nod
 async fn require_quorum(context: &ControllerContext, leaving: &NodeName) -> Result<()> {
     let servers: Vec<_> = survey_log_servers(context).await?.collect().await;
     let others = servers.iter().filter(|it| it.name != *leaving && !it.draining && it.room.is_some());
-    let machines = BTreeSet::from_iter(others.map(|server| &server.machine)).len();
-    let quorum = context.settings.log.copies / 2 + 1;
+    let domains = FailureDomains::new(context.settings.log.copies, servers.iter().map(|it| &it.zone));
+    let (machines, quorum) = (domains.count(others.map(|it| (&it.machine, &it.zone))), domains.quorum());
+    let zones = if domains.limits_zones() { " that are not all in one zone" } else { "" };
     if machines >= quorum {
         return Ok(());
     }
     Err(Error::Invalid(format!(
-        "a quorum needs log servers on {quorum} machines, and without {leaving} there would be {machines}; \
+        "a quorum needs log servers on {quorum} machines{zones}, and without {leaving} there would be {machines}; \
          start or undrain another first"
     )))
 }

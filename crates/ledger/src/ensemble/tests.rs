@@ -28,7 +28,7 @@ fn servers(words: &str) -> Vec<Candidate> {
 }
 
 fn chosen(words: &str) -> Option<String> {
-    let chosen = choose(servers(words), 3)?;
+    let chosen = choose(servers(words), FailureDomains::machines_only(3))?;
     Some(chosen.iter().map(|one| one.member.server.as_str()).collect::<Vec<_>>().join(" "))
 }
 
@@ -60,17 +60,22 @@ fn chosen_in_zones(words: &str, copies: usize) -> String {
         let (machine, zone) = (server.member.server.as_str().parse().unwrap(), word[..1].parse().ok());
         Candidate { machine, zone, sick: word.ends_with('?'), ..server }
     };
-    let chosen = choose(words.split(' ').map(server).collect(), copies).unwrap();
+    let domains = FailureDomains::new(copies, &["a", "b", "c"].map(|zone| zone.parse().ok()));
+    let chosen = choose(words.split(' ').map(server).collect(), domains).unwrap_or_default();
     chosen.iter().map(|one| one.member.server.as_str()).collect::<Vec<_>>().join(" ")
 }
 
 #[test]
-fn a_zone_gets_a_second_copy_only_if_no_other_has_a_sound_server() {
+fn no_zone_of_three_gets_a_quorum_whichever_servers_answer() {
     assert_eq!(chosen_in_zones("a1 a2 b1 b2 c1", 3), "a1 b1 c1");
     assert_eq!(chosen_in_zones("a1 a2 a3 b1 b2 b3 c1", 5), "a1 b1 c1 a2 b2");
     assert_eq!(chosen_in_zones("a1 a2 b1 c1#", 3), "a1 b1 c1");
-    assert_eq!(chosen_in_zones("a1 b1 c1? a2", 3), "a1 b1 a2");
-    assert_eq!(chosen_in_zones("a1 b1 c1! a2", 3), "a1 b1 a2");
+    assert_eq!(chosen_in_zones("a1 b1 c1? a2 c2", 3), "a1 b1 c2");
+    assert_eq!(chosen_in_zones("a1 b1 c1? a2", 3), "a1 b1 c1");
+    assert_eq!(chosen_in_zones("a1 b1 c1! a2", 3), "a1 b1");
+    assert_eq!(chosen_in_zones("a1 a2 a3 b1 b2 b3", 5), "a1 b1 a2 b2");
+    assert_eq!(chosen_in_zones("a1 a2 a3", 3), "");
+    assert_eq!(chosen_in_zones("a1 a2 a3 a4 a5", 5), "");
 }
 
 /// How many copies each machine gets, if those from `first_owner` on own a log. Zones are runs of names.
@@ -93,7 +98,8 @@ fn copies_on_each(machines: usize, zones: usize, controllers: usize, first_owner
     let mut copies = vec![0; machines];
     for owner in &nodes[first_owner..] {
         let ring = ring(&roster, &with_controllers, owner);
-        let chosen = spread(ring, 3, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
+        let chosen =
+            FailureDomains::machines_only(3).spread(ring, |it| (&it.machine, &it.zone), |_, in_zone| in_zone);
         assert_eq!(chosen[0].machine, owner.machine);
         assert_eq!(BTreeSet::from_iter(chosen.iter().map(|it| &it.zone)).len(), zones);
         chosen.iter().for_each(|it| copies[it.name.as_str()[1..].parse::<usize>().unwrap()] += 1);

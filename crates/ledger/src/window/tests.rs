@@ -29,6 +29,7 @@ fn name(server: char) -> NodeName {
 
 fn window_of(entries: usize, max_lag_bytes: u64) -> Window {
     let mut window = Window::new(&ledger(OLD, Lsn(0), "abc"), vec![ROOMY; 3], max_lag_bytes);
+    window.admit(&['a', 'b', 'c'].map(name));
     (0..entries).for_each(|_| _ = window.append(Bytes::new(), Bytes::new(), SpaceClass::Data));
     window
 }
@@ -53,10 +54,22 @@ fn an_entry_is_acknowledged_at_a_quorum_and_kept_until_all_have_it() {
 fn during_a_roll_an_entry_needs_a_quorum_of_both_ledgers() {
     let window = &mut window_of(3, u64::MAX);
     window.begin_roll(&ledger(NEW, Lsn(0), "cde"), vec![ROOMY; 3]);
+    window.admit(&['d', 'e'].map(name));
     assert_eq!(store(window, OLD, "ab", 0), 0);
     assert_eq!(store(window, NEW, "de", 2), 1);
     window.finish_roll();
     assert_eq!(window.acknowledged(), Lsn(3));
+}
+
+#[test]
+fn a_server_that_a_roll_brings_in_counts_only_once_it_is_admitted() {
+    let window = &mut window_of(3, u64::MAX);
+    window.begin_roll(&ledger(NEW, Lsn(0), "cde"), vec![ROOMY; 3]);
+    store(window, OLD, "abc", 2);
+    assert_eq!(store(window, NEW, "cde", 0), 0);
+    window.admit(&[name('d')]);
+    assert_eq!(store(window, NEW, "de", 2), 1);
+    assert_eq!(window.follower(NEW, &name('e')).unwrap().health, Health::Broken);
 }
 
 #[test]

@@ -54,7 +54,10 @@ fn a_declaration_says_nothing_of_what_the_server_stores_later() {
         scene.cluster.declare_lost(scene.server(2)).await.unwrap();
         scene.server(2).start();
         world.sleep(3 * SECOND).await;
-        append(&scene.own(&client, 2).await, "two").await;
+        let log = scene.own(&client, 2).await;
+        scene.await_all_copies(&client, 10 * SECOND).await.unwrap();
+        append(&log, "two").await;
+        drop(log);
 
         scene.cluster.log_servers.iter().for_each(restart);
         scene.server(2).lose_power();

@@ -599,7 +599,7 @@ fn an_entry_of_a_roll_that_the_registry_never_took_is_kept_or_dropped_for_good()
             append(&log, "acknowledged").await;
             world.sleep(3 * SECOND).await;
             let (members, others) = members_and_others(&scene).await;
-            world.cut(&world.node("owner"), &world.node("registry"));
+            scene.cluster.lose_registry_writes_of(&scene.cluster.process("owner"));
             members.iter().for_each(|server| server.crash());
             assert!(world.env().timeout(10 * SECOND, append(&log, "in doubt")).await.is_none());
             drop(log);

@@ -210,7 +210,7 @@ fn the_entries_of_an_unfinished_roll_are_read_from_another_server_if_large_repli
             append(&log, "acknowledged").await;
             world.sleep(3 * SECOND).await;
             let (members, others) = members_and_others(&scene).await;
-            world.cut(&world.node("owner"), &world.node("registry"));
+            scene.cluster.lose_registry_writes_of(&scene.cluster.process("owner"));
             members.iter().for_each(|server| server.crash());
             assert!(world.env().timeout(10 * SECOND, append(&log, &"in doubt".repeat(1000))).await.is_none());
             drop(log);

@@ -1,0 +1,185 @@
+//! Where the copies of an acknowledged entry are: never all in one zone, and never on drained servers.
+
+use anabranch_ledger::{Parts, Wait};
+use anabranch_registry::records::LogServerRecord;
+use anabranch_world::Impairment;
+
+use super::*;
+
+const LOG: LogId = LogId::Controller;
+
+struct Site {
+    world: World,
+    cluster: Arc<Cluster>,
+    owner: LogClient,
+    /// On a machine that no test cuts off.
+    other: LogClient,
+    registry: Registry,
+}
+
+impl Site {
+    async fn start(world: World, log_servers: usize, zones: usize) -> Self {
+        let cluster = Cluster::start(&world, Shape { zones, ..shape(log_servers) }).await;
+        let ((owner, _), (other, registry)) =
+            futures::join!(add_client(&cluster, "owner"), add_client(&cluster, "other"));
+        Self { world, cluster, owner, other, registry }
+    }
+
+    fn impair_owner(&self, nodes: &str, impairment: Impairment) {
+        for node in nodes.split(' ') {
+            self.world.impair(&self.world.node("owner"), &self.world.node(node), impairment);
+        }
+    }
+
+    fn cut_owner_from(&self, nodes: &str) {
+        nodes.split(' ').for_each(|node| self.world.cut(&self.world.node("owner"), &self.world.node(node)));
+    }
+
+    fn mend_owner_with(&self, nodes: &str) {
+        nodes.split(' ').for_each(|node| self.world.mend(&self.world.node("owner"), &self.world.node(node)));
+    }
+
+    async fn drain(&self, servers: [usize; 2]) {
+        for name in servers.map(|it| self.cluster.log_servers[it].name()) {
+            let record = self.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().value;
+            self.registry.put(&name, &LogServerRecord { draining: true, ..record }).await.unwrap();
+            assert_eq!(self.other.census(Some(&name)).await.unwrap(), [""; 0]);
+        }
+    }
+
+    /// Appends without waiting for acknowledgements.
+    async fn write_for(&self, log: &Log, span: Duration) {
+        for _ in 0..span.as_millis() / 10 {
+            log.append(Bytes::new(), "entry".into(), SpaceClass::Data);
+            self.world.sleep(SECOND / 100).await;
+        }
+    }
+
+    /// The owner and these servers go for good, and the next owner must find all that was acknowledged.
+    async fn require_whole_without(&self, log: Log, servers: &[usize]) {
+        let acknowledged = log.acknowledged();
+        assert!(acknowledged > Lsn(0));
+        drop(log);
+        servers.iter().for_each(|it| self.cluster.log_servers[*it].lose_for_good());
+        let read_all = async {
+            let (log, mut next) = (take_over(&self.other, LOG, 9).await, Lsn(0));
+            while next < acknowledged {
+                next += log.reader().read(next..acknowledged, Parts::Whole).await.unwrap().len() as u64;
+            }
+        };
+        assert!(self.world.env().timeout(60 * SECOND, read_all).await.is_some(), "the takeover waits");
+    }
+}
+
+const FIRST_ZONE: [usize; 3] = [0, 3, 6];
+const OTHER_ZONES: &str = "log-1 log-2 log-4 log-5 log-7 log-8";
+
+#[test]
+fn a_zone_that_was_cut_off_from_the_others_has_acknowledged_nothing_alone() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        append(&log, 10).await;
+        site.cut_owner_from(OTHER_ZONES);
+        site.write_for(&log, 5 * SECOND).await;
+        site.require_whole_without(log, &FIRST_ZONE).await;
+    });
+}
+
+#[test]
+fn a_takeover_waits_for_another_zone_however_near_its_own_servers_are() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        site.impair_owner(OTHER_ZONES, Impairment { delay: SECOND / 10, ..Impairment::default() });
+        let log = take_over(&site.owner, LOG, 1).await;
+        append(&log, 10).await;
+        site.require_whole_without(log, &FIRST_ZONE).await;
+    });
+}
+
+#[test]
+fn a_log_that_has_done_without_one_zone_survives_the_loss_of_another_as_soon_as_that_is_back() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        site.cut_owner_from("log-2 log-5 log-8");
+        site.write_for(&log, 5 * SECOND).await;
+        append(&log, 10).await;
+        site.require_whole_without(log, &FIRST_ZONE).await;
+    });
+}
+
+#[test]
+fn the_servers_of_a_zone_that_is_gone_can_be_drained() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        append(&log, 10).await;
+        FIRST_ZONE.iter().for_each(|it| site.cluster.log_servers[*it].lose_for_good());
+        site.world.sleep(30 * SECOND).await;
+        site.drain([0, 3]).await;
+    });
+}
+
+#[test]
+fn drained_servers_make_up_no_quorum() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 5, 1).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        append(&log, 10).await;
+        site.drain([3, 4]).await;
+        site.cut_owner_from("log-0 log-1 log-2");
+        site.write_for(&log, 5 * SECOND).await;
+        site.require_whole_without(log, &[3, 4]).await;
+    });
+}
+
+/// The owner cannot know of the drains, and they cannot see its roll.
+#[test]
+fn servers_that_are_drained_while_a_roll_to_them_waits_for_the_registry_get_no_copy_that_counts() {
+    for is_write_lost in [false, true] {
+        World::run(0, async |world| {
+            let site = Site::start(world, 5, 1).await;
+            let log = take_over(&site.owner, LOG, 1).await;
+            append(&log, 10).await;
+            match is_write_lost {
+                true => site.cluster.lose_registry_writes_of(&site.cluster.process("owner")),
+                false => site.cut_owner_from("registry"),
+            }
+            site.cut_owner_from("log-0 log-1 log-2");
+            site.write_for(&log, 4 * SECOND).await;
+            site.mend_owner_with("log-0 log-1 log-2");
+            site.write_for(&log, 3 * SECOND).await;
+            site.drain([3, 4]).await;
+            [3, 4].iter().for_each(|it| site.cluster.log_servers[*it].lose_for_good());
+
+            site.cluster.mend_registry_writes();
+            site.mend_owner_with("registry");
+            site.world.sleep(20 * SECOND).await;
+            assert_eq!(log.acknowledged(), log.next());
+            site.require_whole_without(log, &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_takeover_that_needs_a_drained_server_says_so_and_goes_on_once_that_is_undrained() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 5, 1).await;
+        site.drain([3, 4]).await;
+        site.world.sleep(SECOND).await;
+        site.cut_owner_from("log-1 log-2");
+        let (sender, mut waits) = tokio::sync::watch::channel(String::new());
+        let waiting = |wait: Wait| drop(sender.send_replace(wait.to_string()));
+        let id = LogId::Container(ContainerId(0));
+        let mut takeover =
+            Box::pin(Log::take_over(&site.owner, id, OwnerEpoch(1), IfMissing::Create, &waiting));
+        tokio::select! {
+            biased;
+            _ = &mut takeover => panic!("it has used a drained server"),
+            _ = waits.wait_for(|wait| wait.contains("undrain log-server log-3")) => {}
+        }
+        anabranch_ledger::undrain(&site.registry, &site.cluster.log_servers[3].name()).await.unwrap();
+        append(&takeover.await.unwrap(), 10).await;
+    });
+}

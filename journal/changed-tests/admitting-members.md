@@ -1,0 +1,7 @@
+# Tests that changed with bugs 540 and 541
+
+| test | change | why |
+| --- | --- | --- |
+| `a_zone_gets_a_second_copy_only_if_no_other_has_a_sound_server` | It is now `no_zone_of_three_gets_a_quorum_whichever_servers_answer` | It required two of three copies in one zone, which is [bug 540](../bugs/540-a-quorum-in-one-zone.md) |
+| `an_entry_of_a_roll_that_the_registry_never_took_is_kept_or_dropped_for_good`, `the_entries_of_an_unfinished_roll_are_read_from_another_server_if_large_replies_of_one_are_lost` | The owner loses its writes to the registry, and not the whole link | A roll no longer begins without a read, so the old fault made no unfinished roll. The assertions are the same |
+| `a_declaration_says_nothing_of_what_the_server_stores_later` | It waits until the returned server is a member before it appends | It assumed that the takeover's first survey would reach that server. After this change it did not, so the server stored nothing, and there was nothing to wait for |
