@@ -95,8 +95,11 @@ impl<'a> FenceReplies<'a> {
         };
         let all_heard = self.ledger.members.iter().all(is_heard);
         let believed = self.believed_end().filter(|_| has_waited || all_heard);
+        // A member may have stored entries that it has since failed to read. They are waited for.
+        let kept = self.tails.iter().filter(|(server, _)| !self.is_declared_lost(server));
+        let stored = kept.map(|(_, tail)| tail.end).fold(self.acknowledged, Lsn::max);
         let remaining = (all_heard && !self.declared_lost.is_empty() && self.doubted().next().is_none())
-            .then(|| self.first_unheld_from(self.acknowledged));
+            .then(|| self.first_unheld_from(stored));
         let ends = [certain, unanimous, believed, remaining];
         ends.into_iter().flatten().min().map(|end| self.acknowledged..end)
     }

@@ -120,6 +120,16 @@ fn a_declaration_gives_up_only_what_no_other_member_has() {
 }
 
 #[test]
+fn a_declaration_does_not_give_up_what_another_member_has_failed_to_read() {
+    let ledger = ledger(3, 3);
+    let mut evidence = evidence(&ledger, &[(Believable, 4), (Believable, 7)]);
+    evidence.tails.get_mut(&name(1)).unwrap().held.clear();
+    evidence.set_declared_lost([name(2)].into());
+    evidence.give_up_on(&name(2));
+    assert_eq!(evidence.unsettled(false), Some(Lsn(0)..Lsn(7)));
+}
+
+#[test]
 fn a_declaration_speaks_for_no_other_member() {
     assert_eq!(end_without(&[2], &[(Unrestarted, 4)]), None);
     assert_eq!(end_without(&[2], &[(Believable, 4), (Doubtful, 0)]), None);
