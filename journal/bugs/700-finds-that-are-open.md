@@ -5,7 +5,6 @@ Causes come from reading. None has a fix or a test yet.
 
 | bug | how it showed | cause |
 | --- | --- | --- |
-| 700 | An event is on two servers. After a power cut one is declared lost, and one read fails on the other. Reads then succeed without the event | `find_tail` ends the ledger at the first entry that nobody holds, below the survivor's own `end` |
 | 701 | One read fails on each holder of an entry, and the takeover hangs until a log server restarts | The log server's reader takes an I/O error for damage, and discards the span |
 | 702 | Three running log servers' folders are wiped in turn. `node wait` says "whole" each time, and a restart loses every log | Nothing asks whether an open file is still in the folder |
 | 703 | Draining a server with a slow disk takes over 60 s, against 8 s if it is dead | Repair fills draining servers too, one after another |

@@ -64,25 +64,28 @@ impl LogClient {
         let (copies, mut independent) = (self.settings.copies, 0);
         let needed = enough.min(quorum(copies));
         loop {
+            let has_quorum = independent >= needed;
             tokio::select! {
-                           biased;
-                           reply = calls.next() => {
-                               let Some((name, reply)) = reply else { return answers };
-                               awaited.remove(&name);
-                               if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
-                                   self.witnesses.note_holdings(&name, &holdings);
-                                   machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
-                                   answers.insert(name, holdings);
-            if enough <= copies && independent < needed { independent = self.independent_copies(answers.keys()); }
-                               }
-                               let can_do_without_rest = machines.len() >= enough.max(copies) && independent >= needed;
-            if suffice(&answers) || (awaited.is_empty() && can_do_without_rest) {
-                                   return answers;
-                               }
-                           }
-                           () = &mut stragglers_wait, if machines.len() >= enough && independent >= needed => return answers,
-                           () = &mut hurried_wait, if enough < copies && machines.len() >= copies && independent >= needed => return answers,
-                       }
+                biased;
+                reply = calls.next() => {
+                    let Some((name, reply)) = reply else { return answers };
+                    awaited.remove(&name);
+                    if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
+                        self.witnesses.note_holdings(&name, &holdings);
+                        machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
+                        answers.insert(name, holdings);
+                        if enough <= copies && !has_quorum {
+                            independent = self.independent_copies(answers.keys());
+                        }
+                    }
+                    let can_do_without_rest = machines.len() >= enough.max(copies) && independent >= needed;
+                    if suffice(&answers) || (awaited.is_empty() && can_do_without_rest) {
+                        return answers;
+                    }
+                }
+                () = &mut stragglers_wait, if has_quorum && machines.len() >= enough => return answers,
+                () = &mut hurried_wait, if has_quorum && enough < copies && machines.len() >= copies => return answers,
+            }
         }
     }
 

@@ -36,13 +36,22 @@ impl Auditor {
         Self { cluster: cluster.clone(), backend: cluster.registry.sound_path(), peers }
     }
 
-    /// Every ledger, open or closed, has as many copies as there are servers left for.
+    /// Every ledger, open or closed, has as many copies as there are servers left for. But no zone of three has a
+    /// majority of an open ledger's.
     pub async fn all_copies(&self) -> Verdict {
         let copies = self.cluster.shape.copies.min(self.cluster.surviving_log_servers().count());
+        let shape = &self.cluster.shape;
+        let most_in_a_zone = if shape.zones < 3 { shape.copies } else { shape.copies / 2 };
+        let within_limits = |servers: Vec<NodeName>| {
+            let mut by_zone = BTreeMap::<_, usize>::new();
+            servers.iter().for_each(|it| *by_zone.entry(shape.zone_of(it.as_str())).or_default() += 1);
+            by_zone.into_values().map(|count| count.min(most_in_a_zone)).sum::<usize>()
+        };
+        let possible = within_limits(self.cluster.surviving_log_servers().map(|it| it.name()).collect());
         for (log, record) in self.logs().await? {
             let members = record.ledgers.last().map_or(&[][..], |open| &open.members);
-            if members.len() < copies {
-                return Err(format!("the open ledger of {log} has {} members", members.len()));
+            if within_limits(members.iter().map(|it| it.server.clone()).collect()) < copies.min(possible) {
+                return Err(format!("the open ledger of {log} has only {members:?}"));
             }
             for member in members {
                 self.unrestarted(log, member).await?;

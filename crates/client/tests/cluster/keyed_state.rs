@@ -168,7 +168,24 @@ fn a_commit_that_won_its_race_with_an_abort_keeps_its_changes() {
         }
         ann.run_for(&cluster, 3).await;
         require_counts(&output, 60).await;
-        assert!(cluster.world.count("state_settled_as_committed") > 0);
+
+        // This one is sure to win, since it is dropped only once its output can be read.
+        write(&input, 0..KEYS).await;
+        while (0..KEYS).any(|number| ann.count(number) < 61) {
+            ann.step().await.unwrap();
+        }
+        let settled = cluster.world.count("state_settled_as_committed");
+        let mut commit = Box::pin(ann.worker.commit());
+        while read(&output).await.len() as u64 == 60 * KEYS {
+            assert!(futures::poll!(&mut commit).is_pending());
+            cluster.world.sleep(SECOND).await;
+        }
+        drop(commit);
+        assert!(matches!(ann.worker.abort().await, Err(Error::Closed(_))));
+        write(&input, 0..KEYS).await;
+        ann.run_for(&cluster, 3).await;
+        require_counts(&output, 62).await;
+        assert!(cluster.world.count("state_settled_as_committed") > settled);
     });
 }
 

@@ -276,14 +276,28 @@ fn a_lookup_whose_pages_are_rewritten_under_it_still_finds_its_number() {
         world.sleep(5 * SECOND).await;
         let sorts = world.count("number_pages_sorted");
         rig.stream.forget_writer("later").await.unwrap();
-        let keep_looking = async |turn: u32| {
-            world.sleep(turn * SECOND / 1000).await;
+        // A lookup waits for the log between choosing its pages and reading them. In a slow log that is never idle,
+        // some lookup is always waiting.
+        let servers = &rig.deployment.cluster.log_servers;
+        servers.iter().for_each(|server| server.node.disk().slow_writes(SECOND / 20));
+        let keep_writing = async {
+            let mut writer = rig.stream.writer();
             while world.count("number_pages_sorted") == sorts {
-                assert_eq!(peer.call_while_wanted(&request).await.map(|found| found.used), Ok(vec![true]));
+                writer.write("key", "").await.unwrap();
+                world.sleep(SECOND / 200).await;
+            }
+        };
+        let keep_looking = async |turn: u32| {
+            world.sleep(turn * SECOND / 200).await;
+            while world.count("number_pages_sorted") == sorts {
+                let (found, ()) = futures::join!(peer.call_while_wanted(&request), world.sleep(SECOND));
+                assert_eq!(found.map(|found| found.used), Ok(vec![true]));
             }
         };
         rig.deployment
-            .finish("a sort", async { Ok(futures::future::join_all((0..8).map(keep_looking)).await) })
+            .finish("a sort", async {
+                Ok(futures::join!(keep_writing, futures::future::join_all((0..200).map(keep_looking))))
+            })
             .await;
         assert!(world.count("lookup_begun_again") > 0);
     });

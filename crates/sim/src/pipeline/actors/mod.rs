@@ -11,13 +11,12 @@ mod transactions;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use anabranch_client::{Client, Settings, Stream};
 use anabranch_model::{AbortReason, Address, Error, ErrorKind, Result};
 use anabranch_platform::Env;
-use anabranch_registry::embedded::MemoryStore;
 use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -28,7 +27,7 @@ use super::history::History;
 use super::storage_faults::BAD_READ;
 use super::tuning::millis;
 use super::workload::{DOOMED, TRIMMED, Workload};
-use crate::Chance;
+use crate::{Chance, Cluster};
 
 type Part = (&'static str, for<'a> fn(&'a mut Actor) -> BoxFuture<'a, Result<()>>);
 
@@ -52,7 +51,7 @@ pub struct Play {
     pub history: History,
     pub administration: Arc<Administration>,
     hosts: Vec<Address>,
-    registry_store: MemoryStore,
+    cluster: Weak<Cluster>,
     is_calm: AtomicBool,
     /// Those that have yet to finish a round after the storm.
     unfinished: Mutex<BTreeSet<String>>,
@@ -76,7 +75,7 @@ impl Play {
         workload: Workload,
         history: History,
         hosts: Vec<Address>,
-        registry_store: MemoryStore,
+        cluster: &Arc<Cluster>,
     ) -> Arc<Self> {
         let (is_calm, unfinished, outboxes, memos) = Default::default();
         let administration = Administration::new(&history);
@@ -85,12 +84,16 @@ impl Play {
             history,
             administration,
             hosts,
-            registry_store,
+            cluster: Arc::downgrade(cluster),
             is_calm,
             unfinished,
             outboxes,
             memos,
         })
+    }
+
+    fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.upgrade().expect("the cluster outlives its clients")
     }
 
     pub fn calm_down(&self) {

@@ -1,5 +1,7 @@
 //! Drains a host or a log server, waits for that or loses patience, and undrains it.
 
+use std::convert::Infallible;
+
 use anabranch_client::NodeRole;
 use anabranch_model::{Error, Result};
 use anabranch_registry::Record;
@@ -18,7 +20,7 @@ impl Actor {
             _ => (NodeRole::LogServer, "log-1"),
         };
         let folder = if role == NodeRole::Host { HostRecord::FOLDER } else { LogServerRecord::FOLDER };
-        let rows = self.play.registry_store.open(&self.env).load().await?;
+        let rows = self.play.cluster().registry_store.open(&self.env).load().await?;
         let has_joined = rows.contains_key(&format!("{folder}{name}"));
         match self.drain_and_undrain_node(role, name).await {
             // The storm can hold up a node's first start. A log server may be lost for good first, but a host must join.
@@ -42,8 +44,28 @@ impl Actor {
             }
             self.wait().await;
         }
-        draining.set(false, self.client.undrain_node(role, name)).await?;
+        tokio::select! {
+            biased;
+            answer = draining.set(false, self.client.undrain_node(role, name)) => answer?,
+            never = self.undrain_directly_after_a_loss(name), if role == NodeRole::LogServer => match never {},
+        }
         self.wait().await;
         Ok(())
+    }
+
+    /// Once another server is lost for good, no controller may be able to lead without this one.
+    async fn undrain_directly_after_a_loss(&self, name: &str) -> Infallible {
+        let (cluster, server) = (self.play.cluster(), name.parse().expect("it is valid"));
+        loop {
+            if cluster.log_servers.iter().any(|server| server.is_lost()) {
+                // Only the controller's answer overrules a drain that was given up.
+                let undrain = async {
+                    _ = cluster.undrain_directly(&server).await;
+                    Err::<(), _>(Error::Interrupted("the controller has yet to hear of it".into()))
+                };
+                _ = self.play.administration.draining.of(name).set(false, undrain).await;
+            }
+            self.env.sleep(LONGEST_WAIT).await;
+        }
     }
 }
