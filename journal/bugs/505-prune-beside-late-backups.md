@@ -23,4 +23,4 @@ No count is enough. A prune deletes nothing unless the newest backup is of the l
 
 ## Cost
 
-A run that has died stops pruning until a backup succeeds. The command says so.
+A run that had died stopped pruning until a backup succeeded, which became [bug 725](725-full-location-cannot-be-pruned.md).

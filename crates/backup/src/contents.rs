@@ -118,6 +118,10 @@ impl Contents {
 }
 
 impl IndexName {
+    pub(crate) fn of_file(name: &str) -> Option<Self> {
+        Contents::of([name]).indexes.pop_first()
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let [number, kind, time, run] = Vec::from_iter(text.split('-')).try_into().ok()?;
         let (number, time) = (number.parse().ok()?, Timestamp(time.parse().ok()?));

@@ -1,6 +1,6 @@
 //! Copies segments from their containers into the target's objects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,11 +8,11 @@ use anabranch_client::Client;
 use anabranch_host::backup::{Copied, NewObject, StreamCopy, Uploader, Wanted, visible_stream};
 use anabranch_model::{ContainerId, Error, EventHeader, Offset, Result, SegmentId, StreamId};
 use anabranch_platform::Task;
-use anabranch_wire::calls::backup::{CopyEvents, TailDigest};
+use anabranch_wire::calls::backup::CopyEvents;
 use futures::future::{join_all, try_join_all};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::continuity::Continuity;
 use crate::index::Copies;
 use crate::progress::Progress;
 use crate::target::Target;
@@ -26,11 +26,10 @@ pub struct Copier {
     pub target: Target,
     pub uploader: Uploader,
     pub progress: Progress,
+    pub continuity: Continuity,
     folder: String,
     readers: Semaphore,
     uploads: Arc<Semaphore>,
-    /// The segments whose present owners have shown that they go on from what the backup has.
-    confirmed: Mutex<BTreeSet<(ContainerId, SegmentId)>>,
 }
 
 /// What is left to copy of a segment.
@@ -69,6 +68,7 @@ impl Copier {
         let (readers, uploads) =
             (Semaphore::new(CONCURRENT_STREAMS), Semaphore::new(UPLOAD_MEBIBYTES).into());
         Arc::new(Self {
+            continuity: Continuity::new(&target.env, &client),
             client,
             target,
             uploader,
@@ -76,57 +76,7 @@ impl Copier {
             folder,
             readers,
             uploads,
-            confirmed: Mutex::default(),
         })
-    }
-
-    /// A container with a new owner may have started from old disks, so its segments are compared again.
-    pub fn doubt(&self, containers: &BTreeSet<ContainerId>, wanted: &AllWanted) {
-        let segments = BTreeSet::from_iter(wanted.values().flat_map(BTreeMap::keys));
-        self.confirmed
-            .lock()
-            .retain(|(container, segment)| !containers.contains(container) && segments.contains(segment));
-    }
-
-    /// Compares the ends of the segments that have not grown, as a read does for the others. Of the sealed ones it takes only
-    /// each copy's newest, since they may be any number.
-    pub async fn confirm_unchanged(&self, copies: &Copies, wanted: &AllWanted) -> Result<()> {
-        let mut checks = Vec::new();
-        for (&key, wanted) in wanted.iter().filter(|((_, stream), _)| *stream == visible_stream(*stream)) {
-            let mut is_newest = true;
-            for (&segment, Wanted { range, is_sealed }) in wanted.iter().rev() {
-                let Some((kept, Some(tail))) = copies[&key].copied(segment) else { continue };
-                let is_chosen = std::mem::take(&mut is_newest) || !is_sealed;
-                if is_chosen && kept.end == range.end && !self.confirmed.lock().contains(&(key.0, segment)) {
-                    checks.push(self.confirm(key.0, segment, kept.end, tail));
-                }
-            }
-        }
-        try_join_all(checks).await.map(drop)
-    }
-
-    async fn confirm(
-        &self,
-        container: ContainerId,
-        segment: SegmentId,
-        end: Offset,
-        tail: TailDigest,
-    ) -> Result<()> {
-        let _turn = self.readers.acquire().await.expect("it is never closed");
-        let ask = |follows| {
-            let request =
-                move |no_relay| CopyEvents { no_relay, container, segment, range: end..end, follows };
-            self.client.query_owner(container, request)
-        };
-        match ask(Some(tail)).await {
-            // A host that has yet to be upgraded refuses every empty range.
-            Err(Error::Invalid(_)) if matches!(ask(None).await, Err(Error::Invalid(_))) => {}
-            // The backup's copy is then the only one.
-            Err(Error::Damaged(_) | Error::Unreadable(_)) => {}
-            compared => drop(compared?),
-        }
-        self.confirmed.lock().insert((container, segment));
-        Ok(())
     }
 
     /// Begins no read after `deadline`. `copies` then has only what has been stored.
@@ -189,7 +139,7 @@ impl Copier {
 
     async fn read(&self, (container, stream): Key, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
         let &mut Rest { segment, from, until } = rest;
-        let is_confirmed = self.confirmed.lock().contains(&(container, segment));
+        let is_confirmed = self.continuity.is_confirmed(container, segment);
         let follows =
             copy.copied(segment).filter(|(kept, _)| kept.end == from && !is_confirmed).and_then(|it| it.1);
         let request = |no_relay| CopyEvents { no_relay, container, segment, range: from..until, follows };
@@ -211,7 +161,7 @@ impl Copier {
         let end = end.filter(|&end| from < end && end <= until && end - from == bytes.len() as u64);
         rest.from = end
             .ok_or_else(|| Error::Malformed("a host has sent other bytes than a backup asked for".into()))?;
-        self.confirmed.lock().insert((container, segment));
+        self.continuity.note_confirmed(container, segment);
         Ok(Copied { segment, events, bytes })
     }
 

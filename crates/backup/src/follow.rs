@@ -17,7 +17,7 @@ use crate::progress::Progress;
 use crate::prune::{Keep, prune_with};
 use crate::run::{Run, Saved};
 use crate::target::Target;
-use crate::tuning::{STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
+use crate::tuning::{PROGRESS_SAVED_EVERY, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
 use crate::verify::Verifier;
 
 const LAG: Metric = Metric::new(
@@ -63,8 +63,15 @@ pub async fn follow(
     }));
     let reported = Arc::downgrade(&standing);
     env.metrics().examine_with(move || Some(reported.upgrade()?.lock().report()));
+    let mut making_room = None;
     if let Some(newest) = target.contents().await?.backups().next_back() {
         standing.lock().newest = newest.time;
+        // The location may be too full for a first backup.
+        let target = target.clone();
+        making_room = Some(env.spawn(async move {
+            target.env.sleep(PROGRESS_SAVED_EVERY).await;
+            keep_pruning(target, following.keep_for, Faulty::default()).await
+        }));
     }
     let mut run = Run::start(&connect.await?, target, Kind::Standby, progress).await?;
     let (mut pruning, faulty, newest) = (None, Faulty::default(), watch::Sender::new(None));
@@ -78,6 +85,7 @@ pub async fn follow(
                 on_saved(&saved);
                 saved.delete_superseded(target).await?;
                 newest.send_replace(Some(Arc::new(saved.backup)));
+                drop(making_room.take());
                 pruning.get_or_insert_with(|| {
                     env.spawn(keep_pruning(target.clone(), following.keep_for, faulty.clone()))
                 });

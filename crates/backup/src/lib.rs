@@ -5,6 +5,7 @@
 
 mod access;
 mod contents;
+mod continuity;
 mod copy;
 mod cut;
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! Deletes old backups, and all that only they needed. It is safe beside a run, a promotion or another prune.
 //!
-//! It deletes nothing unless the newest backup is of the last run that has announced itself. Any later run then builds on
-//! that backup or a later one, and no earlier run can confirm anything more. So whatever is older than the newest backup
-//! is garbage, unless a backup that stays needs it.
+//! It goes by the newest *settled* backup: one that every later run had seen before it announced itself. Each of those,
+//! and any run to come, builds on that backup or a later index, and no earlier run can confirm anything more. So whatever
+//! is older than it is garbage, unless an index that stays needs it.
 //!
 //! Nor does it delete a backup until it has shown that a later one, which stays, can be restored if that one could.
 
@@ -36,7 +36,7 @@ pub struct Pruned {
     pub deleted_backups: usize,
     pub kept_backups: usize,
     pub deleted_bytes: u64,
-    /// Nothing was deleted, since a run has begun that has no backup yet. It may have died.
+    /// More has stayed than was asked, for a run that overlapped the newest backup and has none yet. It may have died.
     pub is_put_off: bool,
 }
 
@@ -48,15 +48,19 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
 pub(crate) async fn prune_with(verifier: &mut Verifier, keep: Keep) -> Result<Pruned> {
     let (target, progress) = (&verifier.target.clone(), verifier.progress.clone());
     progress.begin("reading the indexes", 0);
-    let plan = loop {
-        if let Some(plan) = Plan::read(target, keep).await? {
-            break plan;
+    let (is_put_off, plan) = loop {
+        let contents = target.contents().await?;
+        contents.require_unpromoted()?;
+        let newest = Backup::find(target, &contents, None).await.map_err(explain_damage)?;
+        let last = newest.name;
+        let Some(settled) = newest_settled(target, &contents, newest).await? else {
+            let kept_backups = contents.backups().count();
+            return Ok(Pruned { deleted_backups: 0, kept_backups, deleted_bytes: 0, is_put_off: true });
+        };
+        if let Some(plan) = Plan::read(target, keep, contents, settled).await? {
+            break (plan.newest.name != last, plan);
         }
     };
-    if plan.contents.runs.last() > Some(&plan.newest.name.run) {
-        let kept_backups = plan.contents.backups().count();
-        return Ok(Pruned { deleted_backups: 0, kept_backups, deleted_bytes: 0, is_put_off: true });
-    }
 
     progress.begin("listing the objects", 0);
     let inventory = Inventory::list(target, &plan.newest).await?;
@@ -79,12 +83,36 @@ pub(crate) async fn prune_with(verifier: &mut Verifier, keep: Keep) -> Result<Pr
         deleted_backups: go.iter().filter(|it| it.kind != Kind::Progress).count(),
         kept_backups: kept.iter().filter(|it| it.name.kind != Kind::Progress).count(),
         deleted_bytes,
-        is_put_off: false,
+        is_put_off,
     })
+}
+
+async fn newest_settled(target: &Target, contents: &Contents, mut backup: Backup) -> Result<Option<Backup>> {
+    for &run in contents.runs.iter().rev() {
+        if run <= backup.name.run {
+            break;
+        }
+        let floor = match target.read_file(&run_file(run)).await {
+            Ok(name) => IndexName::of_file(&String::from_utf8_lossy(&name)),
+            // Its announcement is half-written, so it has yet to choose what it builds on.
+            Err(Error::NotFound(_)) if contents.indexes.iter().all(|it| it.run != run) => continue,
+            Err(Error::NotFound(_) | Error::Damaged(_)) => None,
+            Err(error) => return Err(error),
+        };
+        if floor < Some(backup.name) {
+            let Some(name) = contents.backups().rfind(|it| Some(*it) <= floor) else { return Ok(None) };
+            let Some(earlier) = Backup::read(target, name).await.map_err(explain_damage)? else {
+                return Ok(None);
+            };
+            backup = earlier;
+        }
+    }
+    Ok(Some(backup))
 }
 
 struct Plan {
     contents: Contents,
+    /// Of the settled backups.
     newest: Backup,
     kept: Vec<Backup>,
     go: Vec<IndexName>,
@@ -92,10 +120,7 @@ struct Plan {
 
 impl Plan {
     /// Gives none if a run has begun meanwhile, or the newest backup was not in the first listing.
-    async fn read(target: &Target, keep: Keep) -> Result<Option<Self>> {
-        let contents = target.contents().await?;
-        contents.require_unpromoted()?;
-        let newest = Backup::find(target, &contents, None).await.map_err(explain_damage)?;
+    async fn read(target: &Target, keep: Keep, contents: Contents, newest: Backup) -> Result<Option<Self>> {
         let (stay, mut go) = sort_out(&contents, newest.name, keep, target);
         let reads = Vec::from_iter(stay.into_iter().map(|name| Backup::read(target, name)));
         let kept: Vec<_> =

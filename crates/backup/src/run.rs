@@ -2,6 +2,8 @@
 //!
 //! A run announces itself in the target before it looks at anything there, and looks again after each index. So of two
 //! runs the earlier stops, and no lock is left for anyone to break. No two runs write the same name.
+//!
+//! The announcement names the run's *floor*: the newest index that it had seen by then. It builds on none that is older.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use anabranch_model::{ClusterId, Error, Result, Timestamp};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_wire::calls::control::{BackupCut, CatalogSegment, HoldForBackup};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::access::SavedAccess;
 use crate::contents::{Attachment, Contents, FOLDER, IndexName, Kind, containers_file, run_file};
@@ -23,7 +26,7 @@ use crate::migration::encode;
 use crate::needs::{Inventory, Needed};
 use crate::progress::Progress;
 use crate::target::Target;
-use crate::tuning::{LISTING_BUDGET, PROGRESS_SAVED_EVERY};
+use crate::tuning::{CONCURRENT_FILES, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
 use crate::writers::{Extent, Feeds};
 use crate::{cut, prune};
 
@@ -71,7 +74,7 @@ impl Run {
         let files = target.list(FOLDER).await?;
         let before = Contents::of(files.keys());
         before.require_unpromoted()?;
-        newest_index(client, target, &before).await?;
+        let floor = newest_index(client, target, &before).await?.map(|it| it.name.to_string());
         if let Some(folder) = &target.folder
             && !before.runs.iter().any(|run| files.contains_key(&run_file(*run)))
         {
@@ -81,7 +84,7 @@ impl Run {
         let ordinal = before.runs.last().map_or(0, |it| it.number >> RANDOM_BITS) + 1;
         let number = ordinal << RANDOM_BITS | env.secret() >> (u64::BITS - RANDOM_BITS);
         let uploader = Uploader { number, nonce: env.secret() };
-        target.write_file(&run_file(uploader), Vec::new()).await?;
+        target.write_file(&run_file(uploader), floor.unwrap_or_default().into()).await?;
         let contents = target.contents().await?;
         require_newest(&contents, uploader)?;
 
@@ -107,7 +110,7 @@ impl Run {
         let mut run = Self {
             copier: Copier::new(
                 client.clone(),
-                target.clone(),
+                target.noting_writes(),
                 uploader,
                 cluster_folder(index.heir),
                 progress.clone(),
@@ -235,14 +238,14 @@ impl Run {
         for (key, copy) in copies {
             copy.trim_to(wanted.get(key).unwrap_or(&BTreeMap::new()))?;
         }
-        self.copier.doubt(&self.feeds.take_lost(), &wanted);
+        self.copier.continuity.doubt(&self.feeds.take_lost(), &wanted);
         Ok(Some((cut, wanted)))
     }
 
     async fn copy(&mut self, wanted: &AllWanted) -> Result<()> {
         let copier = self.copier.clone();
         copier.progress.begin("copying events", missing_bytes(&self.index.copies, wanted));
-        copier.confirm_unchanged(&self.index.copies, wanted).await?;
+        copier.continuity.confirm(&self.index.copies, wanted).await?;
         let containers = wanted.keys().last().map_or(0, |(container, _)| container.0 + 1);
         if containers > self.containers {
             copier.target.write_file(&containers_file(containers), Vec::new()).await?;
@@ -305,6 +308,7 @@ impl Run {
         let (target, run) = (&self.copier.target, self.copier.uploader);
         let name = IndexName { run, number: self.number, kind, time };
         self.is_broken = true;
+        require_written(target, run).await?;
         target.write_file(&name.to_string(), index).await?;
         let listing = target.list(FOLDER).await?;
         let contents = Contents::of(listing.keys());
@@ -319,15 +323,31 @@ impl Run {
             }
             return Err(error);
         }
-        if !listing.contains_key(&run_file(run)) {
+        if !target.take_written().into_iter().chain([run_file(run)]).all(|it| listing.contains_key(&it)) {
             target.delete(&[name.to_string()]).await?;
-            return Err(Error::Unavailable(
-                "the location has lost this backup's files, as if it had been emptied or unmounted".into(),
-            ));
+            return Err(files_are_lost());
         }
         self.is_broken = false;
         Ok((name, prune::superseded_by(name, &contents).iter().map(IndexName::to_string).collect()))
     }
+}
+
+/// A mount that went and came back has left files on the disk beneath. The run's own file shows which disk this is, so it
+/// is looked for both before them and after the index.
+async fn require_written(target: &Target, run: Uploader) -> Result<()> {
+    let written = target.take_written();
+    let looks = stream::iter(Vec::from_iter(written.iter().map(|it| target.has(it))))
+        .buffer_unordered(CONCURRENT_FILES);
+    if written.is_empty() || (target.has(&run_file(run)).await? && looks.try_all(std::future::ready).await?) {
+        return Ok(());
+    }
+    require_newest(&target.contents().await?, run).and(Err(files_are_lost()))
+}
+
+fn files_are_lost() -> Error {
+    Error::Unavailable(
+        "the location has lost this backup's files, as if it had been emptied or unmounted".into(),
+    )
 }
 
 fn next_attachment(run: Uploader, next: &mut u64) -> Attachment {

@@ -8,6 +8,7 @@ use anabranch_model::{Checksum, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_storage::{Listing, LongTerm, get_whole};
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::contents::{Contents, FOLDER};
 use crate::folder::Folder;
@@ -19,16 +20,30 @@ pub struct Target {
     storage: Arc<dyn LongTerm>,
     patience: Option<Duration>,
     pub(crate) folder: Option<Arc<Folder>>,
+    /// The names that have been put, if those are noted.
+    written: Option<Arc<Mutex<Vec<String>>>>,
 }
 
 impl Target {
     /// With no `patience`, calls are repeated for ever.
     pub fn new(env: &Env, storage: Arc<dyn LongTerm>, patience: Option<Duration>) -> Self {
-        Self { env: env.clone(), storage, patience, folder: None }
+        Self { env: env.clone(), storage, patience, folder: None, written: None }
     }
 
     pub fn in_folder(self, folder: Folder) -> Self {
         Self { folder: Some(folder.into()), ..self }
+    }
+
+    pub(crate) fn noting_writes(&self) -> Self {
+        Self { written: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub(crate) fn take_written(&self) -> Vec<String> {
+        self.written.as_ref().map(|it| std::mem::take(&mut *it.lock())).unwrap_or_default()
+    }
+
+    fn note_written(&self, name: &str) {
+        self.written.iter().for_each(|it| it.lock().push(name.into()));
     }
 
     pub async fn contents(&self) -> Result<Contents> {
@@ -44,7 +59,7 @@ impl Target {
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.retry(|| self.storage.put(name, vec![bytes.clone()])).await
+        self.retry(|| self.storage.put(name, vec![bytes.clone()])).await.map(|()| self.note_written(name))
     }
 
     pub(crate) async fn put_blocks(
@@ -53,7 +68,9 @@ impl Target {
         blocks: &[Bytes],
         checksums: &[Checksum],
     ) -> Result<()> {
-        self.retry(|| self.storage.put_with_checksums(name, blocks.to_vec(), checksums)).await
+        self.retry(|| self.storage.put_with_checksums(name, blocks.to_vec(), checksums))
+            .await
+            .map(|()| self.note_written(name))
     }
 
     /// A listing also names what is half-written, but this finds only what is whole.

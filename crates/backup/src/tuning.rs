@@ -23,6 +23,8 @@ pub const PROGRESS_SAVED_EVERY: Duration = Duration::from_secs(20);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A call to the target that has had no answer for so long is made again, with twice the time. Its connection may be dead.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A segment's last bytes that take longer than this to read are taken to be in storage that is down.
+pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 /// A standby that starts, and a promotion, spend only so long on checks that grow with the whole history.
 pub const LISTING_BUDGET: Duration = Duration::from_secs(5);
 

@@ -260,7 +260,7 @@ async fn prune(target: &Target, keep: Keep, output: Output, progress: &Progress)
     let json = json!({ "deleted": deleted_backups, "kept": kept_backups, "freed_bytes": deleted_bytes, "put_off": is_put_off });
     if is_put_off {
         note(
-            "nothing can be pruned while a backup is unfinished; let it end, or take another if it has died",
+            "some backups stay, since an unfinished one may build on them; let that end, or take another if it has died",
         );
     }
     output.confirm(

@@ -47,7 +47,7 @@ pub struct TailDigest {
 pub struct CopiedEvents {
     /// They follow each other from the start of the range. Each begins with an event.
     pub stretches: Vec<Stretch>,
-    /// None of the events has a later time.
+    /// None of the events has a later time. For an empty range, none of those before it has.
     pub latest: Timestamp,
 }
 

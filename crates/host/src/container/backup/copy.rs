@@ -78,7 +78,13 @@ impl StreamCopy {
             if segment.kept.start > range.start || segment.kept.end > range.end {
                 return Err(has_gone_back());
             }
-            segment.tail.take_if(|_| segment.kept.end <= range.start);
+            // The cluster can no longer vouch for an end that its head has entered, so that short rest is copied again.
+            if segment
+                .tail
+                .is_some_and(|it| segment.kept.end.0.saturating_sub(it.bytes.into()) < range.start.0)
+            {
+                *segment = SegmentCopy::default();
+            }
             segment.kept = range.start..segment.kept.end.max(range.start);
             segment.sealed_at = is_sealed.then_some(range.end);
             segment.archive.retain(|it| it.end() > range.start);
@@ -92,6 +98,11 @@ impl StreamCopy {
     /// What it has of a segment, and a digest of the end of that.
     pub fn copied(&self, segment: SegmentId) -> Option<(Range<Offset>, Option<TailDigest>)> {
         self.segments.get(&segment).map(|it| (it.kept.clone(), it.tail))
+    }
+
+    /// None of the events that it has of a segment has a later time.
+    pub fn latest(&self, segment: SegmentId) -> Option<Timestamp> {
+        self.segments.get(&segment)?.stretches.iter().map(|it| it.latest).max()
     }
 
     pub fn event_bytes(&self) -> u64 {

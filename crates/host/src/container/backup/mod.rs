@@ -56,8 +56,13 @@ pub(crate) async fn copy_events(
     if let Some(digest) = follows {
         require_tail(container, origin, range.start, *digest).await?;
     }
+    let latest_in = |range| {
+        container.inspect(|state| {
+            state.segment(*segment).map_or(Timestamp(u64::MAX), |it| it.times.latest_in(range))
+        })
+    };
     if range.is_empty() {
-        return Ok((CopiedEvents { stretches: Vec::new(), latest: Timestamp(0) }, Vec::new()));
+        return Ok((CopiedEvents { stretches: Vec::new(), latest: latest_in(0..range.end.0) }, Vec::new()));
     }
     let (mut unread, mut all) = (range.start..range.end.min(length), Selection::default());
     while !unread.is_empty() && unread.start - range.start < BACKUP_REPLY_BYTES {
@@ -66,10 +71,7 @@ pub(crate) async fn copy_events(
         all.stretches.extend(stretches);
         all.parts.extend(parts);
     }
-    let latest = container.inspect(|state| {
-        let times = state.segment(*segment).map(|it| it.times.latest_in(range.start.0..unread.start.0));
-        times.unwrap_or(Timestamp(u64::MAX))
-    });
+    let latest = latest_in(range.start.0..unread.start.0);
     Ok((CopiedEvents { stretches: all.stretches, latest }, all.parts))
 }
 
@@ -92,10 +94,7 @@ async fn require_tail(
 ) -> Result<()> {
     let (mut unread, mut tail) = (Offset(end.0.saturating_sub(digest.bytes.into()))..end, Vec::new());
     while !unread.is_empty() {
-        let chunks = match container.read(origin, unread.clone(), end).await {
-            Err(Error::Truncated { .. }) => return Ok(()),
-            chunks => chunks?,
-        };
+        let chunks = container.read(origin, unread.clone(), end).await?;
         unread.start += chunks.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
         chunks.iter().for_each(|it| tail.extend_from_slice(&it.bytes));
     }

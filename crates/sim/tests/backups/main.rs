@@ -1,5 +1,9 @@
 //! What befalls a standby's location only rarely. The `restore` scenario has the storms.
 
+mod histories;
+mod location;
+mod outages;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +14,7 @@ use anabranch_backup::{
 use anabranch_client::{Client, Stream};
 use anabranch_host::backup::{open_file, seal_file};
 use anabranch_model::{Checksum, Error, Result, codec};
+use anabranch_platform::Task;
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_storage::file_store::FileStore;
@@ -26,6 +31,33 @@ async fn start(world: &World) -> (Arc<Deployment>, Client, Stream, Target) {
     let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
     stream.writer().write("key", "event").await.unwrap().await.unwrap();
     (site, client, stream, target)
+}
+
+async fn write(stream: &Stream, bytes: usize) {
+    stream.writer().write("key", vec![7; bytes]).await.unwrap().await.unwrap();
+}
+
+/// Gives how many bytes it has copied.
+async fn back_up(client: &Client, target: &Target) -> Result<u64> {
+    let saved = Run::start(client, target, Kind::Standby, &Progress::default()).await?.back_up().await?;
+    Ok(saved.copied_bytes)
+}
+
+fn standby(world: &World, client: &Client, target: &Target) -> Task {
+    let (client, target) = (client.clone(), target.clone());
+    let following = Following { interval: Duration::from_secs(1), keep_for: Duration::ZERO };
+    world.env().spawn(async move {
+        let Err(error) = follow(async { Ok(client) }, &target, following, &Progress::default(), |_| {}).await;
+        panic!("{error}")
+    })
+}
+
+/// Afterwards all events are only in long-term storage.
+async fn empty_the_cache(site: &Deployment) {
+    site.world().sleep(Duration::from_secs(900)).await;
+    site.hosts()[0].crash();
+    site.hosts()[0].start();
+    site.world().sleep(Duration::from_secs(30)).await;
 }
 
 async fn newest(target: &Target) -> Backup {
