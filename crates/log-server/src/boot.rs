@@ -125,15 +125,17 @@ pub async fn boot(
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
 }
 
-/// Release 0.2.0 did not note which boot made its mark, so then any that ran on the disk will do, and is noted now.
+/// A later boot of this disk will do too, since one of release 0.2.0 leaves the boot before it out of the history.
+/// Nor does that release note which boot made its mark, so then any will do. The one that is found is noted now.
 fn require_same_history(stored: &mut StoredMark, manifest: &Manifest, history: &MarkHistory) -> Result<()> {
     let mark = stored.confirmed.own;
-    let makers = if stored.boot.is_some() { stored.boot.as_slice() } else { &manifest.boots };
+    let later = manifest.boots.iter().copied().take_while(|it| Some(*it) != stored.boot);
+    let makers = Vec::from_iter(later.chain(stored.boot));
     if mark > MarkNumber(0) && !manifest.boots.is_empty() {
         let unknown = || {
             another_history(format!("the registry knows of no boot of this disk that made mark {}", mark.0))
         };
-        stored.boot = Some(history.first_to_reach(mark, makers).ok_or_else(unknown)?);
+        stored.boot = Some(history.first_to_reach(mark, &makers).ok_or_else(unknown)?);
     }
     Ok(())
 }
@@ -278,4 +280,20 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
 fn describe(settings: &Settings, identity: Identity, folder: u64) -> LogServerRecord {
     let Settings { name, machine, zone, address, .. } = settings.clone();
     LogServerRecord { name, machine, zone, address, identity, folder, draining: false }
+}
+
+#[test]
+fn a_disk_is_still_its_servers_own_after_a_start_of_the_last_release_that_stored_no_mark() {
+    let geometry = Geometry { block_bytes: 64, file_bytes: 1024 };
+    let mut manifest = Manifest::empty(ClusterId(1), "a".parse().unwrap(), geometry);
+    (1..=3).for_each(|boot| manifest.note_boot(BootId(boot)));
+    let is_own_if_the_registry_has = |boot| {
+        let (mut history, identity) =
+            (MarkHistory::default(), Identity { boot: BootId(boot), lineage: Lineage(1) });
+        history.add(&JournalMark { identity, position: 0, number: MarkNumber(8) });
+        let confirmed = ConfirmedMarks { own: MarkNumber(7), total: 7 };
+        require_same_history(&mut StoredMark { confirmed, boot: Some(BootId(2)) }, &manifest, &history)
+            .is_ok()
+    };
+    assert_eq!([1, 2, 3, 4].map(is_own_if_the_registry_has), [false, true, true, false]);
 }
