@@ -61,7 +61,7 @@ impl Cluster {
         let settings = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(120) };
         let peer = Peer::new(&Env::real(), process.listening().unwrap(), settings);
         let tail = peer.call(&Fence { log: LOG, owner: OWNER, ledger: LEDGER }).await.unwrap().unwrap();
-        Server { _process: process, peer, tail }
+        Server { process, peer, tail }
     }
 
     fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -72,7 +72,7 @@ impl Cluster {
 
 /// Killed when dropped.
 struct Server {
-    _process: Process,
+    process: Process,
     peer: Peer,
     tail: Tail,
 }
@@ -190,4 +190,31 @@ async fn another_clusters_disk_and_another_servers_are_refused_and_left_untouche
     assert_fails_saying(cluster.command("b", &cluster.data_dir()), "belongs to log server a, not to b");
     assert!(cluster.files() == before);
     assert_eq!(cluster.log_server().await.read_from(0).await, [entry(0, 100)]);
+}
+
+#[tokio::test]
+async fn a_server_whose_files_are_taken_from_under_it_claims_no_copy_and_stops() {
+    let faults: [fn(&Path) -> std::io::Result<()>; 5] = [
+        |folder| fs::remove_dir_all(folder),
+        |folder| fs::rename(folder, folder.with_extension("aside")),
+        |folder| fs::remove_file(folder.join("journal-00000")),
+        |folder| fs::File::create(folder.join("journal-00000")).map(drop),
+        |folder| {
+            fs::copy(folder.join("manifest-a"), folder.join("copy"))?;
+            fs::rename(folder.join("copy"), folder.join("manifest-a"))
+        },
+    ];
+    let census = GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(LOG) };
+    for fault in faults {
+        let cluster = Cluster::start().await;
+        let mut server = cluster.log_server().await;
+        server.store(&[entry(0, 100)]).await;
+        assert_eq!(server.peer.call(&census).await.unwrap().held, [(LEDGER, Lsn(0)..Lsn(1))]);
+        // The server may add a file to a folder that is being emptied.
+        while let Err(error) = fault(&cluster.data_dir()) {
+            assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+        }
+        assert!(server.peer.call(&census).await.is_err(), "it still claims its copy");
+        assert!(!server.process.wait().unwrap().success());
+    }
 }

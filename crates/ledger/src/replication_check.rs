@@ -18,6 +18,11 @@ use crate::{FailureDomains, LogClient};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
+/// An operator may wipe the next disk on the strength of the answers.
+fn checked_status(log: LogId) -> GetReplicaStatus {
+    GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(log) }
+}
+
 impl LogClient {
     /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
     /// or one on each of the remaining machines if those are fewer. Unless a server is leaving, which may be while a zone
@@ -41,7 +46,7 @@ impl LogClient {
         let Some(open) = record.ledgers.last() else { return BTreeSet::new() };
         let holders = record.closed_ledgers().flat_map(|(ledger, _)| ledger.servers());
         let holders = BTreeSet::from_iter(holders.filter(|it| up.contains(it)).cloned());
-        let answers = self.survey(GetReplicaStatus::of(log), Vec::from_iter(holders), usize::MAX).await;
+        let answers = self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX).await;
         // What a server has let go of since the record was read is truncated, and no loss.
         let latest =
             if answers.is_empty() { None } else { self.registry.get::<LogRecord>(&log).await.ok().flatten() };
@@ -69,7 +74,7 @@ impl LogClient {
         leaving: Option<&NodeName>,
     ) -> Option<String> {
         let holders = BTreeSet::from_iter(record.servers().cloned());
-        let answers = self.survey(GetReplicaStatus::of(log), Vec::from_iter(holders), usize::MAX).await;
+        let answers = self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX).await;
         let roster = self.roster();
         let stays = |server: &NodeName| Some(server) != leaving && self.is_staying(server);
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);

@@ -111,6 +111,7 @@ impl Shared {
                 .map(|it| LogStart { ledger: it.number, lsn: it.first })
                 .collect(),
             still_open: None,
+            checks_files: false,
         }
     }
 

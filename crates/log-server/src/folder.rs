@@ -1,14 +1,16 @@
 //! The files in a log server's folder: two copies of the manifest, and the journal's own. See also `mark`.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{Error, Result};
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
 use parking_lot::Mutex;
 
 use crate::journal::{Manifest, Slot};
+use crate::tuning::FILE_CHECK_INTERVAL;
 
 pub const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
 const JOURNAL_PREFIX: &str = "journal-";
@@ -57,6 +59,19 @@ impl Folder {
         let file = self.disk.allocate(&file_name(slot), bytes).await?;
         self.files.lock().insert(slot, file);
         Ok(())
+    }
+
+    /// Covers the manifests and the mark too.
+    pub async fn require_files_in_place(&self) -> io::Result<()> {
+        self.disk.require_files_in_place().await
+    }
+
+    /// A server whose files have gone holds no copy, so it stops, and the logs are repaired as for any lost disk.
+    pub async fn watch_files(&self, env: &Env) -> io::Result<Infallible> {
+        loop {
+            env.sleep(FILE_CHECK_INTERVAL).await;
+            self.require_files_in_place().await?;
+        }
     }
 
     pub async fn remove(&self, slot: Slot) -> io::Result<()> {

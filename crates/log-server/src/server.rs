@@ -137,6 +137,7 @@ impl LogServer {
             Err(error) = writes => error,
             Err(error) = writer::allocate_files(&shared) => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
+            Err(error) = shared.folder.watch_files(&env) => error,
             Err(error) = &mut marks => return error,
             error = shared.fork_guard.run(IfStale::Stop) => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
@@ -214,6 +215,9 @@ impl Shared {
             }
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
+            LogServerCall::GetReplicaStatus(call) if call.request.checks_files => {
+                self.env.spawn(self.clone().survey_if_in_place(call)).detach()
+            }
             LogServerCall::GetReplicaStatus(call) => {
                 self.update(|state| call.responder.reply(&state.survey(&call.request)))
             }
@@ -262,6 +266,11 @@ impl Shared {
             Ok(write) => self.update(|state| state.queue.push_write(&self.env, write, writer)),
             Err(error) => writer.finish(Err(error)),
         }
+    }
+
+    async fn survey_if_in_place(self: Arc<Self>, call: Inbound<GetReplicaStatus>) {
+        let checked = self.folder.require_files_in_place().await.map_err(disk_failed);
+        call.responder.finish(checked.map(|()| self.update(|state| state.survey(&call.request))));
     }
 
     async fn read(self: Arc<Self>, call: Inbound<Read>) {

@@ -17,3 +17,6 @@ pub const PUBLISHER_HEAD_START: Duration = Duration::from_millis(1200);
 
 /// After that, the other servers' turns are on average at least this far apart, so the first is heard of before the second.
 pub const PUBLISHER_SPACING: Duration = Duration::from_millis(20);
+
+/// For so long a server whose files have been deleted may go on acknowledging entries. Each check is one `stat` for each file.
+pub const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);

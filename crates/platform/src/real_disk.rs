@@ -1,7 +1,8 @@
 //! A real folder. Each operation is one trip to a thread of its own, so none queues behind another.
 //! Only a small write may take the caller's thread, if that has a [standby](crate::run_with_standby).
 
-use std::fs::{self, File, TryLockError};
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
@@ -26,6 +28,8 @@ struct Folder {
     path: PathBuf,
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
+    /// Each file as it was when it was opened.
+    opened: Mutex<BTreeMap<PathBuf, Metadata>>,
 }
 
 impl RealDisk {
@@ -53,7 +57,7 @@ impl RealDisk {
                 _ => Err(error),
             })?;
         }
-        Ok(Self(Arc::new(Folder { path, handle })))
+        Ok(Self(Arc::new(Folder { path, handle, opened: Mutex::default() })))
     }
 
     /// What the folder could grow to: its files, and the file system's free space.
@@ -91,7 +95,7 @@ impl Disk for RealDisk {
     async fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.0.path.join(name);
         on_thread(&self.0, |folder| {
-            RealFile::wrap(folder, File::options().read(true).write(true).open(path)?)
+            RealFile::wrap(folder, File::options().read(true).write(true).open(&path)?, path)
         })
         .await
     }
@@ -99,7 +103,7 @@ impl Disk for RealDisk {
     async fn allocate(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.0.path.join(name);
         on_thread(&self.0, move |folder| {
-            let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
             match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes) {
                 Err(Errno::OPNOTSUPP) => {
                     let missing_bytes = bytes.saturating_sub(file.seek(SeekFrom::End(0))?);
@@ -110,15 +114,37 @@ impl Disk for RealDisk {
             }
             file.sync_all()?;
             folder.handle.sync_all()?;
-            RealFile::wrap(folder, file)
+            RealFile::wrap(folder, file, path)
         })
         .await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.0.path.join(name);
-        on_thread(&self.0, |folder| fs::remove_file(path).and_then(|()| folder.handle.sync_all())).await
+        on_thread(&self.0, |folder| {
+            folder.opened.lock().remove(&path);
+            fs::remove_file(path).and_then(|()| folder.handle.sync_all())
+        })
+        .await
     }
+
+    async fn require_files_in_place(&self) -> io::Result<()> {
+        on_thread(&self.0, |folder| {
+            folder.opened.lock().iter().try_for_each(|(path, was)| require_in_place(path, was))
+        })
+        .await
+    }
+}
+
+/// No other file can get the number of one that is open.
+fn require_in_place(path: &Path, was: &Metadata) -> io::Result<()> {
+    let fault = match fs::metadata(path) {
+        Ok(now) if (now.dev(), now.ino()) != (was.dev(), was.ino()) => "it has been replaced".into(),
+        Ok(now) if now.len() < was.len() => "it has been cut short".into(),
+        Ok(_) => return Ok(()),
+        Err(error) => error.to_string(),
+    };
+    Err(io::Error::other(format!("{} is no longer in place: {fault}", path.display())))
 }
 
 struct RealFile {
@@ -133,12 +159,14 @@ struct OpenFile {
 }
 
 impl RealFile {
-    fn wrap(folder: &Arc<Folder>, file: File) -> io::Result<Arc<dyn DiskFile>> {
+    fn wrap(folder: &Arc<Folder>, file: File, path: PathBuf) -> io::Result<Arc<dyn DiskFile>> {
         match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
             Err(Errno::INVAL) => tracing::debug!("this file system has no direct I/O"),
             set => set?,
         }
-        let bytes = file.metadata()?.len();
+        // By its path, as it will be compared. Layered file systems may name an open file otherwise.
+        let (bytes, found) = (file.metadata()?.len(), fs::metadata(&path)?);
+        folder.opened.lock().insert(path, found);
         Ok(Arc::new(Self { open: Arc::new(OpenFile { file, _folder: folder.clone() }), bytes }))
     }
 }

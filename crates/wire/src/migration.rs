@@ -20,6 +20,8 @@ fn changes() -> Changes {
         .dispensable("SetCompaction", "replaces")
         .added("SetCompaction", "force")
         .dispensable("SetCompaction", "force")
+        .added("GetReplicaStatus", "checks_files")
+        .dispensable("GetReplicaStatus", "checks_files")
         .added("StillOpen", "boots")
         .dispensable("StillOpen", "boots")
 }

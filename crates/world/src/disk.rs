@@ -217,6 +217,11 @@ impl Disk for SimulatedDisk {
         self.take_time().await;
         self.with(|disk, _| disk.files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into()))
     }
+
+    /// These files are found by name at each use, so none outlives its deletion.
+    async fn require_files_in_place(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 struct OpenFile {

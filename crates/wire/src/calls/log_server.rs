@@ -334,6 +334,8 @@ pub struct GetReplicaStatus {
     pub later_ledgers: Vec<LogStart>,
     /// If the caller is the owner, and has a quorum.
     pub still_open: Option<StillOpen>,
+    /// The server first makes sure that its files are still in its folder. That waits for the disk, so owners do not ask it.
+    pub checks_files: bool,
 }
 
 /// An owner's word that every entry which the log has acknowledged is in `ledger` or an earlier one.
@@ -378,6 +380,7 @@ impl GetReplicaStatus {
             deletions: 0,
             later_ledgers: Vec::new(),
             still_open: None,
+            checks_files: false,
         }
     }
 }
