@@ -16,6 +16,5 @@ Two smaller races were fixed with them. A reader could miss the end of a takeove
 
 ## What is left
 
-- `check_objects` finds that nothing has been missed, and then allows puts. A `note_missing` between the two is overwritten, and puts go on until the next spot check. That needs a check which has outlasted `LONGEST_WAIT_FOR_CHECK`.
 - A dropped `Task` may still be in a poll on another thread. So a takeover's watchdog can set `is_out_of_reach` after `hold` has cleared it, and the host then reports that of a container which serves.
 - An append that comes between `set_tenant` and `empty_takeover_buffer` overtakes those in the buffer. One that comes just before can miss both the container and the buffer, and be turned away. Either costs a retry.

@@ -295,6 +295,12 @@ impl Container {
         Some(self.core.lock()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
     }
 
+    /// A halted container's state is empty, and its tasks run on for a moment. So whoever tells others of what it has
+    /// [inspected](Self::inspect), without a barrier, must ask this in between.
+    fn is_halted(&self) -> bool {
+        self.core.lock().is_halted()
+    }
+
     pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
         look(self.core.lock().state())
     }

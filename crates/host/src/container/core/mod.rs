@@ -171,6 +171,10 @@ impl Core {
         self.standing == ServingState::Serving && !self.machine.is_halted()
     }
 
+    pub fn is_halted(&self) -> bool {
+        self.machine.is_halted()
+    }
+
     pub fn lacks_quorum(&self) -> bool {
         self.standing == ServingState::WithoutQuorum
     }

@@ -124,7 +124,10 @@ impl ForeignObjects {
         let Some(name) = *self.found_at_first.wait().await else { return };
         container.claim.await_informed().await;
         let is_excused = pending_acceptance(container).is_some() || self.require_none().is_ok();
-        if !is_excused && !container.inspect(|state| container.makers.has_resumed(state)) {
+        if !is_excused
+            && !container.inspect(|state| container.makers.has_resumed(state))
+            && !container.is_halted()
+        {
             container.claim.stop_host(Error::Damaged(explain(name)));
         }
     }

@@ -53,6 +53,9 @@ pub(crate) async fn publish_manifests(container: Arc<Container>) {
         // The last owner's manifest is the fuller one until pages have been read, and no one asks while storage is out.
         let inherited = stored.as_ref().filter(|_| asked == 0 && container.has_cut_pages());
         let manifest = draw_up(&container, inherited.map(|it| &it.value));
+        if container.is_halted() {
+            return;
+        }
         let mut pause = Duration::ZERO;
         if stored.as_ref().is_none_or(|it| is_outdated(&container, &it.value, &manifest)) {
             let revision = match registry.swap(id, stored.as_ref().map(|it| it.revision), &manifest).await {

@@ -305,12 +305,11 @@ async fn put(container: &Container, name: ObjectName, object: &Object) -> Result
     let checked = container.env.now();
     container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;
     // A put that took long may have waited while the storage was replaced.
-    if container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow() {
-        if is_checked {
-            container.look_before_put(name.stream).await?;
-        }
-        container.require_no_objection()?;
+    if is_checked && (container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow()) {
+        container.look_before_put(name.stream).await?;
     }
+    // However short it was, another thread may have followed the storage to a copy since the first check.
+    container.require_no_objection()?;
     Ok(checked)
 }
 

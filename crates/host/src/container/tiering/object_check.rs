@@ -46,7 +46,11 @@ pub(crate) async fn check_objects(container: Arc<Container>) {
             continue;
         }
         check.report(ObjectCheck::NoneKnownMissing);
+        // A miss that another thread has noted just now must not be overwritten.
         container.may_put.send_replace(true);
+        if !container.sample.lock().missed.is_empty() {
+            container.may_put.send_replace(false);
+        }
         tokio::select! {
             biased;
             _ = may_put.wait_for(|may_put| !may_put).map(drop) => {}
@@ -70,6 +74,9 @@ pub(crate) async fn exchange_verdicts(container: Arc<Container>) {
         loop {
             let (lacks_objects, has_foreign) =
                 (*lacks.borrow_and_update(), foreign.borrow_and_update().is_some());
+            if container.is_halted() {
+                return;
+            }
             let verdict = lacks_objects.map(|lacks_objects| StorageVerdict {
                 epoch: *epoch,
                 lacks_objects,

@@ -1,6 +1,7 @@
 //! Hosts' badges, on a simulated registry and file stores.
 
 mod copies;
+mod swaps;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

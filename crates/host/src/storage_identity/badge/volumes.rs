@@ -15,7 +15,7 @@ impl Badged {
         self.swaps.subscribe()
     }
 
-    /// A put that follows this at once goes to the volume that was followed then, or nowhere.
+    /// This only spares a copy an object that would not count. An upload looks at the swaps again after its put.
     pub(super) fn require_no_swap_since(&self, swaps: u64) -> Result<()> {
         let replaced = || Error::Unavailable("long-term storage has just been replaced".into());
         (*self.swaps.borrow() == swaps).then_some(()).ok_or_else(replaced)
@@ -26,9 +26,8 @@ impl Badged {
         let Some(volume) = self.storage.volume_of(&self.object_of(badge, place)).await? else {
             return Ok(());
         };
-        let before = self.volumes[place].lock().replace(volume);
-        self.storage.keep_to(place, volume);
-        if before.is_some_and(|before| before != volume) {
+        let mut followed = self.volumes[place].lock();
+        if followed.replace(volume).is_some_and(|before| before != volume) {
             tracing::warn!(
                 "long-term storage has been replaced, so nothing is put until every object has been found there"
             );
@@ -36,6 +35,8 @@ impl Badged {
             self.probe_schedule.suspect(place);
             self.swaps.send_modify(|swaps| *swaps += 1);
         }
+        // Only now, so that a put on another thread which lands in the copy then finds the swap counted.
+        self.storage.keep_to(place, volume);
         Ok(())
     }
 }

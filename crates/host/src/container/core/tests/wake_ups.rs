@@ -1,12 +1,14 @@
 //! A task on another thread may run the moment that it is woken. A waker that looks at once stands in for it.
 
 use anabranch_model::{BootId, CommitNumber, Offset, OrderNumber};
+use anabranch_registry::records::ObjectManifest;
 use anabranch_storage::file_store::FileStore;
 use anabranch_wire::calls::orders::{ApplyOrders, Piece};
 use futures::task::ArcWake;
 use parking_lot::Mutex;
 
 use super::*;
+use crate::container::tiering::manifest::publish_manifests;
 use crate::container::{BulkScheduler, Container, ContainerContext};
 use crate::receive_batcher::ReceiveBatcher;
 use crate::storage_identity::badge::Badged;
@@ -78,5 +80,32 @@ fn a_puller_that_runs_as_soon_as_it_is_woken_finds_the_merge() {
             is_urgent: false,
         }));
         assert_eq!(*puller.holders_seen.lock(), [holder]);
+    });
+}
+
+/// A container's tasks are dropped only some time after it has halted.
+#[test]
+fn a_task_that_outlives_a_halt_publishes_no_manifest_of_the_empty_state() {
+    World::run(0, async |world| {
+        world.confine_panics();
+        let container = Arc::new(container(&world).await);
+        let create = |id| Order::Create {
+            name: None,
+            stream: STREAM,
+            segment: Segment { id: SegmentId(id), ..SEGMENT },
+            is_open: true,
+        };
+        drop(container.obey(ApplyOrders {
+            leader: Default::default(),
+            container: container.id,
+            epoch: container.epoch,
+            first: OrderNumber(1),
+            orders: vec![create(9), create(8)],
+            logged: Vec::new(),
+            is_urgent: false,
+        }));
+        assert!(container.is_halted());
+        world.env().timeout(Duration::from_secs(10), publish_manifests(container.clone())).await;
+        assert!(container.registry.get::<ObjectManifest>(&container.id).await.unwrap().is_none());
     });
 }
