@@ -49,7 +49,7 @@ No node restarts while two log servers outlast the registry, which a test shows 
 
 ## What no rule can tell
 
-- A node that is *started* with the copy's registry is the copy's, and a client that calls it writes to the copy.
+- A node that is *started* with the copy's registry is the copy's, and a client that calls it writes to the copy. [Bug 424](424-host-starts-on-a-copys-registry.md) has since narrowed that.
 - A copy of whole disks under a stopped original's addresses is a power cut. A survivor then restarts into it, unless it has heard of marks that the copy lacks.
 - Two log servers that move to the copy's registry together are a quorum there. They do so only if it has every mark that they know of, so the cluster has been idle since the snapshot, and only while they are most of the servers or are cut off from all the others. That is also just how a registry is moved.
 

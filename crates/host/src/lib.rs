@@ -22,6 +22,7 @@ mod settings;
 mod state;
 mod storage_identity;
 mod tuning;
+mod twin;
 
 pub use server::run;
 pub use settings::Settings;

@@ -92,7 +92,8 @@ async fn carry_out(
             }
             Some(ClaimOutcome::Opposed) => {
                 tracing::error!(
-                    "the claim of long-term storage is cancelled, since another cluster is running there"
+                    "the claim of long-term storage is cancelled, since another cluster is running there, or a host \
+                     that cannot reach its registry"
                 );
                 env.count("claim_opposed");
                 registry.swap(DeletionClaim::KEY, Some(*revision), &DeletionClaim::default()).await?;

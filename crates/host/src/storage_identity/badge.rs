@@ -38,7 +38,7 @@ use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
-pub(crate) use self::challenge::Challenge;
+pub(crate) use self::challenge::{Answer, Challenge};
 use self::failed_puts::FailedPuts;
 use super::probe_schedule::ProbeSchedule;
 use crate::first_start::CLUSTER_FOLDER_PREFIX;

@@ -22,7 +22,7 @@ use anabranch_registry::{Registry, Watched};
 use anabranch_wire::calls::orders::{Assign, ClaimOutcome, Continuity};
 use tokio::sync::{SetOnce, watch};
 
-use super::badge::{Badged, Challenge, SLOT_PLACE};
+use super::badge::{Answer, Badged, Challenge, SLOT_PLACE};
 use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_READ_INTERVAL, CHALLENGE_READERS, POLL_INTERVAL};
 
 pub(crate) struct Claim {
@@ -123,11 +123,11 @@ impl Claim {
             self.env.timeout(CHALLENGE_READ_INTERVAL, shut_out).await;
             return Ok(ClaimOutcome::Unopposed);
         }
-        let outcome = Challenge::new(&self.storage, &self.registry, self.boot).run(|| ()).await?;
-        if outcome == ClaimOutcome::Unopposed {
-            shut_out.await?;
+        // A claim that merely waited for a doubt to end would be granted as soon as the original was stopped for repair.
+        match Challenge::new(&self.storage, &self.registry, self.boot).run(|| ()).await? {
+            Answer::Silence => shut_out.await.map(|()| ClaimOutcome::Unopposed),
+            Answer::Doubt | Answer::Objection => Ok(ClaimOutcome::Opposed),
         }
-        Ok(outcome)
     }
 
     /// Fails if the host must stop, because its cluster seems to be a copy.
@@ -186,9 +186,9 @@ impl Claim {
         while self.challenge.borrow().clone() != Some(Ok(())) {
             let outcome = match self.storage.looks_for_copies {
                 true => challenge.run(|| drop(self.challenge.send_replace(None))).await,
-                false => Ok(ClaimOutcome::Unopposed),
+                false => Ok(Answer::Silence),
             };
-            if outcome == Ok(ClaimOutcome::Opposed) {
+            if outcome == Ok(Answer::Objection) {
                 return Err(Error::Damaged(
                     "long-term storage is in use by a cluster that is newer than the registry, and does not know this \
                      host. This is a copy of that cluster, and has been given the original's storage; see \
@@ -196,7 +196,15 @@ impl Claim {
                         .into(),
                 ));
             }
-            self.challenge.send_replace(Some(outcome.map(drop)));
+            let standing = if outcome == Ok(Answer::Doubt) {
+                let doubt = "a host that cannot reach its registry is running on this long-term storage, and may be another \
+                             cluster's; see \"Unclaimed storage\" in the runbook";
+                tracing::warn!("{doubt}");
+                Err(Error::Unavailable(doubt.into()))
+            } else {
+                outcome.map(drop)
+            };
+            self.challenge.send_replace(Some(standing));
             self.env.sleep(CHALLENGE_INTERVAL).await;
         }
         self.may_object.set(()).ok();
@@ -210,7 +218,7 @@ impl Claim {
             () = self.may_object.wait() => {}
             () = self.await_unbroken() => {}
         }
-        let mut known = None;
+        let mut known = BTreeSet::new();
         loop {
             if self.storage.looks_for_copies
                 && self.rank.load(Relaxed) < CHALLENGE_READERS

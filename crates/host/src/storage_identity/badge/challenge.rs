@@ -3,22 +3,34 @@
 //! A host writes its boot to the *challenge*, again and again for a while. A few hosts of each cluster read that, and if
 //! their own registry has no such host, write the boot to the *objection*. A challenge fails if one of its own cluster's boots
 //! appears there. Unlike all other objects these two are overwritten, so that an idle cluster only reads one name.
+//!
+//! Silence is consent, so a host that cannot ask its registry must not be silent. Nor can it object, since the challenger may be
+//! its neighbour. It writes a new number to the *doubt*, and no challenge passes during which that has changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
 use anabranch_model::{BootId, Error, Result};
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::orders::ClaimOutcome;
 
 use super::{BADGES, Badged, SLOT_PLACE};
-use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGES};
+use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_READ_INTERVAL, CHALLENGES};
 
 const CHALLENGE: &str = "challenge";
 const OBJECTION: &str = "objection";
+const DOUBT: &str = "doubt";
 /// Builds that name objects without a nonce refuse storage in which this has a higher number than their registry.
 const RECEIPT: &str = "receipt";
 const SLOT_BYTES: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    Silence,
+    /// A host that lacks its registry is running on the storage. It may be of this cluster, or of another.
+    Doubt,
+    Objection,
+}
 
 /// One host's challenge, and how far it has come.
 pub(crate) struct Challenge<'a> {
@@ -26,6 +38,8 @@ pub(crate) struct Challenge<'a> {
     registry: &'a Registry,
     boot: BootId,
     unopposed_rounds: u32,
+    /// What the doubt held before the first of those.
+    earlier_doubt: Option<u64>,
     /// Whether each boot that has been seen was then one of this cluster's hosts.
     is_own: BTreeMap<BootId, bool>,
     /// What the challenge held after the last put that failed.
@@ -39,15 +53,20 @@ impl<'a> Challenge<'a> {
             registry,
             boot,
             unopposed_rounds: 0,
+            earlier_doubt: None,
             is_own: [(boot, true)].into(),
             last_announced: None,
         }
     }
 
     /// Returns once others have had their time to object. After a failure it can be called again, and goes on.
-    pub async fn run(&mut self, on_announcement: impl Fn()) -> Result<ClaimOutcome> {
+    /// After a doubt it begins again.
+    pub async fn run(&mut self, on_announcement: impl Fn()) -> Result<Answer> {
         let storage = self.storage;
         storage.is_found[SLOT_PLACE].wait().await;
+        if self.unopposed_rounds == 0 {
+            self.earlier_doubt = storage.read_slot(DOUBT).await?;
+        }
         while self.unopposed_rounds < CHALLENGES {
             // One that is left may be from a cluster that has since been stopped for good.
             if self.unopposed_rounds == 0 && storage.read_boot(OBJECTION).await?.is_some() {
@@ -61,11 +80,15 @@ impl<'a> Challenge<'a> {
                 // Its host may have restarted since, and then this cluster itself has objected.
                 && hosts_boots(self.registry).await?.any(|it| it == refused)
             {
-                return Ok(ClaimOutcome::Opposed);
+                return Ok(Answer::Objection);
             }
             self.unopposed_rounds += 1;
         }
-        Ok(ClaimOutcome::Unopposed)
+        if storage.read_slot(DOUBT).await? == self.earlier_doubt {
+            return Ok(Answer::Silence);
+        }
+        self.unopposed_rounds = 0;
+        Ok(Answer::Doubt)
     }
 
     /// Storage may refuse all but one of the puts of hosts that start together. Any of them speaks for the cluster.
@@ -87,14 +110,21 @@ impl<'a> Challenge<'a> {
 }
 
 impl Badged {
-    /// Objects if the challenge is not from a host of this cluster. `known` is the last that was.
-    pub async fn answer_challenge(&self, registry: &Registry, known: &mut Option<BootId>) -> Result<()> {
+    /// Objects if the challenge is not from a host of this cluster. `known` are those that were last listed.
+    pub async fn answer_challenge(&self, registry: &Registry, known: &mut BTreeSet<BootId>) -> Result<()> {
         self.is_found[SLOT_PLACE].wait().await;
-        let Some(boot) = self.read_boot(CHALLENGE).await?.filter(|it| Some(*it) != *known) else {
+        let Some(boot) = self.read_boot(CHALLENGE).await?.filter(|it| !known.contains(it)) else {
             return Ok(());
         };
-        if hosts_boots(registry).await?.any(|it| it == boot) {
-            *known = Some(boot);
+        let mut listing = pin!(hosts_boots(registry));
+        let prompt = self.env.timeout(CHALLENGE_READ_INTERVAL / 2, &mut listing).await;
+        if !matches!(prompt, Some(Ok(_))) {
+            self.write_slot(DOUBT, self.env.secret()).await?;
+            // Or one that has long been passed would be answered again and again.
+            self.storage.delete(&self.slot(CHALLENGE)).await?;
+        }
+        *known = if let Some(listed) = prompt { listed } else { listing.await }?.collect();
+        if known.contains(&boot) {
             return Ok(());
         }
         // It may also be a host of this cluster's that has restarted since. No one heeds an objection to that.

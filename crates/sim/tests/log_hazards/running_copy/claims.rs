@@ -30,7 +30,6 @@ fn a_claim_that_the_original_opposes_releases_nothing_and_is_cancelled() {
 }
 
 #[test]
-#[should_panic(expected = "the copy may delete the original's objects")] // Known bug 423
 fn an_original_that_has_lost_its_registry_still_keeps_a_copy_from_claiming_its_storage() {
     World::run(0, async |world| {
         let rig = original(&world).await;
@@ -43,5 +42,6 @@ fn an_original_that_has_lost_its_registry_still_keeps_a_copy_from_claiming_its_s
         copy.claim_storage().await;
         world.sleep(90 * SECOND).await;
         assert_eq!(world.count("claim_granted"), 0, "the copy may delete the original's objects");
+        assert_eq!(world.count("claim_opposed"), 1);
     });
 }

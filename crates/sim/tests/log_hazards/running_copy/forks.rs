@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use anabranch_ledger::Node;
 use anabranch_registry::Location;
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::FileStore;
 use anabranch_world::World;
 
 use super::strays::{STRAY_MUST_RESTART, add_stray, point_name_at};
@@ -140,6 +142,43 @@ fn a_host_does_not_restart_on_a_copy_that_lacks_marks_which_it_has_heard_of() {
         copy.start_log_servers_and_controller().await;
         assert_eq!(world.count(STRAY_MUST_RESTART), 0);
     });
+}
+
+fn restart_a_host_on_a_copys_registry(name: &'static str) {
+    World::run(0, async |world| {
+        let rig = super::original(&world).await;
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        let storage = copy.start_own_storage();
+        copy.start_host(storage.clone());
+        copy.start_log_servers_and_controller().await;
+        rig.deployment.hosts().iter().for_each(|it| it.crash());
+
+        let (machine, settings) = (world.node(name), rig.deployment.tuning.host.clone());
+        let address = machine.address(PORT);
+        let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
+        let registry = Location::Embedded(world.node("copy-registry").address(PORT));
+        machine.start(|env| async move {
+            let (listener, storage) =
+                (env.listen(&node.address).await.unwrap(), Arc::new(FileStore::new(&env, &storage)));
+            let Err(error) =
+                anabranch_host::run(&env, node, registry.connect(&env), storage, listener, settings).await;
+            assert!(error.to_string().contains("this registry may be a copy's"), "{error}");
+            env.count("twin_found");
+        });
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("twin_found"), 1, "the host serves the copy at the original's address");
+    });
+}
+
+#[test]
+fn an_originals_host_does_not_start_on_the_registry_of_a_running_copy() {
+    restart_a_host_on_a_copys_registry("host-0");
+}
+
+#[test]
+#[should_panic(expected = "the host serves the copy at the original's address")] // Known bug 425
+fn an_originals_host_does_not_start_on_the_registry_of_a_copy_that_lacks_its_namesake() {
+    restart_a_host_on_a_copys_registry("host-1");
 }
 
 #[test]
