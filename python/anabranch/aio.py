@@ -188,9 +188,12 @@ class Client:
         """Makes a writer with an identity of its own."""
         return Writer((await self._open(stream)).writer())
 
-    async def named_writer(self, stream: str, name: str) -> NamedWriter:
-        """Opens a writer whose events the caller numbers, and so can replay after a restart."""
-        return NamedWriter(await wait((await self._open(stream)).named_writer(name)))
+    async def named_writer(self, stream: str, name: str, *, generation: str | None = None) -> NamedWriter:
+        """Opens a writer whose events the caller numbers, and so can replay after a restart.
+
+        With a `generation`, it is refused unless that is the current use of the name.
+        """
+        return NamedWriter(await wait((await self._open(stream)).named_writer(name, generation)))
 
     async def forget_writer(self, stream: str, name: str) -> None:
         """Stops a named writer, and frees its name. What is replayed under that name is stored again."""
@@ -397,6 +400,11 @@ class NamedWriter:
 
     def __init__(self, native: _native.NamedWriter) -> None:
         self._native = native
+
+    @property
+    def generation(self) -> str:
+        """Tells this use of the name from those before and after it is forgotten."""
+        return self._native.generation()
 
     async def write(
         self,

@@ -184,9 +184,12 @@ class Client:
         """Makes a writer with an identity of its own."""
         return Writer(self._open(stream).writer())
 
-    def named_writer(self, stream: str, name: str) -> NamedWriter:
-        """Opens a writer whose events the caller numbers, and so can replay after a restart."""
-        return NamedWriter(Call.wait(self._open(stream).named_writer(name)))
+    def named_writer(self, stream: str, name: str, *, generation: str | None = None) -> NamedWriter:
+        """Opens a writer whose events the caller numbers, and so can replay after a restart.
+
+        With a `generation`, it is refused unless that is the current use of the name.
+        """
+        return NamedWriter(Call.wait(self._open(stream).named_writer(name, generation)))
 
     def forget_writer(self, stream: str, name: str) -> None:
         """Stops a named writer, and frees its name. What is replayed under that name is stored again."""
@@ -393,6 +396,11 @@ class NamedWriter:
 
     def __init__(self, native: _native.NamedWriter) -> None:
         self._native = native
+
+    @property
+    def generation(self) -> str:
+        """Tells this use of the name from those before and after it is forgotten."""
+        return self._native.generation()
 
     def write(
         self,

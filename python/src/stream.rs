@@ -4,6 +4,7 @@ use anabranch_client::{
     Autoscale, CommitMode, Compaction, KeyShare, Position, ReadOptions, Retention, ScalePlan, SinkOptions,
     Start, StreamSettings, WorkerOptions,
 };
+use anabranch_model::GenerationInStream;
 use anabranch_model::Token;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -135,9 +136,19 @@ impl Stream {
         Ok(Writer::new(self.get()?.writer()))
     }
 
-    fn named_writer(&self, name: String) -> PyResult<Call> {
+    fn named_writer(&self, name: String, generation: Option<String>) -> PyResult<Call> {
         let stream = self.get()?;
-        Ok(Call::new(async move { stream.named_writer(&name).await.map(NamedWriter::new) }))
+        let generation = generation
+            .map(GenerationInStream::try_from)
+            .transpose()
+            .map_err(pyo3::exceptions::PyValueError::new_err)?;
+        Ok(Call::new(async move {
+            let writer = match generation {
+                Some(generation) => stream.resume_writer(&name, generation.within(stream.id())?).await,
+                None => stream.named_writer(&name).await,
+            };
+            writer.map(|it| NamedWriter::new(GenerationInStream(stream.id(), it.generation()), it))
+        }))
     }
 
     fn forget_writer(&self, name: String) -> PyResult<Call> {

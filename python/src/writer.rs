@@ -3,6 +3,7 @@
 use std::sync::{Mutex, OnceLock};
 
 use anabranch_client::{Sequence, WriteCounts};
+use anabranch_model::GenerationInStream;
 use futures::FutureExt;
 use futures::future::Shared;
 use pyo3::prelude::*;
@@ -43,16 +44,20 @@ impl Writer {
 }
 
 #[pyclass(frozen, module = "anabranch._native")]
-pub struct NamedWriter(Exclusive<anabranch_client::NamedWriter>);
+pub struct NamedWriter(Exclusive<anabranch_client::NamedWriter>, GenerationInStream);
 
 impl NamedWriter {
-    pub fn new(writer: anabranch_client::NamedWriter) -> Self {
-        Self(Local::exclusive(writer))
+    pub fn new(generation: GenerationInStream, writer: anabranch_client::NamedWriter) -> Self {
+        Self(Local::exclusive(writer), generation)
     }
 }
 
 #[pymethods]
 impl NamedWriter {
+    fn generation(&self) -> String {
+        self.1.to_string()
+    }
+
     fn write(&self, sequence: u64, event: Draft) -> PyResult<Call> {
         let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence), encode(event)?);
         Call::new(async move { writer.lock().await.write_event(sequence, event).await.map(Ack::new) })

@@ -62,6 +62,17 @@ def test_a_named_writer_replays_without_repeats_until_it_is_forgotten(client: Cl
     assert numbers(client, stream) == [1, 2, 3, 1]
 
 
+def test_a_named_writer_resumes_only_the_current_generation(client: Client, stream: str) -> None:
+    monday = client.named_writer(stream, "till").generation
+    assert client.named_writer(stream, "till", generation=monday).generation == monday
+    client.forget_writer(stream, "till")
+    tuesday = client.named_writer(stream, "till").generation
+    with pytest.raises(anabranch.RefusedError, match="forgotten"):
+        client.named_writer(stream, "till", generation=monday)
+    with pytest.raises(anabranch.RefusedError, match="restored"):
+        client.named_writer(stream, "till", generation=tuesday + "9")
+
+
 def test_a_reader_at_a_position_gets_exactly_the_rest_across_a_scale(client: Client, stream: str) -> None:
     fill(client, stream, range(100), keys=10)
     reader = client.reader(stream)

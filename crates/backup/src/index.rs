@@ -21,7 +21,7 @@ pub type Copies = BTreeMap<(ContainerId, StreamId), StreamCopy>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Index {
     pub source: ClusterId,
-    /// The id that a promotion gives its cluster. The objects lie in that cluster's folder from the start.
+    /// Names the folder of the objects, which a promotion gives to its cluster.
     pub heir: ClusterId,
     pub copies: Copies,
     /// `None` if the index only saves progress.
@@ -111,7 +111,7 @@ impl Backup {
         Ok(Summary { source: *source, cut, groups: Catalog::decode(saved)?.group_count(), event_bytes })
     }
 
-    /// The id that a promotion would give its cluster.
+    /// Names the folder that a promotion would give its cluster.
     pub fn heir(&self) -> ClusterId {
         self.index.heir
     }

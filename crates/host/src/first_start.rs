@@ -8,7 +8,7 @@ use anabranch_storage::LongTerm;
 
 use crate::backup::cluster_folder;
 
-/// Each cluster's folder in long-term storage has this, and then its id.
+/// Each cluster's folder in long-term storage has this, and then its id, or [`Restoration::folder`].
 pub(crate) const CLUSTER_FOLDER_PREFIX: &str = "cluster-";
 
 pub(crate) async fn await_cluster(
@@ -23,9 +23,9 @@ pub(crate) async fn await_cluster(
     registry.answer_roll_calls(name, |call| answer(storage, call)).await
 }
 
-async fn answer(storage: &dyn LongTerm, RollCall { cluster, seeds, .. }: RollCall) -> HostAnswer {
+async fn answer(storage: &dyn LongTerm, RollCall { cluster, seeds, folder, .. }: RollCall) -> HostAnswer {
     let Some(nonce) = seeds else { return look_for_clusters(storage).await };
-    let seed = cluster_folder(cluster) + &Restoration::seed_name(LogId::Controller, nonce);
+    let seed = cluster_folder(folder.unwrap_or(cluster)) + &Restoration::seed_name(LogId::Controller, nonce);
     storage
         .require(&seed)
         .await

@@ -8,7 +8,7 @@ use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{Address, BootId, ClientId, ClusterId, Error, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener, Task};
 use anabranch_registry::records::HostRecord;
-use anabranch_registry::{QuotaStore, Registry};
+use anabranch_registry::{QuotaStore, Registry, Restoration};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::orders::{ApplyOrders, OrdersCall};
@@ -90,9 +90,10 @@ async fn serve(
     listener: Box<dyn Listener>,
     settings: Settings,
 ) -> Result<Infallible> {
+    let folder = Restoration::of(&registry, cluster).await?.and_then(|it| it.folder).unwrap_or(cluster);
     let routes = RouteTable::default();
     let (choose_place, _finding_place) = prefer_local_place(env, &storage, &node.address, &routes);
-    let storage = Arc::new(Badged::new(env, storage, cluster).looking_for_copies(settings.looks_for_copies));
+    let storage = Arc::new(Badged::new(env, storage, folder).looking_for_copies(settings.looks_for_copies));
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
     env.timeout(settings.rpc_timeout / 4, &mut badge_found).await.transpose()?;

@@ -61,16 +61,18 @@ impl Init {
         self.run_with_seeds(env, registry, None, waiting, async { Ok(()) }).await
     }
 
-    /// A restore gives the nonce of its `seeds`. No cluster is then created until a host has found them.
+    /// A restore gives the nonce of its `seeds`, and a promotion their folder. No cluster is then created until a host
+    /// has found them.
     /// `last_step` runs once the nodes have answered, and no cluster is created if it fails.
     pub async fn run_with_seeds(
         &self,
         env: &Env,
         registry: &Registry,
-        seeds: Option<u64>,
+        seeds: Option<(u64, Option<ClusterId>)>,
         waiting: impl Fn(String),
         last_step: impl Future<Output = Result<()>>,
     ) -> Result<Initialised> {
+        let (seeds, folder) = (seeds.map(|it| it.0), seeds.and_then(|it| it.1));
         for round in 0.. {
             // Listed first, so that these cannot be the logs of a cluster that someone else is creating.
             let logs = registry.list_patiently::<LogRecord>().await;
@@ -84,7 +86,7 @@ impl Init {
                 ));
             }
             let attendance =
-                self.call_roll(env, registry, RollCall { cluster: self.id, round, seeds }).await?;
+                self.call_roll(env, registry, RollCall { cluster: self.id, round, seeds, folder }).await?;
             let (members, needed) = (self.first_members(&attendance.servers), quorum(self.copies));
             if members.len() < needed {
                 waiting(format!("log servers on {needed} machines; {} have answered", members.len()));

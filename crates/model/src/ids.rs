@@ -8,12 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// A restored cluster skips so many ids of streams and segments, and generations of writers. That is more than its
-/// original can have used since the backup, and still takes only four bytes to encode.
-pub const ID_GAP_AFTER_RESTORE: u64 = 1 << 26;
-/// The same for transactions and commits: a year of 30,000 a second.
-pub const TXN_GAP_AFTER_RESTORE: u64 = 1 << 40;
-
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
         $(#[$doc])*

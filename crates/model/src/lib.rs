@@ -8,6 +8,7 @@ mod compaction;
 mod error;
 mod event;
 pub mod formats;
+mod id_gap;
 mod ids;
 mod keys;
 mod latencies;
@@ -19,6 +20,7 @@ mod stream;
 mod time;
 mod token;
 pub mod topology;
+mod writer_generation;
 
 pub use access::{Grant, Principal, Right, Secret, TokenHash};
 pub use changelog_name::{ChangelogName, MAX_SOURCES};
@@ -29,6 +31,7 @@ pub use event::{
     Event, EventHeader, Headers, LOSS_MARKER, MAX_EVENT_BYTES, MAX_HEADER_NAME_BYTES, MAX_HEADERS_BYTES,
     MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent,
 };
+pub use id_gap::IdGap;
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;
@@ -39,3 +42,4 @@ pub use shares::KeyShare;
 pub use stream::{Autoscale, Cut, EventId, Place, Position, Retention, Segment, StreamMap, StreamSettings};
 pub use time::Timestamp;
 pub use token::Token;
+pub use writer_generation::GenerationInStream;

@@ -23,6 +23,8 @@ pub struct RollCall {
     pub round: u64,
     /// For a restore, the nonce of its seeds, which hosts then look for.
     pub seeds: Option<u64>,
+    /// As [`crate::Restoration::folder`].
+    pub folder: Option<ClusterId>,
 }
 
 impl RollCall {

@@ -36,6 +36,7 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<RollCall>();
     kinds.add::<crate::Restoration>();
     kinds.add::<crate::RestoreNonce>();
+    kinds.add::<crate::Security>();
     kinds.add::<Waiting<LogServerAnswer>>();
     kinds.add::<Waiting<HostAnswer>>();
     kinds.add::<crate::quotas::QuotaRecord>();

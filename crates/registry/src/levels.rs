@@ -16,7 +16,7 @@ use crate::records::{Cluster, HostRecord, LogServerRecord};
 use crate::registry::{decode_all, is_record};
 use crate::upgrade::require_runnable;
 use crate::watched::keep_following;
-use crate::{Record, Registry, Update, Versioned};
+use crate::{Record, Registry, Security, Update, Versioned};
 
 /// Written by a node each time that it starts, before anything else.
 #[derive(Serialize, Deserialize)]
@@ -55,6 +55,11 @@ impl Registry {
         self
     }
 
+    /// For a registry that holds no cluster yet. A new cluster begins at this build's level.
+    pub fn use_newest_formats(&self) {
+        self.env.level().raise(self.env.level().build.level);
+    }
+
     /// A build that cannot run in the cluster is refused before it has written anything.
     pub(crate) async fn adopt_level(&self, cluster: &Cluster) -> Result<()> {
         self.accept(cluster)?;
@@ -72,7 +77,7 @@ impl Registry {
             let Versioned { value: cluster, revision } = self.cluster_record().await?;
             self.accept(&cluster)?;
             if cluster.raising_to <= Some(node.build.level) {
-                return Ok(());
+                return Security::require_unchanged(self).await;
             }
             self.swap(Cluster::KEY, Some(revision), &Cluster { raising_to: None, ..cluster }).await?;
         }

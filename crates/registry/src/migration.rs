@@ -20,6 +20,10 @@ static VERSIONS: Versions = Versions::new(REGISTRY, &[&RELEASED, &RELEASE_0_1]);
 /// From release 0.2.0 to today's types.
 static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     reading_kinds(Changes::since(include_str!("../../../formats/released/registry-7.schema")))
+        .added("Restoration", "folder")
+        .added("RollCall", "folder")
+        // A node that has no cluster yet repeats the call in its answer, where no one reads this.
+        .dispensable("RollCall", "folder")
         .build_reversible(OLDEST_LEVEL)
 });
 

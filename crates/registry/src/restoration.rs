@@ -1,7 +1,7 @@
 //! Tells the nodes of a new cluster that its logs begin with a backup's state.
 //!
-//! `anabranch restore` writes this before it creates the cluster, so no log of that cluster can begin empty. Only an owner
-//! that finds its log new reads it.
+//! `anabranch restore` writes this before it creates the cluster, so no log of that cluster can begin empty. A host reads it
+//! as it starts, and so does an owner that finds its log new.
 
 use anabranch_model::{ClusterId, ContainerId, LogId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ pub struct Restoration {
     pub containers: u32,
     /// Each try at the restore has seeds of its own.
     pub nonce: u64,
+    /// A promoted cluster's objects stay in the folder that the backup named. That name cannot be the cluster's id, since
+    /// a copy of the location has it too.
+    pub folder: Option<ClusterId>,
 }
 
 impl Record for Restoration {
@@ -92,7 +95,7 @@ impl RestoreNonce {
     }
 }
 
-async fn first_of<R: Record>(registry: &Registry, key: &R::Key, own: R) -> Result<R> {
+pub(crate) async fn first_of<R: Record>(registry: &Registry, key: &R::Key, own: R) -> Result<R> {
     Ok(match registry.swap(key, None, &own).await? {
         Swap::Conflict(Some(first)) => first.value,
         Swap::Written(_) | Swap::Conflict(None) => own,

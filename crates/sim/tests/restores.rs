@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
 use anabranch_client::{Client, Compactor, ReadOptions, Start, Stream};
-use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret};
+use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret, Sequence, WriterGeneration};
 use anabranch_registry::{Restoration, RestoreNonce, Tokens};
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_sim::{Cluster, Credential};
 use anabranch_storage::file_store::FileStore;
 use anabranch_storage::{Listing, LongTerm};
+use anabranch_wire::calls::control::RotateKey;
 use anabranch_world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -60,14 +61,17 @@ async fn back_up(site: &Deployment, client: &Client) -> Backup {
 }
 
 /// Only the file store's objects are left. The new nodes wait for a restore.
-async fn replace(site: &Deployment, id: Option<ClusterId>, hosts: usize) -> Arc<Deployment> {
+async fn replace(site: &Deployment, heir: ClusterId, hosts: usize) -> Arc<Deployment> {
     for process in site.cluster.processes() {
         process.lose_for_good();
         process.node.disk().wipe();
     }
     site.world().sleep(30 * SECOND).await;
-    let cluster = Cluster::start_for(id, site.world(), tuning(hosts).shape);
-    Deployment::on_storage(site.backend.clone(), cluster, tuning(hosts))
+    let cluster = Cluster::start_without_init(site.world(), tuning(hosts).shape);
+    let site = Deployment::on_storage(site.backend.clone(), cluster, tuning(hosts));
+    // The restore then comes to the id that the simulator has drawn.
+    site.registry().put("nonce", &RestoreNonce(heir.0 ^ site.cluster.id.0)).await.unwrap();
+    site
 }
 
 fn promotion(site: &Deployment) -> Restore {
@@ -85,7 +89,7 @@ fn promotion(site: &Deployment) -> Restore {
 }
 
 async fn promote(old: &Deployment, backup: &Backup, hosts: usize) -> (Arc<Deployment>, Client) {
-    let site = replace(old, Some(backup.heir()), hosts).await;
+    let site = replace(old, backup.heir(), hosts).await;
     site.finish("the promotion", promotion(&site).run()).await;
     let client = site.client().await;
     (site, client)
@@ -238,9 +242,7 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
             heir = back_up(&old, &client).await.heir();
         }
 
-        let site = replace(&old, None, 1).await;
-        // The restore then comes to the id that the simulator has drawn.
-        site.registry().put("nonce", &RestoreNonce(heir.0 ^ site.cluster.id.0)).await.unwrap();
+        let site = replace(&old, heir, 1).await;
         let restore = |backup| Restore { backup, storage: Some(target(&site)), ..promotion(&site) };
         site.hosts()[0].node.pause();
         assert!(env.timeout(20 * SECOND, restore(None).run()).await.is_none());
@@ -265,7 +267,7 @@ fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_b
             Tokens::follow(&env, old.registry()).create(secret.hash(), principal, None).await.unwrap();
             back_up_elsewhere(&old, &client).await;
 
-            let site = replace(&old, Some(backup.heir()), 1).await;
+            let site = replace(&old, backup.heir(), 1).await;
             let registry = site.registry();
             let tokens = async || Tokens::list(&registry).await.unwrap().len();
             site.hosts()[0].node.pause();
@@ -351,10 +353,7 @@ fn a_promotion_finds_damage_that_came_while_it_waited_for_its_nodes() {
 
 /// New nodes, and the restore that makes a cluster of them.
 async fn restore_of(old: &Deployment, backup: &Backup, is_in_place: bool) -> (Arc<Deployment>, Restore) {
-    let site = replace(old, is_in_place.then_some(backup.heir()), 1).await;
-    if !is_in_place {
-        site.registry().put("nonce", &RestoreNonce(backup.heir().0 ^ site.cluster.id.0)).await.unwrap();
-    }
+    let site = replace(old, backup.heir(), 1).await;
     let restore = Restore { storage: (!is_in_place).then(|| target(&site)), ..promotion(&site) };
     (site, restore)
 }
@@ -389,6 +388,23 @@ fn a_restore_that_was_tried_before_the_last_backup_takes_the_last_backup() {
 }
 
 #[test]
+fn a_registry_that_is_bound_to_a_copy_refuses_a_promotion_of_the_same_backup() {
+    World::run(1, async |world| {
+        let (old, client, _) = start(&world).await;
+        let saved = back_up(&old, &client).await;
+        let (site, restore) = restore_of(&old, &saved, true).await;
+        let (source, backup) = (old.cluster.id, (saved.name.number, saved.name.time));
+        let bound = Restoration { source, backup, containers: 1, nonce: 1, folder: None };
+        bound.record(&site.registry(), site.cluster.id).await.unwrap();
+        let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
+        assert!(
+            matches!(&outcome, Some(Err(Error::Invalid(why))) if why.contains("has bound")),
+            "{outcome:?}"
+        );
+    });
+}
+
+#[test]
 fn a_registry_that_is_bound_to_one_backup_refuses_another() {
     World::run(1, async |world| {
         let (old, client, _) = start(&world).await;
@@ -399,6 +415,7 @@ fn a_registry_that_is_bound_to_one_backup_refuses_another() {
             backup: (first.number, first.time),
             containers: 1,
             nonce: 1,
+            folder: None,
         };
         bound.record(&site.registry(), site.cluster.id).await.unwrap();
         let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
@@ -558,4 +575,84 @@ fn an_index_that_was_changed_behind_its_checksum_causes_no_panic() {
             Backup::decode(name, &changed).and_then(|it| it.summary()).ok();
         }
     });
+}
+
+#[test]
+fn a_generation_that_began_after_the_backup_is_not_called_forgotten() {
+    for segments in [1, 4] {
+        World::run(1, async |world| {
+            let (old, client, _) = start(&world).await;
+            let stream = client.create_stream("tills", segments, Default::default()).await.unwrap();
+            pay(&stream, "monday").await;
+            let backup = back_up(&old, &client).await;
+            stream.forget_writer("till").await.unwrap();
+            let tuesday = pay(&stream, "tuesday").await;
+
+            let (_site, client) = promote(&old, &backup, 1).await;
+            let stream = client.stream("tills").await.unwrap();
+            let resumed = stream.resume_writer("till", tuesday).await.map(drop);
+            assert!(
+                matches!(&resumed, Err(Error::Invalid(why)) if why.contains("forget the writer")),
+                "{resumed:?}"
+            );
+            stream.forget_writer_generation("till", tuesday).await.unwrap();
+            let replay = pay(&stream, "tuesday").await;
+            assert_eq!(keys_from(&stream, Start::Head).await.unwrap().len(), 2);
+
+            // Another restored cluster's generation may be higher than all of this one's.
+            assert!(
+                stream.forget_writer_generation("till", WriterGeneration(replay.0 + 1000)).await.is_err()
+            );
+            stream.resume_writer("till", replay).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_request_of_the_original_does_nothing_in_a_restored_cluster() {
+    World::run(1, async |world| {
+        let (mut site, mut client, _) = start(&world).await;
+        let mut ids = Vec::new();
+        for _ in 0..5 {
+            ids.push(client.request_id().await.unwrap());
+        }
+        (site, client) = promote(&site, &back_up(&site, &client).await, 1).await;
+        for _ in 0..2 {
+            for _ in 0..10 {
+                client.change(None, |request_id| RotateKey { request_id }).await.unwrap();
+            }
+            for &id in &ids {
+                let outcome = client.change(Some(id), |request_id| RotateKey { request_id }).await;
+                assert!(matches!(outcome, Err(Error::Forgotten(_))), "{outcome:?}");
+            }
+            for controller in &site.controllers {
+                controller.crash();
+                controller.start();
+            }
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the replay was skipped")] // Known bug 407
+fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        pay(&stream, "monday").await;
+        let backup = back_up(&old, &client).await;
+        stream.forget_writer("till").await.unwrap();
+        pay(&stream, "tuesday").await;
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        pay(&stream, "tuesday").await;
+        assert_eq!(keys_from(&stream, Start::Head).await.unwrap().len(), 2, "the replay was skipped");
+    });
+}
+
+/// Writes a day's first payment.
+async fn pay(stream: &Stream, day: &str) -> WriterGeneration {
+    let mut till = stream.named_writer("till").await.unwrap();
+    till.write(Sequence(1), day, "event").await.unwrap().await.unwrap();
+    till.generation()
 }

@@ -80,7 +80,7 @@ impl Restore {
         };
         let client = self.await_containers(cluster, from.containers).await?;
         self.progress.begin("tidying up", 0);
-        let (cut, ()) = futures::try_join!(cut_of(&client), self.tidy(cluster))?;
+        let (cut, ()) = futures::try_join!(cut_of(&client), self.tidy(from.folder.unwrap_or(cluster)))?;
         Ok(Restored { cluster, from, cut, existed: existing.is_some() })
     }
 
@@ -93,14 +93,19 @@ impl Restore {
         }
         // Its own backup may have been pruned since, but all of a location's backups give a registry the same id.
         Ok(contents.backups().any(|it| (it.number, it.time) == from.backup)
-            || self.id_for(&Backup::find(&self.target, &contents, None).await?, nonce) == cluster)
+            || Self::id_for(&Backup::find(&self.target, &contents, None).await?, nonce) == cluster)
     }
 
-    fn id_for(&self, backup: &Backup, nonce: u64) -> ClusterId {
-        if self.storage.is_none() { backup.heir() } else { ClusterId((backup.heir().0 ^ nonce).max(1)) }
+    fn id_for(backup: &Backup, nonce: u64) -> ClusterId {
+        ClusterId((backup.heir().0 ^ nonce).max(1))
+    }
+
+    fn folder_for(&self, backup: &Backup) -> Option<ClusterId> {
+        self.storage.is_none().then(|| backup.heir())
     }
 
     async fn create(&self) -> Result<(ClusterId, Restoration)> {
+        self.registry.use_newest_formats();
         let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
         let mut verifier = Verifier::new(&self.target, &self.progress);
         let mut have_nodes_answered = false;
@@ -136,13 +141,15 @@ impl Restore {
         let contents = target.contents().await?;
         contents.require_no_promoter_but(is_in_place.then_some(nonce))?;
         let backup = Backup::find(target, &contents, self.backup).await?;
-        let cluster = self.id_for(&backup, nonce);
+        let cluster = Self::id_for(&backup, nonce);
         self.require_no_other_backup(cluster, &backup).await?;
 
         let seeds = match &self.storage {
             Some(storage) => {
-                let (seeds, inventory) =
-                    (self.build_seeds(&contents, &backup).await, Inventory::list(target, &backup).await?);
+                let (seeds, inventory) = (
+                    self.build_seeds(&contents, &backup, cluster).await,
+                    Inventory::list(target, &backup).await?,
+                );
                 require_faultless(target, backup.name, inventory.faults(&backup)).await?;
                 let seeds = seeds?;
                 objects::copy((target, &backup, &inventory.objects), (storage, cluster), &self.progress)
@@ -150,7 +157,7 @@ impl Restore {
                 seeds
             }
             None => {
-                let seeds = self.build_seeds(&contents, &backup).await?;
+                let seeds = self.build_seeds(&contents, &backup, cluster).await?;
                 if !self.is_unverified {
                     promotion::check(verifier, &contents, &backup).await?;
                 }
@@ -162,8 +169,9 @@ impl Restore {
             backup: (backup.name.number, backup.name.time),
             containers: seeds.containers(),
             nonce: target.env.secret(),
+            folder: self.folder_for(&backup),
         };
-        self.plant(cluster, from.nonce, seeds.logs).await?;
+        self.plant(from.folder.unwrap_or(cluster), from.nonce, seeds.logs).await?;
 
         let has_waited = AtomicBool::new(false);
         let decide = async {
@@ -189,7 +197,10 @@ impl Restore {
             has_waited.store(true, Relaxed);
             self.progress.wait_for(what)
         };
-        match init.run_with_seeds(&target.env, &self.registry, Some(from.nonce), waiting, decide).await? {
+        match init
+            .run_with_seeds(&target.env, &self.registry, Some((from.nonce, from.folder)), waiting, decide)
+            .await?
+        {
             Initialised::Already(other) if other != cluster => Err(is_taken(other)),
             Initialised::Already(_) => self.require_no_other_backup(cluster, &backup).await.map(|()| cluster),
             Initialised::Created(_) => Ok(cluster),
@@ -210,7 +221,9 @@ impl Restore {
     async fn require_no_other_backup(&self, cluster: ClusterId, backup: &Backup) -> Result<()> {
         let own = (cluster.to_string(), backup.index.source, (backup.name.number, backup.name.time));
         let mut all = Restoration::all(&self.registry).await?.into_iter();
-        match all.find(|(id, it)| (id.clone(), it.source, it.backup) != own) {
+        match all.find(|(id, it)| {
+            (id.clone(), it.source, it.backup) != own || it.folder != self.folder_for(backup)
+        }) {
             None => Ok(()),
             Some((_, Restoration { source, backup: (number, _), .. })) => Err(Error::Invalid(format!(
                 "another restore has bound this registry to backup {number} of cluster {source}; finish that one, with \
@@ -219,7 +232,7 @@ impl Restore {
         }
     }
 
-    async fn build_seeds(&self, contents: &Contents, backup: &Backup) -> Result<Seeds> {
+    async fn build_seeds(&self, contents: &Contents, backup: &Backup, cluster: ClusterId) -> Result<Seeds> {
         match (backup.at_cut()?.access.is_some(), self.target.env.is_secure()) {
             (true, false) => Err(Error::Invalid(
                 "that backup is of a secure cluster; start the new nodes with --certs, and give this command --certs too"
@@ -228,18 +241,18 @@ impl Restore {
             (false, true) => Err(Error::Invalid(
                 "that backup is of a cluster that was not secure; start the new nodes, and run this, without --certs".into(),
             )),
-            _ => Seeds::build(&self.target, contents, backup).await,
+            _ => Seeds::build(&self.target, contents, backup, cluster).await,
         }
     }
 
-    async fn plant(&self, cluster: ClusterId, nonce: u64, seeds: Vec<(LogId, Vec<u8>)>) -> Result<()> {
+    async fn plant(&self, folder: ClusterId, nonce: u64, seeds: Vec<(LogId, Vec<u8>)>) -> Result<()> {
         self.progress.begin("storing the cluster's first state", 0);
         let (storage, mut puts) = (self.storage.as_ref().unwrap_or(&self.target), Vec::new());
         for (log, seed) in seeds {
             let name = Restoration::seed_name(log, nonce);
-            puts.push(async move {
-                storage.put(&(cluster_folder(cluster) + &name), seal_file(&name, seed)).await
-            });
+            puts.push(
+                async move { storage.put(&(cluster_folder(folder) + &name), seal_file(&name, seed)).await },
+            );
         }
         stream::iter(puts).buffer_unordered(CONCURRENT_FILES).try_collect().await
     }
@@ -274,8 +287,8 @@ impl Restore {
     }
 
     /// Every log has its seed by now.
-    async fn tidy(&self, cluster: ClusterId) -> Result<()> {
-        let (storage, folder) = (self.storage.as_ref().unwrap_or(&self.target), cluster_folder(cluster));
+    async fn tidy(&self, folder: ClusterId) -> Result<()> {
+        let (storage, folder) = (self.storage.as_ref().unwrap_or(&self.target), cluster_folder(folder));
         let files = storage.list(&format!("{folder}{}", Restoration::SEEDS)).await?.into_keys();
         storage.delete(&Vec::from_iter(files.filter(|it| Restoration::is_seed(&it[folder.len()..])))).await?;
         match RestoreNonce::find(&self.registry).await? {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_controller::{Catalog, ControllerSeed};
 use anabranch_host::backup::{ContainerSeed, SeedContext, visible_stream};
-use anabranch_model::{ContainerId, LogId, Result};
+use anabranch_model::{ClusterId, ContainerId, IdGap, LogId, Result};
 use anabranch_wire::calls::backup::AccessRecords;
 
 use crate::contents::Contents;
@@ -20,10 +20,16 @@ pub struct Seeds {
 
 impl Seeds {
     /// `contents` says what else may lie in the cluster's folder, which its containers then collect.
-    pub async fn build(target: &Target, contents: &Contents, backup: &Backup) -> Result<Self> {
+    pub async fn build(
+        target: &Target,
+        contents: &Contents,
+        backup: &Backup,
+        cluster: ClusterId,
+    ) -> Result<Self> {
         let (news, access) = futures::try_join!(backup.read_writers(target), backup.read_access(target))?;
         let catalog = Catalog::decode(&backup.at_cut()?.cut)?;
-        let ControllerSeed { encoded, segments, newest_segment } = catalog.restore(backup.index.source);
+        let ControllerSeed { encoded, segments, newest_segment } =
+            catalog.restore(backup.index.source, cluster);
 
         let placed =
             Vec::from_iter(segments.iter().map(|it| (it.segment.container, it.stream, it.segment.id)));
@@ -39,7 +45,8 @@ impl Seeds {
             }
         }
 
-        let context = SeedContext { uploaders: contents.runs.clone(), newest_segment, highest_generation };
+        let next_generation = IdGap::NAMES.skip(highest_generation, cluster);
+        let context = SeedContext { uploaders: contents.runs.clone(), newest_segment, next_generation };
         let count = containers.keys().last().map_or(0, |it| it.0 + 1).max(contents.containers);
         let mut logs = vec![(LogId::Controller, encoded)];
         for id in (0..count).map(ContainerId) {

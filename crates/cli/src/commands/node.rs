@@ -7,8 +7,8 @@ use std::time::Duration;
 use anabranch_client::Error;
 use anabranch_client::NodeRole;
 use anabranch_model::NodeName;
-use anabranch_registry::Location;
 use anabranch_registry::records::{DeletionClaim, StorageClaim};
+use anabranch_registry::{Location, Security};
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
@@ -63,6 +63,16 @@ enum Command {
     /// Use it after a power cut, a restore or a move to other machines, once the log servers are running. Claiming a copy
     /// gives its original up, so never put this in a script. Read "Held objects" in the runbook first.
     ClaimStorage(ClaimArgs),
+    /// Lets a stopped cluster's nodes start with --certs where they had none, or the other way round
+    ///
+    /// Named writers then start afresh, so whatever they replay is stored again. Let them finish first.
+    SetSecurity {
+        #[arg(value_parser = ["on", "off"])]
+        setting: String,
+
+        #[command(flatten)]
+        registry: RegistryArgs,
+    },
     /// Replaces the key that hosts vouch for transactions' writes with, ends every ticket for datagrams, and aborts every undecided transaction
     ///
     /// It exits with 4, and names them, if some hosts have not confirmed that the old keys are retired.
@@ -130,6 +140,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Command::Undrain { target, direct: true, registry: Some(registry) } = &settings.command {
         return undrain_directly(&settings.client, target, registry);
     }
+    if let Command::SetSecurity { setting, registry } = &settings.command {
+        return set_security(&settings.client, setting, registry);
+    }
     if let Command::ClaimStorage(claim) = &settings.command {
         return claim_storage(&settings.client, claim);
     }
@@ -139,6 +152,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.drain_node(target.role(), &target.node, show_progress).await?;
                 ("drained", format!("{} is drained, and can be stopped.", target.node))
             }
+            Command::SetSecurity { .. } => unreachable!("it needs no client"),
             Command::Undrain { target, .. } => {
                 client.undrain_node(target.role(), &target.node).await?;
                 ("undrained", format!("{} may have work again.", target.node))
@@ -188,6 +202,22 @@ fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -
         let named = if logs.is_empty() { "none".into() } else { joined(&logs, ", ") };
         let text = format!("{server} is declared lost, and may start on an empty folder. Logs that go on without it: {named}.");
         output.confirm(&json!({ "state": "lost", "logs": logs }), text)
+    })
+}
+
+fn set_security(args: &ClientArgs, setting: &str, registry: &RegistryArgs) -> Result<()> {
+    args.run_as_node(async |env, output| {
+        let registry = registry.connect(env);
+        anyhow::ensure!(
+            registry.find_cluster().await?.is_some(),
+            "the registry holds no cluster; check --registry"
+        );
+        Security { is_on: setting == "on" }.set(&registry).await?;
+        record_command(env, &registry, &format!("node set-security {setting}")).await;
+        output.confirm(
+            &json!({ "security": setting }),
+            format!("Nodes now start only with security {setting}."),
+        )
     })
 }
 

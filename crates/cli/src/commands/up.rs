@@ -10,7 +10,8 @@ use std::time::Duration;
 use anabranch_client::{Client, Credentials, Grant, Principal, Right, Status};
 use anabranch_model::Address;
 use anabranch_platform::{Backoff, Env, RealDisk};
-use anabranch_processes::{Cluster, Plan, Role};
+use anabranch_processes::{Cluster, Launcher, Plan, Role};
+use anabranch_registry::{FoundCluster, Registry, Security, Tokens};
 use anabranch_tls::{CA_FILE, NodeCerts, write_private};
 use anabranch_wire::calls::orders::Phase;
 use anyhow::{Context, Result, ensure};
@@ -64,6 +65,10 @@ pub struct Settings {
     #[arg(long, alias = "finalize")]
     finalise: bool,
 
+    /// Let --secure differ from the folder's last start. Whatever named writers then replay is stored again
+    #[arg(long)]
+    change_security: bool,
+
     #[arg(from_global)]
     config: Option<PathBuf>,
 
@@ -78,9 +83,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let folder = &settings.data_dir;
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
-    let mut cluster = settings.plan()?.start_with(|launcher, certs| {
-        super::upgrade::upgrade_if_released(launcher, certs, settings.finalise)
-    })?;
+    let mut cluster = settings.plan()?.start_with(|launcher, certs| settings.prepare(launcher, certs))?;
     if let Some(backups) = &settings.from_backup {
         ensure!(
             cluster.launcher.restore_command(backups).status()?.success(),
@@ -118,6 +121,36 @@ pub fn run(settings: &Settings) -> Result<()> {
 }
 
 impl Settings {
+    /// Only the registry and the file store are running.
+    fn prepare(&self, launcher: &Launcher, certs: Option<&Path>) -> Result<()> {
+        let certs = certs.map(NodeCerts::load).transpose()?;
+        Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let env = Env::real().with_tls(certs);
+            let registry = launcher.registry.parse::<anabranch_registry::Location>()?.connect(&env);
+            if !matches!(FoundCluster::in_registry(&registry).await?, FoundCluster::None) {
+                self.settle_security(&registry).await?;
+            }
+            super::upgrade::upgrade_if_released(&env, &registry, launcher, self.finalise).await
+        })
+    }
+
+    async fn settle_security(&self, registry: &Registry) -> Result<()> {
+        let wanted = Security { is_on: self.secure };
+        if self.change_security {
+            return Ok(wanted.set(registry).await?);
+        }
+        // Earlier releases kept no record, but their secure folders all have an administrator's token.
+        let implied = Security { is_on: !Tokens::list(registry).await?.is_empty() };
+        ensure!(
+            implied.or_recorded(registry).await? == wanted,
+            "the cluster in {} has been run {} --secure, so start it in that way. To change that, add --change-security; \
+             whatever a named writer then replays is stored again",
+            self.data_dir.display(),
+            if self.secure { "without" } else { "with" }
+        );
+        Ok(())
+    }
+
     fn listens_as_usual(&self) -> bool {
         joined(&self.listen, ",") == DEFAULT_HOSTS
     }

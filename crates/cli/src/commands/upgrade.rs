@@ -2,7 +2,6 @@
 //!
 //! Either takes effect by one write, so it can be interrupted and run again at any point.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anabranch_model::{Address, ClusterId, Error, LogId, NodeName, ReleaseNumber};
@@ -11,14 +10,12 @@ use anabranch_processes::Launcher;
 use anabranch_registry::records::{Badge, HostRecord, LogRecord, LogServerRecord, Salvage};
 use anabranch_registry::{Finalised, FoundCluster, Registry, ReleasedCluster};
 use anabranch_storage::{Location, LongTerm};
-use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::join_all;
 use serde_json::json;
-use tokio::runtime::Builder;
 
 use crate::connection::{ClientArgs, record_command};
 use crate::node::RegistryArgs;
@@ -101,34 +98,36 @@ async fn finalise(env: &Env, registry: &Registry, gone: &[NodeName], output: Out
 }
 
 /// For `anabranch up`, whose lock on its folder shows that the old release has stopped.
-pub(super) fn upgrade_if_released(launcher: &Launcher, certs: Option<&Path>, finalises: bool) -> Result<()> {
-    let certs = certs.map(NodeCerts::load).transpose()?;
-    Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let env = Env::real().with_tls(certs);
-        let registry = launcher.registry.parse::<anabranch_registry::Location>()?.connect(&env);
-        match FoundCluster::in_registry(&registry).await? {
-            FoundCluster::Released(cluster) => {
-                let storage = launcher.long_term.parse::<Location>()?.connect(&env)?;
-                let upgraded = upgrade(*cluster, &registry, &*storage).await;
-                note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
-            }
-            FoundCluster::Current(_) if !finalises => {
-                if registry.builds().await?.0 < env.level().build.level {
-                    note("The last release can still run this folder, so this one's formats are not yet in use. \
-                         To end the upgrade for good, start with --finalise.");
-                }
-            }
-            FoundCluster::Current(_) => {
-                let (_, nodes) = registry.builds().await?;
-                registry.forget_builds(nodes.into_iter().filter(|it| it.build != env.level().build)).await?;
-                if registry.finalise().await? == Finalised::Now {
-                    note(format_args!("Finalised the upgrade to release {}.", ReleaseNumber::THIS));
-                }
-            }
-            FoundCluster::None => {}
+pub(super) async fn upgrade_if_released(
+    env: &Env,
+    registry: &Registry,
+    launcher: &Launcher,
+    finalises: bool,
+) -> Result<()> {
+    match FoundCluster::in_registry(registry).await? {
+        FoundCluster::Released(cluster) => {
+            let storage = launcher.long_term.parse::<Location>()?.connect(env)?;
+            let upgraded = upgrade(*cluster, registry, &*storage).await;
+            note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
         }
-        Ok(())
-    })
+        FoundCluster::Current(_) if !finalises => {
+            if registry.builds().await?.0 < env.level().build.level {
+                note(
+                    "The last release can still run this folder, so this one's formats are not yet in use. \
+                         To end the upgrade for good, start with --finalise.",
+                );
+            }
+        }
+        FoundCluster::Current(_) => {
+            let (_, nodes) = registry.builds().await?;
+            registry.forget_builds(nodes.into_iter().filter(|it| it.build != env.level().build)).await?;
+            if registry.finalise().await? == Finalised::Now {
+                note(format_args!("Finalised the upgrade to release {}.", ReleaseNumber::THIS));
+            }
+        }
+        FoundCluster::None => {}
+    }
+    Ok(())
 }
 
 fn announcement(id: ClusterId) -> String {

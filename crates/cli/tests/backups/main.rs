@@ -1,5 +1,6 @@
 //! Backups, restores and standbys, on real processes. The simulator's `restore` scenario has the storms.
 
+mod ids;
 mod lost_registry;
 mod refusals;
 mod rig;

@@ -15,3 +15,4 @@ mod renewed_certificates;
 mod replaced_tokens;
 mod rig;
 mod setup;
+mod switching;

@@ -39,3 +39,15 @@ fn up_upgrades_its_own_folder_once_and_says_so() {
     assert!(!said.contains("release 0.1.0"), "{said}");
     runtime.block_on(expected.check(&hosts));
 }
+
+#[test]
+fn up_does_not_serve_a_secure_folder_of_the_release_without_security() {
+    let (folder, mut command) = (unpack("cluster"), Command::new(BINARY));
+    let log = folder.path().join("up.log");
+    command.args("up --data-dir . --listen 127.0.0.1:0".split(' '));
+    command.current_dir(&folder).stderr(fs::File::create(&log).unwrap());
+    let mut process = Process::start(command).unwrap();
+    assert!(!wait_for("the refusal", || process.ended()).unwrap().success());
+    let said = fs::read_to_string(log).unwrap();
+    assert!(said.contains("has been run with --secure") && !said.contains("Upgraded"), "{said}");
+}

@@ -82,7 +82,12 @@ impl Name {
     /// Forgets every generation so far, or none later than `through`.
     pub async fn forget(&self, through: Option<WriterGeneration>) -> Result<()> {
         let next = self.query(|| self.registration(self.primary)).await?.next_generation();
-        let before = through.filter(|through| *through < next).map_or(next, WriterGeneration::next);
+        if through >= Some(next) {
+            return Err(Error::Invalid(
+                "this cluster has not issued that generation; open the writer to get its own".into(),
+            ));
+        }
+        let before = through.map_or(next, WriterGeneration::next);
         let forget_at = |place: Place| {
             let hosts = self.hosts();
             retry(hosts.retries(Some(place.0)), hosts.settings.call_deadline, move || {
@@ -109,8 +114,7 @@ impl Name {
     }
 
     async fn require_current(&self, generation: WriterGeneration) -> Result<()> {
-        let current = self.registration(self.primary).await?.generation;
-        (current == Some(generation)).then_some(()).ok_or(Error::WriterForgotten)
+        generation.require_current(self.registration(self.primary).await?.generation)
     }
 
     async fn registration(&self, (container, segment): (ContainerId, SegmentId)) -> Result<Registration> {

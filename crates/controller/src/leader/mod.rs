@@ -252,7 +252,8 @@ impl Leader {
             attendance: groups::Attendance::default(),
             stuck_passes: stuck_passes::StuckPasses::default(),
             freeing: Vec::new(),
-            request_ids: request_ids::RequestIds::new(replicated.log().epoch()),
+            request_ids: request_ids::RequestIds::new(replicated.log().epoch())
+                .above(replicated.state().requests.base),
             request_rates: requests::RequestRates::new(),
             balancing: balancing::Balancing::default(),
             periodic_tasks: periodic_tasks::PeriodicTasks::new(state, now),

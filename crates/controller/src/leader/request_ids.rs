@@ -11,18 +11,27 @@ const COUNT_BITS: u32 = 40;
 
 pub struct RequestIds {
     epoch: OwnerEpoch,
+    base: RequestNumber,
+    /// Without the base.
     highest: RequestNumber,
 }
 
 impl RequestIds {
     pub fn new(epoch: OwnerEpoch) -> Self {
         let first = epoch.0.checked_mul(1 << COUNT_BITS).expect("there have been under 16 million leaders");
-        Self { epoch, highest: RequestNumber(first) }
+        Self { epoch, base: RequestNumber(0), highest: RequestNumber(first) }
+    }
+
+    /// A restored cluster counts its leaders from the start again, so it adds a base of its own to every number.
+    pub fn above(self, base: RequestNumber) -> Self {
+        Self { base, ..self }
     }
 
     /// No higher number has been issued, by this leader or an earlier one.
     pub fn highest(&self) -> RequestNumber {
-        self.highest
+        RequestNumber(
+            self.base.0.checked_add(self.highest.0).expect("there have been under 13 million leaders"),
+        )
     }
 
     pub fn issue(&mut self) -> Result<RequestNumber> {
@@ -32,7 +41,7 @@ impl RequestIds {
             ));
         }
         self.highest = self.highest.next();
-        Ok(self.highest)
+        Ok(self.highest())
     }
 }
 

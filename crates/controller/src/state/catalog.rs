@@ -4,14 +4,15 @@
 //! before the cut, whose merges the cut waits for. Transactions that were undecided leave no trace.
 //!
 //! The original may have gone on after the cut, and others may have kept what it told them. So the restored cluster seals
-//! every segment at the cut, and skips ids. No event, stream, transaction or commit then has the id of one that was lost.
+//! every segment at the cut, and [skips ids](IdGap). No event, stream, transaction, commit or request then has
+//! the id of one that was lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{
-    ClusterId, CommitNumber, Cut, Error, KeyRange, Level, Offset, Result, SegmentId, StreamId,
-    TXN_GAP_AFTER_RESTORE, TxnId, codec,
+    ClusterId, CommitNumber, Cut, Error, IdGap, KeyRange, Level, Offset, Result, SegmentId, StreamId, TxnId,
+    codec,
 };
 use anabranch_wire::calls::control::{Ancestor, BackupCut, CatalogSegment};
 use serde::{Deserialize, Serialize};
@@ -69,7 +70,7 @@ impl State {
     }
 
     /// Drops what belonged to scales, cuts, commits, passes and deletions that were under way, and charges the rest afresh.
-    fn drop_unfinished_work(&mut self) {
+    fn drop_unfinished_work(&mut self, cluster: ClusterId) {
         let mut unfinished_bases = Vec::new();
         for id in self.streams.ids_with_bases() {
             let stream = self.streams.stream_mut(id);
@@ -79,7 +80,7 @@ impl State {
             unfinished_bases.extend(stream.compacted.take_unfinished_base());
         }
         unfinished_bases.into_iter().for_each(|base| self.delete_base(base));
-        self.streams.begin_after_restore();
+        self.streams.begin_after_restore(cluster);
         self.streams.ids_with_bases().into_iter().for_each(|id| self.charge_stream(id));
         self.empty_groups_after_restore();
     }
@@ -118,14 +119,16 @@ impl Catalog {
         self.saved.groups.groups.len()
     }
 
-    pub fn restore(self, source: ClusterId) -> ControllerSeed {
+    /// `cluster` is the new one.
+    pub fn restore(self, source: ClusterId, cluster: ClusterId) -> ControllerSeed {
         let SavedState { clock, streams, groups, ancestry, last_transaction: (txn, commit) } = self.saved;
         let transactions = Transactions::after(
-            TxnId(txn.0 + TXN_GAP_AFTER_RESTORE),
-            CommitNumber(commit.0 + TXN_GAP_AFTER_RESTORE),
+            TxnId(IdGap::TRANSACTIONS.skip(txn.0, cluster)),
+            CommitNumber(IdGap::TRANSACTIONS.skip(commit.0, cluster)),
         );
         let mut state = State { clock, streams, groups, ancestry, transactions, ..State::default() };
-        state.drop_unfinished_work();
+        state.requests.begin_after_restore(cluster);
+        state.drop_unfinished_work(cluster);
         state.ancestry.retain(|id, _| state.streams.get(*id).is_ok());
         for position in self.cut.positions {
             let head = state.streams.head(state.streams.get(position.stream).expect("the cut was checked"));

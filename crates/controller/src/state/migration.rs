@@ -22,6 +22,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .added("Requests", "base")
         .added("State", "backup_folders")
         .added("Stream", "last_shared_commit")
         .added("Record::ResetGroup", "sets_start")

@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{
-    ClientName, Error, ErrorKind, GroupName, MemberName, NodeName, RequestNumber, Result, StreamName, TxnId,
+    ClientName, ClusterId, Error, ErrorKind, GroupName, IdGap, MemberName, NodeName, RequestNumber, Result,
+    StreamName, TxnId,
 };
 use anabranch_wire::calls::control::{NodeRole, RequestId};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub struct Request {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Requests {
+    /// This cluster's numbers are all higher. It is zero unless the cluster was restored.
+    pub base: RequestNumber,
     last: RequestNumber,
     forgotten: RequestNumber,
     /// The numbers up to this had been issued by then, and are the next to expire.
@@ -63,6 +66,12 @@ impl Subject {
 }
 
 impl Requests {
+    /// Another cluster's request then counts as forgotten, or as never issued.
+    pub(super) fn begin_after_restore(&mut self, cluster: ClusterId) {
+        self.base = RequestNumber(IdGap::REQUESTS.skip(0, cluster));
+        (self.last, self.forgotten) = (self.base, self.base);
+    }
+
     /// The highest number that had been issued at the last change.
     pub fn last(&self) -> RequestNumber {
         self.last

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Autoscale, ClientName, CommitNumber, ContainerId, Epoch, Error, KeyRange, Offset, Result,
-    Segment, SegmentId, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
+    AbortReason, Autoscale, ClientName, ClusterId, CommitNumber, ContainerId, Epoch, Error, IdGap, KeyRange,
+    Offset, Result, Segment, SegmentId, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
@@ -209,10 +209,10 @@ impl Streams {
     }
 
     /// No container of a restored cluster has a stream that was being deleted.
-    pub(super) fn begin_after_restore(&mut self) {
+    pub(super) fn begin_after_restore(&mut self, cluster: ClusterId) {
         (self.deleting, self.deleting_bases) = Default::default();
-        self.last_stream.0 += anabranch_model::ID_GAP_AFTER_RESTORE;
-        self.last_segment.0 += anabranch_model::ID_GAP_AFTER_RESTORE;
+        self.last_stream.0 = IdGap::NAMES.skip(self.last_stream.0, cluster);
+        self.last_segment.0 = IdGap::NAMES.skip(self.last_segment.0, cluster);
     }
 
     pub(super) fn last_stream(&self) -> StreamId {

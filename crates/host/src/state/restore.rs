@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use anabranch_model::{
-    ID_GAP_AFTER_RESTORE, KeyRange, Offset, Result, Segment, SegmentId, StreamId, Timestamp, WritersRevision,
-};
+use anabranch_model::{KeyRange, Offset, Result, Segment, SegmentId, StreamId, Timestamp, WritersRevision};
 use anabranch_wire::calls::backup::WriterLife;
 use anabranch_wire::calls::control::CatalogSegment;
 
@@ -55,10 +53,10 @@ impl State {
         times.for_each(|(end, latest)| segment.times.add(latest, segment.head.0..end.0));
     }
 
-    /// `highest` is the highest generation that the backup has in any container.
-    pub fn restore_writers(&mut self, writers: Vec<(WriterLife, SavedWriter)>, highest: u64) -> Result<()> {
+    /// `next` is the first generation that this cluster may issue.
+    pub fn restore_writers(&mut self, writers: Vec<(WriterLife, SavedWriter)>, next: u64) -> Result<()> {
         writers.into_iter().try_for_each(|(life, saved)| self.marks.named.restore(life, saved))?;
-        self.marks.named.skip_revisions_to(WritersRevision(highest.saturating_add(ID_GAP_AFTER_RESTORE)));
+        self.marks.named.skip_revisions_to(WritersRevision(next));
         self.truncate_all_number_pages();
         Ok(())
     }

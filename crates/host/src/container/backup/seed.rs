@@ -31,7 +31,7 @@ pub struct SeedContext {
     /// All that may have left objects in the cluster's folder. Those that no copy needs are collected as garbage.
     pub uploaders: BTreeSet<Uploader>,
     pub newest_segment: SegmentId,
-    pub highest_generation: u64,
+    pub next_generation: u64,
 }
 
 impl ContainerSeed {
@@ -60,7 +60,7 @@ impl ContainerSeed {
         if let Some(((_, id), _)) = uncopied.into_iter().find(|(_, kept)| !kept.is_empty()) {
             return Err(lacking(id));
         }
-        state.restore_writers(self.writers, context.highest_generation)?;
+        state.restore_writers(self.writers, context.next_generation)?;
         Ok(codec::encode_versioned(CONTAINER_LOG.version, &state))
     }
 }

@@ -172,14 +172,11 @@ async fn restore(
     let contents = target.contents().await.expect("the vault can be listed");
     let heir = Backup::find(&target, &contents, number).await.expect("there is a backup").heir();
 
-    let cluster = Cluster::start_for(is_in_place.then_some(heir), world, tuning.shape.clone());
+    let cluster = Cluster::start_without_init(world, tuning.shape.clone());
     let storage = if is_in_place { vault.backend.clone() } else { MemoryBackend::default() };
     let site = Deployment::on_storage(storage, cluster.clone(), tuning);
-    if !is_in_place {
-        // This makes the restore come to the id that the simulator has drawn.
-        site.finish("drawing an id", site.registry().put("nonce", &RestoreNonce(heir.0 ^ cluster.id.0)))
-            .await;
-    }
+    // This makes the restore come to the id that the simulator has drawn.
+    site.finish("drawing an id", site.registry().put("nonce", &RestoreNonce(heir.0 ^ cluster.id.0))).await;
     vault.serve(&cluster);
     if number.is_none() {
         vault.add_pruner(&cluster);
