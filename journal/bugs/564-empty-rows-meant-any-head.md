@@ -17,6 +17,7 @@ A sink's group stores its start as a position, and a reset replaces that. A work
 In a compacted stream the head is as good as the beginning.
 
 Taking the present head under retention was rejected. Rows that were emptied on purpose look just like those of a database that has lost its events, so someone must say where to start, by a reset.
+The case that first showed the stale head expects a refill without one, so it and its control now end in that refusal.
 
 ## Tests
 

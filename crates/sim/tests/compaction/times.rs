@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_client::{Event, ReadOptions, Start, StoredEvent, Timestamp};
+use anabranch_client::{Event, ReadOptions, Start, StoredEvent, Timestamp, WorkerOptions};
 use anabranch_world::World;
 
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
@@ -99,5 +99,33 @@ fn a_key_is_told_from_another_with_the_same_hash() {
         }
         await_pass(&rig).await;
         assert_eq!(text(rig.stream.latest(&one).await.unwrap().unwrap().payload()), one);
+    });
+}
+
+#[test]
+fn a_group_finds_its_first_transaction_through_pages_of_the_index_and_past_other_events() {
+    World::run(1, async |world| {
+        let mut tuning = tiering_soon();
+        tuning.host.page_extents = 2;
+        let rig = Rig::start(&world, tuning, 1).await;
+        let event = |time| Event::encode(&mut Default::default(), b"key", b"", Timestamp(time)).unwrap();
+        for time in (0..120).step_by(3) {
+            let mut transaction = rig.client.begin(AGES).await.unwrap();
+            for time in [time, time + 1] {
+                transaction.write_event(&rig.stream, &event(time)).await.unwrap();
+            }
+            transaction.commit().await.unwrap();
+            world.sleep(SECOND).await;
+            rig.stream.writer().write_event(event(time + 2)).await.unwrap().await.unwrap();
+        }
+        rig.await_tiering().await;
+        for time in (0..120).step_by(7) {
+            let (group, start) = (format!("from-{time}"), Start::Time(Timestamp(time)));
+            rig.stream.worker(&group, WorkerOptions { start, ..Default::default() }).await.unwrap();
+            let from = Start::At(rig.client.group(&group).await.unwrap().position);
+            let (events, _) = read(&rig.stream, ReadOptions { from, ..Default::default() }).await.unwrap();
+            assert_eq!(times(&events), (time - u64::from(time % 3 == 1)..120).collect());
+        }
+        assert!(world.count("index_page_read") > 0);
     });
 }
