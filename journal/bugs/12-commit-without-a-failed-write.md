@@ -40,4 +40,4 @@ An independent review found two holes, and both are mended.
 It then ran 1,501 transfers on real processes while hosts, controllers and a log server were frozen in turn, with waits from 3 ms, unknown streams, and writers ended by a signal. Of those, 947 committed.
 None did after a write had exited with 1, none with `--writes 2` was half a transfer, and every code was true. The new tests in `failed_participant` fail with the old program.
 
-`--writes` counts commands, so a debit that is written twice can still stand in for a credit that never reached the cluster.
+The count was optional, and a debit that was written twice could stand in for a credit. That is [bug 450](450-commit-by-id-lands-half.md).

@@ -240,17 +240,21 @@ class Client:
         """
         return Transaction(self, Call.wait(self._native.begin(timeout)), joined=False)
 
-    def join_transaction(self, txn: int) -> Transaction:
-        """Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in."""
-        return Transaction(self, Call.wait(self._native.join(txn)), joined=True)
+    def join_transaction(self, txn: int, *, part: str | None = None) -> Transaction:
+        """Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in.
 
-    def commit(self, txn: int, *, participants: int | None = None) -> int:
+        `part` names it for `commit`. A second join with the same name aborts the transaction.
+        """
+        return Transaction(self, Call.wait(self._native.join(txn, part)), joined=True)
+
+    def commit(self, txn: int, *, parts: Sequence[str] | None = None, participants: int | None = None) -> int:
         """Commits a transaction once all its parts are handed in. Gives its place in the order of commits.
 
-        With `participants`, it aborts instead unless just so many have taken part, counting the one that
-        began it. A process that failed before it could join is otherwise not missed.
+        It aborts instead unless just the named `parts` have joined, or just so many `participants`, counting
+        the one that began it. A process that joins twice counts twice, so prefer names. Only a repeat, or
+        a transaction that is wholly this client's, needs neither.
         """
-        return Call.wait(self._native.commit(txn, participants))
+        return Call.wait(self._native.commit(txn, parts, participants))
 
     def wait_until_readable(self, txn: int) -> int:
         """Waits until a transaction has committed, and readers can get all of it at once.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anabranch_client::{
     Address, Credentials, KeyState, ResetOptions, ResetTo, Result, Settings, StateReset, TxnId, TxnStatus,
 };
-use anabranch_model::Token;
+use anabranch_model::{Error, PartName, Token};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -146,14 +146,27 @@ impl Client {
         Ok(Call::new(async move { Ok(Transaction::new(client.begin(timeout).await?, client)) }))
     }
 
-    fn join(&self, txn: u64) -> PyResult<Call> {
+    fn join(&self, txn: u64, part: Option<String>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { Ok(Transaction::new(client.join_transaction(TxnId(txn)).await?, client)) }))
+        Ok(Call::new(async move {
+            let part = part.map(|name| name.parse::<PartName>()).transpose()?;
+            let transaction = client.join_transaction(TxnId(txn)).await?;
+            if let Some(name) = part {
+                transaction.name_part(name.as_str()).await?;
+            }
+            Ok(Transaction::new(transaction, client))
+        }))
     }
 
-    fn commit(&self, txn: u64, participants: Option<u32>) -> PyResult<Call> {
+    fn commit(&self, txn: u64, parts: Option<Vec<String>>, participants: Option<u32>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { Ok(client.commit_expecting(TxnId(txn), participants).await?.0) }))
+        Ok(Call::new(async move {
+            match (parts, participants) {
+                (Some(_), Some(_)) => Err(Error::Invalid("give `parts` or `participants`, not both".into())),
+                (Some(parts), None) => Ok(client.commit_parts(TxnId(txn), &parts).await?.0),
+                (None, _) => Ok(client.commit_expecting(TxnId(txn), participants).await?.0),
+            }
+        }))
     }
 
     fn wait_until_readable(&self, txn: u64) -> PyResult<Call> {

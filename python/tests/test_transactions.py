@@ -65,11 +65,29 @@ def test_a_commit_that_counts_its_participants_misses_one_that_never_joined(
     assert sorted(numbers(client, stream)) == [1, 2]
 
 
+def test_a_commit_that_names_its_parts_needs_each_of_them_once(client: Client, stream: str) -> None:
+    half, doubled, whole = (client.transaction() for _ in range(3))
+    for txn in (half, doubled, whole):
+        txn.hand_in()
+        with client.join_transaction(txn.id, part="debit") as part:
+            part.write(stream, "key", "1")
+    with pytest.raises(anabranch.AbortedError, match="twice"):
+        client.join_transaction(doubled.id, part="debit")
+    with client.join_transaction(whole.id, part="credit") as part:
+        part.write(stream, "key", "2")
+    for txn in (half, doubled):
+        with pytest.raises(anabranch.AbortedError, match="other parts"):
+            client.commit(txn.id, parts=["debit", "credit"])
+    assert client.commit(whole.id, parts=["debit", "credit"]) == client.commit(whole.id)
+    assert sorted(numbers(client, stream)) == [1, 2]
+
+
 def test_other_processes_join_and_commit_by_the_handle(client: Client, stream: str, python: Python) -> None:
     txn = client.transaction()
     txn.write(stream, "key", "1")
     txn.hand_in()
     joiner = python(f"with client.join_transaction({txn.id}) as part: part.write('{stream}', 'key', '2')")
     assert (joiner.wait(), numbers(client, stream)) == (0, [])
-    assert python(f"client.commit({txn.id})").wait() == 0
+    assert (python(f"client.commit({txn.id})").wait(), client.outcome(txn.id)) == (1, "open")
+    assert python(f"client.commit({txn.id}, participants=2)").wait() == 0
     assert sorted(numbers(client, stream)) == [1, 2]

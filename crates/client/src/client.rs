@@ -1,5 +1,6 @@
 //! The way in: connecting, and all that concerns the cluster rather than one stream.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
-    Abort, Begin, Commit, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome, GetStatus,
+    Abort, Begin, Commit, CommitParts, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome, GetStatus,
     GroupDescription, JoinTxn, ListGroups, ListStreams, ListTxns, NewRequestId, OpenStream, Renew, RequestId,
     Status, StreamSummary, TxnStatus, TxnSummary,
 };
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 
 use crate::stream::StreamState;
 use crate::transport::{Hosts, Probe, Wait};
+use crate::tuning::REMEMBERED_TRANSACTIONS;
 use crate::writer::Buffer;
 use crate::{Allowance, Credentials, KeyState, Settings, Stream, Transaction, position, state, transaction};
 
@@ -30,6 +32,8 @@ pub struct Client {
     pub(crate) hosts: Arc<Hosts>,
     buffer: Buffer,
     streams: Arc<Mutex<FxHashMap<StreamId, Weak<StreamState>>>>,
+    /// How many parts it has taken in each of the last transactions that it began.
+    own_parts: Arc<Mutex<BTreeMap<TxnId, u32>>>,
 }
 
 impl Client {
@@ -45,7 +49,12 @@ impl Client {
 
     pub async fn connect_with(env: &Env, addresses: &[Address], settings: Settings) -> Result<Self> {
         let hosts = Hosts::connect(&env.with_tls(settings.credentials.clone()), addresses, settings).await?;
-        Ok(Self { buffer: Buffer::new(hosts.settings.write_buffer_bytes), hosts, streams: Arc::default() })
+        Ok(Self {
+            buffer: Buffer::new(hosts.settings.write_buffer_bytes),
+            hosts,
+            streams: Arc::default(),
+            own_parts: Arc::default(),
+        })
     }
 
     /// The cluster that it talks to. A later client can be held to the same one, by [`Settings::cluster`].
@@ -88,13 +97,21 @@ impl Client {
     /// transaction may commit long after `timeout` has passed on your clock. To rule that out, abort it.
     pub async fn begin(&self, timeout: Duration) -> Result<Transaction> {
         let request = Begin { attempt: self.hosts.attempt(), timeout, member: None, round: None };
-        Ok(Transaction::new(&self.hosts, self.hosts.insist_promptly(&request, Probe::Controller).await?))
+        let who = self.hosts.insist_promptly(&request, Probe::Controller).await?;
+        let mut own_parts = self.own_parts.lock();
+        own_parts.insert(who.txn, 1);
+        if own_parts.len() > REMEMBERED_TRANSACTIONS {
+            own_parts.pop_first();
+        }
+        Ok(Transaction::new(&self.hosts, who))
     }
 
     /// Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in.
     pub async fn join_transaction(&self, txn: TxnId) -> Result<Transaction> {
         let request = JoinTxn { attempt: self.hosts.attempt(), txn, member: None };
-        Ok(Transaction::new(&self.hosts, self.hosts.insist_promptly(&request, Probe::Gateway).await?))
+        let who = self.hosts.insist_promptly(&request, Probe::Gateway).await?;
+        self.own_parts.lock().entry(txn).and_modify(|count| *count += 1);
+        Ok(Transaction::new(&self.hosts, who))
     }
 
     /// The transactions that have not ended.
@@ -111,22 +128,39 @@ impl Client {
         self.hosts.ask(&Renew { request_id: self.request_id().await?, txn, timeout }).await
     }
 
-    /// Commits a transaction once all its participants have handed in their parts.
+    /// Repeats a commit, or commits a transaction that this client began. That is aborted if another client has joined.
+    /// Any other is refused: say what it consists of, with [`Client::commit_parts`] or [`Client::commit_expecting`].
     ///
     /// Anyone may have asked for this commit before. So unless the store says that the transaction was aborted, or was
-    /// never begun, an error has an unknown outcome.
+    /// never begun, any other error has an unknown outcome.
     pub async fn commit(&self, txn: TxnId) -> Result<CommitNumber> {
         self.commit_expecting(txn, None).await
     }
 
-    /// As [`Client::commit`], but aborts the transaction unless it has just so many participants, counting the one that
-    /// began it. A participant that failed before it could join is otherwise not missed.
-    pub async fn commit_expecting(&self, txn: TxnId, participants: Option<u32>) -> Result<CommitNumber> {
+    /// Commits a transaction once all its parts are handed in, but aborts it unless they have just these
+    /// [names](Transaction::name_part). The participant that began it needs none.
+    pub async fn commit_parts(&self, txn: TxnId, parts: &[impl AsRef<str>]) -> Result<CommitNumber> {
+        let request =
+            CommitParts { txn, parts: parts.iter().map(|it| it.as_ref().parse()).collect::<Result<_>>()? };
+        if request.parts.len() < parts.len() {
+            return Err(Error::Invalid("a part is listed twice; give each its own name".into()));
+        }
+        self.hosts.ask(&request).await.map_err(in_doubt_if_begun)
+    }
+
+    /// As [`Client::commit_parts`], by the number of participants, counting the one that began it. One that has joined
+    /// twice counts twice, so prefer names. With `None`, this is [`Client::commit`].
+    pub async fn commit_expecting(&self, txn: TxnId, mut participants: Option<u32>) -> Result<CommitNumber> {
+        if participants.is_none() && self.outcome(txn).await.map_err(in_doubt_if_begun)? == TxnStatus::Open {
+            participants = self.own_parts.lock().get(&txn).copied();
+            if participants.is_none() {
+                return Err(Error::Invalid(format!(
+                    "a part of transaction {txn} may be missing, so its commit must say which it expects; give --parts or --writes, or in a program `parts` or `participants`"
+                )));
+            }
+        }
         let request = Commit { txn, receipt: None, voucher: Default::default(), participants };
-        self.hosts.ask(&request).await.map_err(|error| match error {
-            Error::NotFound(_) => error,
-            error => error.in_doubt(),
-        })
+        self.hosts.ask(&request).await.map_err(in_doubt_if_begun)
     }
 
     /// Waits until a transaction has committed, and readers can get all of it without waiting for any merge. While a
@@ -255,5 +289,12 @@ impl Client {
         let stream = Stream::new(&self.hosts, &self.buffer, name, map);
         streams.insert(stream.id(), Arc::downgrade(&stream.0));
         stream
+    }
+}
+
+fn in_doubt_if_begun(error: Error) -> Error {
+    match error {
+        Error::NotFound(_) => error,
+        error => error.in_doubt(),
     }
 }

@@ -312,3 +312,6 @@ pub const DEAD_LETTER_REASON_BYTES: usize = 1000;
 pub const SINK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A lone worker rewrites every slot's row in each transaction.
 pub const MAX_SINK_SLOTS: u32 = 4096;
+
+/// A client can commit by id only so many of its own latest transactions without saying which parts it expects.
+pub const REMEMBERED_TRANSACTIONS: usize = 16_384;

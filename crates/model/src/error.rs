@@ -145,7 +145,7 @@ pub enum AbortReason {
     ClientFreed,
     #[error("an administrator replaced the key that its writes were vouched for with")]
     KeyRotated,
-    #[error("its commit expected another number of participants than had joined")]
+    #[error("a part came twice, or its commit expected other parts or another number of participants")]
     WrongParticipants,
     #[error("a participant's events were not acknowledged within its deadline for writes")]
     WriteDeadline,

@@ -35,7 +35,7 @@ pub use id_gap::IdGap;
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;
-pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, StreamName, Zone};
+pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, PartName, StreamName, Zone};
 pub use quota::{AtQuota, QuotaTable, Quotas, Resource, ResourceInfo, Scope, Usage};
 pub use release::{Build, Level, ReleaseNumber};
 pub use shares::KeyShare;

@@ -67,6 +67,7 @@ name!(
     check_name
 );
 name!(GroupName, "group name", check_name);
+name!(PartName, "part name", check_name);
 name!(
     /// A member that joins a group under a name already in it replaces the earlier one.
     MemberName,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::{Client, TxnStatus, TxnSummary};
-use anabranch_model::TxnId;
+use anabranch_model::{PartName, TxnId};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
@@ -16,9 +16,9 @@ use crate::units;
 #[derive(Args)]
 #[command(after_help = "Example:
   txn=$(anabranch txn begin)
-  echo -5 | anabranch write debits --txn $txn
-  echo +5 | anabranch write credits --txn $txn
-  anabranch txn commit $txn --writes 2")]
+  echo -5 | anabranch write debits --txn $txn --part debit
+  echo +5 | anabranch write credits --txn $txn --part credit
+  anabranch txn commit $txn --parts debit,credit")]
 pub struct Settings {
     #[command(subcommand)]
     action: Action,
@@ -35,10 +35,13 @@ enum Action {
     List,
     /// Says whether a transaction is open, preparing (a commit is asked for, and it may still abort), committed or aborted
     Status { id: u64 },
-    /// Commits a transaction once its writers have finished, so that any later `read` or `cut` has all of it. It is safe to repeat
+    /// Commits a transaction once its writers have finished, so that any later `read` or `cut` has all of it. It is safe to repeat, and only a repeat may leave out --parts or --writes
     Commit {
         id: u64,
-        /// Abort instead, unless exactly this many `write --txn` commands have succeeded. Without it, one that never reached the cluster is not missed
+        /// Abort instead, unless just these parts have been written, each by one `write --txn --part`
+        #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "writes")]
+        parts: Vec<PartName>,
+        /// Abort instead, unless exactly this many `write --txn` commands have run. One that is run again with other events counts twice, so prefer --parts
         #[arg(long, value_name = "COUNT")]
         writes: Option<u16>,
         /// Then wait, for as long as it takes, until readers that follow the streams can get all of it
@@ -75,10 +78,14 @@ pub fn run(settings: &Settings) -> Result<()> {
             Action::Begin(Timeout { timeout }) => return begin(&client, timeout, output).await,
             Action::List => return list(&client, output).await,
             Action::Status { id } => return show_outcome(&client, TxnId(id), output).await,
-            Action::Commit { id, writes, wait_until_readable } => {
+            Action::Commit { id, ref parts, writes, wait_until_readable } => {
                 // `txn begin` is a participant too.
                 let participants = writes.map(|writes| u32::from(writes) + 1);
-                let status = TxnStatus::Committed(client.commit_expecting(TxnId(id), participants).await?);
+                let status =
+                    TxnStatus::Committed(match &Vec::from_iter(parts.iter().map(PartName::as_str))[..] {
+                        [] => client.commit_expecting(TxnId(id), participants).await?,
+                        parts => client.commit_parts(TxnId(id), parts).await?,
+                    });
                 if wait_until_readable {
                     after_change(client.wait_until_readable(TxnId(id)).await.map_err(Into::into))?;
                 }

@@ -5,12 +5,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anabranch_client::{Client, Stream, Transaction, WriteCounts, Writer};
-use anabranch_model::{CommitNumber, Error, ErrorKind, Event, Sequence, StreamName, TxnId};
+use anabranch_model::{
+    AbortReason, CommitNumber, Error, ErrorKind, Event, PartName, Sequence, StreamName, TxnId, codec,
+};
 use anabranch_platform::Env;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
 use clap::Args;
 use futures::FutureExt;
+use ring::digest;
 use serde_json::json;
 
 use crate::connection::ClientArgs;
@@ -86,9 +89,13 @@ pub struct Settings {
     #[arg(long, value_parser = units::duration, default_value = "10m", value_name = "DURATION")]
     timeout: Duration,
 
-    /// Write into a transaction from `anabranch txn begin`. If this fails with 1, it cannot commit. After any other failure, abort it. `anabranch txn commit --writes` does that for you
+    /// Write into a transaction from `anabranch txn begin`. If this fails with 1, it cannot commit. After any other failure, abort it. A commit does that for you if this part is missing or was written twice
     #[arg(long, group = "way", value_name = "ID")]
     txn: Option<u64>,
+
+    /// Which part of the transaction this is, for `anabranch txn commit --parts`. A second write of a part aborts the transaction. Without a name, so does a second write of the same events to the same stream
+    #[arg(long, requires = "txn", conflicts_with_all = ["atomic", "writer"], value_name = "NAME")]
+    part: Option<PartName>,
 
     #[command(flatten)]
     client: ClientArgs,
@@ -137,6 +144,9 @@ async fn write(
 ) -> Result<()> {
     let stream = client.stream(settings.stream.as_str()).await?;
     let needs_keys = settings.key.is_empty() && stream.describe().await?.summary.compaction.is_some();
+    if let Some((part, name)) = part.as_ref().zip(settings.part.as_ref()) {
+        part.name_part(name.as_str()).await.with_context(|| format!("beginning part {name}"))?;
+    }
     let mut sink = Sink::open(client, stream, part, settings).await?;
     let mut events = 0;
     if let Err(error) = copy(env, settings, needs_keys, &mut sink, &mut events).await {
@@ -197,10 +207,29 @@ async fn copy(
     Ok(())
 }
 
+/// So that a command which is run again cannot be counted in place of another.
+async fn name_by_contents(part: &Transaction, contents: digest::Digest) -> Result<()> {
+    match part.name_part(&String::from_iter(contents.as_ref().iter().map(|byte| format!("{byte:02x}")))).await
+    {
+        // A cluster takes no names until its upgrade has been finalised.
+        Ok(()) | Err(Error::Invalid(_)) => Ok(()),
+        Err(error @ Error::Aborted { reason: AbortReason::WrongParticipants, .. }) => {
+            Err(error).context("if two writes are meant to have the same events, name each with --part")
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
 enum Sink {
     Plain(Writer),
     Named(Box<Import>),
-    Transaction { transaction: Box<Transaction>, stream: Stream, ours: bool },
+    Transaction {
+        transaction: Box<Transaction>,
+        stream: Stream,
+        ours: bool,
+        /// Of the stream's name and the events, for a part that has no name.
+        contents: Option<Box<digest::Context>>,
+    },
 }
 
 impl Sink {
@@ -223,7 +252,12 @@ impl Sink {
             _ if settings.atomic => client.begin(settings.timeout).await?,
             _ => return Ok(Self::Plain(stream.writer())),
         };
-        Ok(Self::Transaction { transaction: transaction.into(), stream, ours: settings.atomic })
+        let contents = (!settings.atomic && settings.part.is_none()).then(|| {
+            let mut contents = digest::Context::new(&digest::SHA256);
+            contents.update(&codec::encode(&settings.stream));
+            contents.into()
+        });
+        Ok(Self::Transaction { transaction: transaction.into(), stream, ours: settings.atomic, contents })
     }
 
     /// Sends what it has gathered, unless more `input` is at hand.
@@ -241,7 +275,19 @@ impl Sink {
         match self {
             Self::Plain(writer) => drop(writer.write_event(event).await?),
             Self::Named(import) => import.write(sequence, event).await?,
-            Self::Transaction { transaction, stream, .. } => transaction.write_event(stream, &event).await?,
+            Self::Transaction { transaction, stream, contents, .. } => {
+                if let Some(contents) = contents {
+                    let headers = Vec::from_iter(event.headers());
+                    contents.update(&codec::encode(&(
+                        event.key(),
+                        event.is_tombstone(),
+                        headers,
+                        event.payload().len(),
+                    )));
+                    contents.update(event.payload());
+                }
+                transaction.write_event(stream, &event).await?
+            }
         }
         Ok(())
     }
@@ -257,6 +303,12 @@ impl Sink {
     }
 
     async fn finish(&mut self) -> Result<Option<CommitNumber>> {
+        if let Self::Transaction { transaction, contents, .. } = self
+            && let Some(contents) = contents.take()
+        {
+            transaction.flush().await?;
+            name_by_contents(transaction, contents.finish()).await?;
+        }
         match self {
             Self::Plain(writer) => writer.flush().await?,
             Self::Named(import) => import.finish().await?,

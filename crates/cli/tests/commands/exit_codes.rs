@@ -23,7 +23,7 @@ fn every_command_that_changes_something_says_so_though_it_cannot_print() {
         "txn renew 1",
         "txn abort 1",
         "txn begin",
-        "txn commit 2",
+        "txn commit 2 --writes 0",
         "node drain host host-2",
         "node undrain host host-2",
         "node rotate-key",

@@ -77,7 +77,7 @@ fn the_exit_code_says_whether_a_command_may_have_taken_effect() {
     assert_eq!(code(&shell, "", "txn commit 999"), 1);
     assert_eq!(code(&shell, "{\"data\": 1}\nnot JSON", "write s --json"), 4);
     let txn = shell.run("txn begin");
-    shell.run(&format!("txn commit {txn}"));
+    shell.run(&format!("txn commit {txn} --writes 0"));
     (0..3).for_each(|index| shell.node(Role::LogServer, index).process.kill().unwrap());
     assert_eq!(code(&shell, "", "stream list --wait 1s"), 3);
     assert_eq!(code(&shell, "", &format!("txn commit {txn} --wait 1s")), 4);

@@ -16,7 +16,7 @@ fn a_transaction_of_several_commands_appears_only_when_it_commits() {
     assert_eq!(shell.json("txn list")[0]["still_writing"], 0);
     assert_eq!(shell.run("read a") + &shell.run("read b"), "");
 
-    let committed = shell.json(&format!("txn commit {txn}"));
+    let committed = shell.json(&format!("txn commit {txn} --writes 2"));
     assert_eq!(shell.json(&format!("txn commit {txn}")), committed);
     assert_eq!(shell.json(&format!("txn commit {txn} --wait-until-readable")), committed);
     assert_eq!(shell.json(&format!("txn status {txn}")), committed);
@@ -78,6 +78,6 @@ fn rotating_the_key_aborts_an_open_transaction() {
     let txn = shell.run("txn begin");
     shell.pipe("never", &format!("write s --txn {txn}"));
     shell.run("node rotate-key");
-    shell.fails("", &format!("txn commit {txn}"), "replaced the key");
+    shell.fails("", &format!("txn commit {txn} --writes 1"), "replaced the key");
     assert_eq!(shell.run("read s"), "");
 }

@@ -52,7 +52,7 @@ fn write_round(site: &Site, number: u64) -> Result<()> {
     text(site, &round(number), "write plain --json")?;
     let txn = text(site, "", "txn begin")?;
     text(site, &round(number), &format!("write committed --json --txn {}", txn.trim()))?;
-    text(site, "", &format!("txn commit {}", txn.trim()))?;
+    text(site, "", &format!("txn commit {} --writes 1", txn.trim()))?;
     for stream in ["plain", "committed"] {
         text(site, "", &format!("stream scale {stream} {}", 4 + number))?;
     }
@@ -189,8 +189,8 @@ fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_
     }
     site.restart(&[Role::Host])?;
     site.wait_for_containers("the takeovers", |_| true)?;
-    text(&site, "", &format!("txn commit {lost}"))?;
-    text(&site, "", &format!("txn commit {}", begin(&site, 1)?))?;
+    text(&site, "", &format!("txn commit {lost} --writes 1"))?;
+    text(&site, "", &format!("txn commit {} --writes 1", begin(&site, 1)?))?;
     let is_stuck = |all: &[ContainerReport]| all.iter().flat_map(|it| &it.unreadable).count() == 2;
     site.wait_for_containers("unreadable pieces", is_stuck)?;
     pass(&site, 2)?;

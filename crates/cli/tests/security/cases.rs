@@ -234,6 +234,10 @@ impl Scene {
                 OF_GROUP,
             ),
             (Request::of(JoinTxn { attempt, txn, member: None }), OF_TXN),
+            (
+                Request::of(NamePart { txn, participant: Participant(0), name: "debit".parse().unwrap() }),
+                OF_TXN,
+            ),
             (Request::of(JoinTxn { attempt, txn, member }), &[Reader, Root]),
             (Request::of(Renew { request_id: self.request_id, txn, timeout: AN_HOUR }), OF_TXN),
             (Request::of(GetOutcome { txn }), OF_TXN),
@@ -248,6 +252,7 @@ impl Scene {
                 &[Writer, Root],
             ),
             (Request::of(Commit { txn, receipt: None, voucher, participants: None }), OF_TXN),
+            (Request::of(CommitParts { txn, parts: Default::default() }), OF_TXN),
             (commit_and_begin(None, None), OF_TXN),
             (commit_and_begin(Some(writes.clone()), None), &[Writer, Root]),
             (commit_and_begin(None, Some(self.member.clone())), &[Reader, Root]),

@@ -149,7 +149,8 @@ impl Expected {
     async fn commit_open_transactions(&mut self, shop: &Client) {
         for OpenTransaction { txn, stream, events } in std::mem::take(&mut self.open) {
             assert_eq!(shop.outcome(txn).await, Ok(TxnStatus::Open));
-            self.outcomes.push((txn, TxnStatus::Committed(shop.commit(txn).await.unwrap())));
+            self.outcomes
+                .push((txn, TxnStatus::Committed(shop.commit_expecting(txn, Some(1)).await.unwrap())));
             events.into_iter().for_each(|(key, payload)| self.record(&stream, &key, payload));
         }
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::{AbortReason, CommitNumber, Epoch, Error, Event, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::control::{
     Abort, Advance, AwaitMerges, Begin, Commit, CommitAndBegin, Enlisted, GetMap, GetOutcome, HandIn,
-    NewRequestId, Receipt, Renew, TxnStatus,
+    NamePart, NewRequestId, Receipt, Renew, TxnStatus,
 };
 use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
@@ -163,6 +163,13 @@ impl Transaction {
     /// Makes the transaction time out `timeout` from now.
     pub async fn renew(&self, timeout: Duration) -> Result<()> {
         renew(&self.hosts, self.id(), timeout).await
+    }
+
+    /// Says which part this is, for [`Client::commit_parts`](crate::Client::commit_parts). If another participant has the
+    /// name, as after a job has run twice, the transaction is aborted.
+    pub async fn name_part(&self, name: &str) -> Result<()> {
+        let request = NamePart { txn: self.id(), participant: self.who.participant, name: name.parse()? };
+        self.hosts.insist_promptly(&request, self.probe()).await
     }
 
     /// Flushes and finishes this part, and leaves the commit to another participant.

@@ -112,7 +112,8 @@ impl Rules<'_> {
         if matches!(
             call,
             C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_) | C::CommitAndBegin(_)
-        ) {
+        ) || matches!(call, C::NamePart(_) | C::CommitParts(_))
+        {
             principal.require_some_events()?;
         }
         match call {
@@ -139,6 +140,8 @@ impl Rules<'_> {
             C::JoinTxn(call) => self.txn(call.request.txn).and(self.member(call.request.member.as_ref())),
             C::Renew(call) => self.txn(call.request.txn),
             C::HandIn(call) => self.txn(call.request.txn).and(self.receipt(&call.request.receipt)),
+            C::NamePart(call) => self.txn(call.request.txn),
+            C::CommitParts(call) => self.txn(call.request.txn),
             C::Commit(call) => self.commit(&call.request),
             C::CommitAndBegin(call) => {
                 self.commit(&call.request.commit).and(self.member(call.request.next.member.as_ref()))

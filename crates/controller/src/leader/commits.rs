@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{AbortReason, CommitNumber, ContainerId, Result, TxnId};
 use anabranch_platform::Timing;
-use anabranch_wire::calls::control::{AwaitMerges, Commit, CommitAndBegin, Enlisted, GetOutcome};
+use anabranch_wire::calls::control::{
+    AwaitMerges, Commit, CommitAndBegin, CommitParts, Enlisted, GetOutcome,
+};
 use anabranch_wire::rpc::Responder;
 
 use super::Leader;
@@ -23,6 +25,7 @@ pub struct Commits {
 
 pub enum Caller {
     Commit(Responder<Commit>),
+    CommitParts(Responder<CommitParts>),
     /// With the transaction that the call has begun.
     CommitAndBegin(Responder<CommitAndBegin>, Option<Enlisted>),
 }
@@ -31,6 +34,7 @@ impl Caller {
     fn is_charged_to(&self, account: &Account) -> bool {
         match self {
             Self::Commit(responder) => responder.is_charged_to(account),
+            Self::CommitParts(responder) => responder.is_charged_to(account),
             Self::CommitAndBegin(responder, _) => responder.is_charged_to(account),
         }
     }
@@ -42,6 +46,7 @@ impl Caller {
     fn finish(self, outcome: Result<CommitNumber>) {
         match self {
             Self::Commit(responder) => responder.finish(outcome),
+            Self::CommitParts(responder) => responder.finish(outcome),
             Self::CommitAndBegin(responder, begun) => responder.finish(outcome.map(|commit| (commit, begun))),
         }
     }

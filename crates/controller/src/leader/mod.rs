@@ -451,6 +451,8 @@ impl Leader {
             ControlCall::Renew(call) => self.renew(call),
             ControlCall::HandIn(call) => self.hand_in(call),
             ControlCall::Commit(call) => self.commit(call),
+            ControlCall::NamePart(call) => self.name_part(call),
+            ControlCall::CommitParts(call) => self.commit_parts(call),
             ControlCall::CommitAndBegin(call) => self.commit_and_begin(call),
             ControlCall::Abort(call) => self.abort(call),
             ControlCall::GetOutcome(call) => self.get_outcome(call),

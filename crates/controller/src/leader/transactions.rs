@@ -2,8 +2,8 @@
 
 use anabranch_model::{CommitNumber, Error, Result, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Attempt, AwaitMerges, Begin, Commit, CommitAndBegin, Enlisted, GetOutcome, HandIn, JoinTxn,
-    ListTxns, Receipt, Renew, TxnStatus,
+    Abort, Attempt, AwaitMerges, Begin, Commit, CommitAndBegin, CommitParts, Enlisted, GetOutcome, HandIn,
+    JoinTxn, ListTxns, NamePart, Receipt, Renew, TxnStatus,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::Voucher;
@@ -44,6 +44,28 @@ impl Leader {
         match self.ask_to_commit(request) {
             Some(outcome) => self.journal.answer(responder, outcome),
             None => self.commits.add_caller(txn, Caller::Commit(responder), self.now),
+        }
+    }
+
+    pub(super) fn name_part(&mut self, Inbound { request, responder, .. }: Inbound<NamePart>) {
+        let txn = request.txn;
+        let result = (self.context.env.level().require_finalised("a part's name"))
+            .and_then(|()| self.enact(self.state().admit_name_part(request, &self.bounds())))
+            .and_then(|()| self.state().transactions.get(txn).map(drop));
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn commit_parts(&mut self, Inbound { request, responder, .. }: Inbound<CommitParts>) {
+        let txn = request.txn;
+        self.propose_any(self.state().admit_parts(txn, &request.parts));
+        match self.ask_to_commit(Commit {
+            txn,
+            receipt: None,
+            voucher: Voucher::default(),
+            participants: None,
+        }) {
+            Some(outcome) => self.journal.answer(responder, outcome),
+            None => self.commits.add_caller(txn, Caller::CommitParts(responder), self.now),
         }
     }
 

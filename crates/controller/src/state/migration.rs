@@ -27,6 +27,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Stream", "last_shared_commit")
         .added("Record::ResetGroup", "sets_start")
         .added("Group", "is_freed")
+        .added("Transaction", "parts")
         .added("Member", "is_guest")
         .added("Record::FreeClient", "passes_groups_on")
         .build_reversible(OLDEST_LEVEL)

@@ -23,6 +23,7 @@ mod lag;
 mod merging;
 pub mod migration;
 mod outcomes;
+mod parts;
 mod placement;
 mod position;
 mod queues;
@@ -46,7 +47,7 @@ use anabranch_model::{
     Result, StreamId, StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
-    Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
+    Begin, CreateStream, JoinGroup, JoinTxn, Membership, NamePart, Receipt, Renew, RequestId,
 };
 use anabranch_wire::calls::events::PieceId;
 use anabranch_wire::calls::orders::Order;
@@ -162,6 +163,7 @@ pub enum Record {
     InheritGroup(Box<inheritance::Inheritance>),
     /// A join of another client's group.
     JoinAsGuest(Box<JoinGroup>, Owner),
+    NamePart(NamePart),
 }
 
 /// What a record did that someone may be waiting for.
@@ -250,6 +252,7 @@ impl State {
             Record::Renew(request) => self.transactions.renew(request, self.clock.uptime),
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
             Record::Close(txn) => self.close(txn),
+            Record::NamePart(request) => self.name_part(request),
             Record::Commit(txn) => self.commit(txn),
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),

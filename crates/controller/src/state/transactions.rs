@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{OpenTransactions as Undecided, TransactionBytes, TransactionSeconds};
 use anabranch_model::{
-    AbortReason, CommitNumber, Error, GroupName, Participant, RequestNumber, Result, Timestamp, TxnId,
+    AbortReason, CommitNumber, Error, GroupName, PartName, Participant, RequestNumber, Result, Timestamp,
+    TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, Begin, Enlisted, JoinTxn, Membership, Receipt, Renew, TxnStatus, TxnSummary,
@@ -65,6 +66,7 @@ pub struct Transaction {
     pub(super) pieces: usize,
     /// See [`Record::BeginChained`].
     is_chained: bool,
+    pub(super) parts: BTreeMap<PartName, Participant>,
 }
 
 impl Transaction {
@@ -318,6 +320,7 @@ impl State {
             receipts: BTreeMap::new(),
             pieces: 0,
             is_chained,
+            parts: BTreeMap::new(),
         };
         let (bytes, mut bill) = (transaction_bytes(&owner, &transaction.round), Bill::new(owner));
         self.accounts.set(&mut bill, Undecided, 1);

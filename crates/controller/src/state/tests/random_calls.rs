@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use anabranch_wire::calls::control::NamePart;
 use fastrand::Rng;
 
 use super::*;
@@ -33,7 +34,7 @@ kinds! {
     CreateTrackedStream
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
-    ResetGroup InheritGroup JoinAsGuest BackupFolder
+    ResetGroup InheritGroup JoinAsGuest NamePart BackupFolder
 }
 
 struct Caller {
@@ -255,7 +256,7 @@ impl Caller {
             return self.story.state.decide(who.txn, &self.story.bounds()).ok();
         }
         let (id, who) = (self.stream()?, self.story.begin());
-        match self.rng.u8(..6) {
+        match self.rng.u8(..7) {
             0 => self.story.join(who.txn).ok().map(|_| Record::Abort(who.txn, AbortReason::ClientFreed)),
             1 => Some(Record::Renew(Renew {
                 request_id: self.story.request_id(),
@@ -269,7 +270,12 @@ impl Caller {
                     self.story.bounds().client(),
                 ))
             }
-            _ => {
+            kind => {
+                if kind == 3 {
+                    let part =
+                        NamePart { txn: who.txn, participant: who.participant, name: self.name(&CLIENTS)? };
+                    self.story.enact(self.story.state.admit_name_part(part, &self.story.bounds())).ok()?;
+                }
                 let segment = self.any(self.story.segments(id))?;
                 self.story.hand_in(who, &[(segment, 1024)], &[]).ok()?;
                 self.story.close(who.txn);

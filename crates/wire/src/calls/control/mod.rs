@@ -60,6 +60,8 @@ crate::service! {
         28: AwaitMerges -> CommitNumber,
         29: CommitAndBegin -> (CommitNumber, Option<Enlisted>),
         35: GiveUpPieces -> (),
+        38: NamePart -> (),
+        39: CommitParts -> CommitNumber,
 
         40: JoinGroup -> Membership,
         41: Poll -> Share,

@@ -1,9 +1,10 @@
 //! Transactions.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, CommitNumber, ContainerId, Offset, OrderNumber, Participant, Position, SegmentId,
+    AbortReason, CommitNumber, ContainerId, Offset, OrderNumber, PartName, Participant, Position, SegmentId,
     ShadowPart, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,21 @@ pub struct Commit {
     pub voucher: Voucher,
     /// If it is undecided and any other number have joined, counting the one that began it, it is aborted.
     pub participants: Option<u32>,
+}
+
+/// Says which part of the transaction a participant writes. If another has that name, the transaction is aborted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamePart {
+    pub txn: TxnId,
+    pub participant: Participant,
+    pub name: PartName,
+}
+
+/// As [`Commit`] without a receipt. If it is undecided, it is aborted unless those who have joined have just these names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitParts {
+    pub txn: TxnId,
+    pub parts: BTreeSet<PartName>,
 }
 
 /// As [`Commit`], and then as [`Begin`] if that has been decided as committed, which saves a worker a call and a log write.
