@@ -38,6 +38,11 @@ impl QuotaStore {
         Self { _following: env.spawn(follow(registry.follow_one(KEY), sender)), registry, table }
     }
 
+    /// Waits until the table has been read. A node must decide nothing before, since it has only the defaults.
+    pub async fn catch_up(&self) {
+        self.watch().changed().await.expect("the store keeps its task");
+    }
+
     /// As last heard from the registry.
     pub fn table(&self) -> Arc<QuotaTable> {
         self.table.borrow().clone()

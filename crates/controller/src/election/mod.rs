@@ -21,7 +21,7 @@ use anabranch_model::{Address, ClusterId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::first_start::AWAITING_INIT;
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_registry::{Incarnation, Registry, Tokens};
+use anabranch_registry::{Incarnation, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::health::{Component, HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, LeaderStatus, StandbyCall};
@@ -140,6 +140,10 @@ async fn serve(
     {
         return error;
     }
+    let quotas = env.is_secure().then(|| Arc::new(QuotaStore::follow(env, registry.clone())));
+    if let Some(quotas) = &quotas {
+        quotas.catch_up().await;
+    }
     let (name, standbys) = (node.name.clone(), Standbys::default());
     let context = ControllerContext {
         env: env.clone(),
@@ -147,6 +151,7 @@ async fn serve(
         machine: node.machine.clone(),
         registry,
         tokens,
+        quotas,
         peers,
         logs,
         settings,

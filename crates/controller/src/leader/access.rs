@@ -71,7 +71,7 @@ impl Leader {
 
     pub(super) fn bounds(&self) -> Bounds<'_> {
         let limits = self.context.settings.limits.within(self.log_budget_bytes);
-        let quotas = self.quotas.as_ref().map_or_else(Default::default, |store| store.table());
+        let quotas = self.context.quotas.as_ref().map_or_else(Default::default, |store| store.table());
         Bounds { limits, caller: self.caller.as_ref(), quotas }
     }
 

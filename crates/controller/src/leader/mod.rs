@@ -86,6 +86,8 @@ pub struct ControllerContext {
     pub registry: Registry,
     /// Only a secure cluster has any. A standby follows them too, so that it knows what is revoked as soon as it leads.
     pub tokens: Option<Tokens>,
+    /// Likewise, since a new leader decides the waiting commits at once.
+    pub quotas: Option<Arc<QuotaStore>>,
     pub peers: Arc<Peers>,
     pub logs: LogClient,
     pub settings: Settings,
@@ -147,8 +149,6 @@ struct Leader {
     has_servers_to_roll_to: bool,
     /// Of the fullest server that has the log.
     log_budget_bytes: u64,
-    /// Only a secure cluster has any.
-    quotas: Option<QuotaStore>,
     /// Not yet acted on. Each is marked if it follows from what a host did, and so holds whatever the log does.
     changes: VecDeque<(Change, bool)>,
     backlog: backlog::Backlog,
@@ -238,7 +238,6 @@ impl Leader {
             has_quorum: true,
             has_servers_to_roll_to: true,
             log_budget_bytes: replicated.log().progress().room.budget_bytes,
-            quotas: env.is_secure().then(|| QuotaStore::follow(env, context.registry.clone())),
             changes: VecDeque::new(),
             backlog: backlog::Backlog::new(),
             caller: None,

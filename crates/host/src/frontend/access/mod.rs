@@ -51,7 +51,9 @@ impl Access {
 
     /// A revocation waits only for the hosts that have registered, so a host does this between registering and serving.
     pub async fn catch_up(&self) -> Result<()> {
-        self.tokens.catch_up().await
+        self.tokens.catch_up().await?;
+        self.quotas.catch_up().await;
+        Ok(())
     }
 
     pub fn gossip(&self) -> &Gossip {
