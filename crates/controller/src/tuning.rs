@@ -141,3 +141,7 @@ pub const RESTORE_HOSTS_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// How long a change that might cost a group events waits for a cut, and for running groups to commit past it, before
 /// it is refused. A stage that commits every 10 s gets there in time, and a command hears the refusal before it gives up.
 pub const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// How long a controller sets aside a call or a job that made it panic. Each further try may cost a change of leader, but
+/// the state that met the bug may be gone by then.
+pub const QUARANTINE_TIME: Duration = Duration::from_secs(600);

@@ -213,6 +213,7 @@ impl Platform for Simulated {
         tracing::debug!(event);
         let mut state = self.world.state();
         *state.counts.entry(event).or_default() += 1;
+        assert!(state.panics_at != Some(event), "a bug was planted at {event}");
         for waiter in state.awaiting_count.drain(..) {
             let _ = waiter.send((self.process.node, event));
         }

@@ -136,6 +136,12 @@ impl World {
         self.state().confines_panics = true;
     }
 
+    /// Plants a bug: whoever counts this event panics.
+    pub fn panic_at(&self, event: &'static str) {
+        self.confine_panics();
+        self.state().panics_at = Some(event);
+    }
+
     /// Puts every `Env` that is given out from now on behind `tls_layer`, as in a secure cluster.
     pub fn set_tls(&self, tls_layer: impl TlsLayer + Clone) {
         self.state().tls_layer = Some(Box::new(move |env| env.with_tls(Some(tls_layer.clone()))));

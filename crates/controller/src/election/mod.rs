@@ -161,6 +161,7 @@ async fn serve(
         beacons: BeaconInbox::new(env),
         gauge: PressureGauge::default(),
         needless_changes: Default::default(),
+        quarantine: Default::default(),
         overload_grace: Default::default(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),

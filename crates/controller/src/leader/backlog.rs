@@ -14,6 +14,7 @@ use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 
 use super::access::caller_of;
 use super::log_space::{self, SpaceWaiters};
+use super::quarantine::Suspect;
 use super::replicated_state::log_is_full;
 use super::{Leader, TURN_SIZE, linger};
 use crate::policy::FairQueue;
@@ -53,7 +54,7 @@ impl Work {
 }
 
 /// Each looks at the state afresh, so one that is asked for twice is queued once.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Job {
     Commit(TxnId),
     ShareOut(GroupName),
@@ -134,6 +135,14 @@ impl Leader {
                 continue;
             }
             let began = self.context.env.now();
+            let suspect = match &work {
+                Work::Call(call, _) | Work::Woken(call, _) => Suspect::of(call, client.clone()),
+                Work::Job(job) => Suspect::Job(job.clone()),
+            };
+            if let Err(error) = self.context.quarantine.begin(suspect, began) {
+                work.turn_away(error);
+                continue;
+            }
             if let Work::Call(call, _) = &work {
                 self.journal.linger = linger::log_linger(call, self.state());
             }
@@ -156,6 +165,7 @@ impl Leader {
                 Work::Job(job) => self.do_job(job),
             }
             self.follow_changes();
+            self.context.quarantine.end();
             self.journal.linger = Duration::ZERO;
             let ended = self.context.env.now();
             self.backlog.queue.charge(client, ended - began);

@@ -12,6 +12,7 @@ use anabranch_wire::rpc::Responder;
 
 use super::Leader;
 use super::backlog::{Account, Job};
+use super::quarantine::Suspect;
 use crate::state::{Obstacle, Record};
 
 #[derive(Default)]
@@ -98,7 +99,10 @@ impl Leader {
     }
 
     pub(super) fn decide_now(&mut self, txn: TxnId) {
-        if self.salvage.is_some() || self.state().transactions.get(txn).is_err() {
+        if self.salvage.is_some()
+            || self.state().transactions.get(txn).is_err()
+            || self.context.quarantine.begin(Suspect::Job(Job::Commit(txn)), self.now).is_err()
+        {
             return;
         }
         match self.state().decide(txn, &self.bounds()) {
@@ -118,6 +122,7 @@ impl Leader {
                 self.commits.blocked.entry(obstacle).or_default().insert(txn);
             }
         }
+        self.context.quarantine.end();
     }
 
     /// A merge proves that the decision is durable, so an answer that follows from one does not wait for the log.

@@ -24,6 +24,7 @@ mod monitor;
 mod nodes;
 mod order_dispatcher;
 mod periodic_tasks;
+mod quarantine;
 mod read_only;
 mod replicated_state;
 mod request_ids;
@@ -97,6 +98,7 @@ pub struct ControllerContext {
     pub beacons: BeaconInbox,
     pub gauge: PressureGauge,
     pub needless_changes: NeedlessChanges,
+    pub quarantine: quarantine::Quarantine,
     /// How much longer the leader may be silent, because most of a standby's witnesses are under pressure.
     pub overload_grace: watch::Sender<Duration>,
     /// Held while a node is drained or removed.
@@ -179,7 +181,10 @@ pub async fn lead(
 ) -> Stopped {
     let (env, mut progress) = (&context.env, replicated.log().watch());
     let (sender, mut events) = mpsc::unbounded_channel();
-    let mut leader = Leader::new(context, replicated, sender);
+    let (quarantine, given_up) = (&context.quarantine, Stopped::Superseded(replicated.log().epoch()));
+    let Some(mut leader) = quarantine.confine(env, || Leader::new(context, replicated, sender)) else {
+        return given_up;
+    };
     let (mut first_event, mut first_call) = (None, None);
     // The first event is the list of hosts, which comes from the registry.
     while first_event.is_none() {
@@ -195,10 +200,13 @@ pub async fn lead(
         }
         note_standing(leader.standing());
         context.serves_all.store(leader.standing() == LeaderStatus::Sound && leader.hosts.serve_all, Relaxed);
-        leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
-        ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
-        leader.work_off_backlog();
-        let wake_at = leader.end_turn();
+        let turn = || {
+            leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
+            ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
+            leader.work_off_backlog();
+            leader.end_turn()
+        };
+        let Some(wake_at) = quarantine.confine(env, turn) else { return given_up };
         if wake_at <= leader.now || !(events.is_empty() && calls.is_empty()) {
             tokio::task::yield_now().await;
             continue;

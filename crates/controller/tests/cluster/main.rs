@@ -10,6 +10,7 @@ mod hosts;
 mod late_calls;
 mod leadership;
 mod members;
+mod panics;
 mod quotas;
 mod restarts;
 mod reused_addresses;

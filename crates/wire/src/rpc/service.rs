@@ -47,6 +47,13 @@ macro_rules! service {
                 }
             }
 
+            /// With the call's name.
+            pub fn encode_request(&self) -> (&'static str, Vec<u8>) {
+                match self {
+                    $(Self::$call(call) => (stringify!($call), ::anabranch_model::codec::encode(&call.request)),)*
+                }
+            }
+
             pub fn charge_to(&mut self, account: &::std::sync::Arc<::std::sync::atomic::AtomicU64>) {
                 match self {
                     $(Self::$call(call) => call.responder.charge_to(account),)*
