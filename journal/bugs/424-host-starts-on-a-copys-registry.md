@@ -8,22 +8,30 @@ A copy of a cluster ran beside its original. One of the original's hosts was res
 
 ## Cause
 
-A host has no disk, so it belongs to whichever registry it is given. It took its name from the copy's running host without a word.
+A host has no disk, so it belongs to whichever registry it is given.
 
 ## Fix
 
-A host refuses to start while a host of its name runs at another address on the same registry (`host/twin.rs`), as a log server does.
-It calls that host with its own new boot, which only a node of the same registry admits. So a copy's first hosts still start, though their registry names the original's.
+A node answers only boots that its own registry lists, so a call shows which registry it has. A host refuses to start in two cases (`host/wrong_registry.rs`):
 
+- A host of its name runs at another address, and admits its new boot. A copy's first hosts still start, since the original's deny them.
+- A node runs at an address that this registry has left, and denies the new boot, but admits the last one at this host's address. That is the original.
+
+A host that refuses takes its boot off the list again, or a supervisor's second try would succeed.
+
+The first case alone was tried first, and missed the reported fault, in which the copy had fewer hosts.
 Refusing writes in a copy until it is claimed was rejected. It does nothing once the copy is claimed, and it would stop a cluster whose log disks have only been moved.
 
-## Test and cost
+## Tests and cost
 
-`an_originals_host_does_not_start_on_the_registry_of_a_running_copy` shows it.
-A host that starts at a new address waits for up to one `rpc_timeout` if its old one is silent. A replacement can no longer take the name of a host that is still running.
+`a_host_does_not_start_on_the_registry_of_a_copy_in_which_its_namesake_runs` and `a_host_does_not_start_on_the_registry_of_a_copy_while_its_own_cluster_runs` show it.
+The test that found the bug gives no verdict in about one run of fifteen, when it asks for the status of a host that is about to refuse, and waits a minute for that.
 
-## Bug 425: the copy has no running host of that name
+A host's restart makes six more reads of the registry. It calls no one unless a node has changed its address since its last start, and then it waits a few seconds if the old address is silent.
+A replacement can no longer take the name of a host that is still running. Nor can a running original hand a host to its copy under the same name and address.
 
-The host then joins the copy. Its registry looks just as it would if the cluster had been moved and this host had stayed.
-It could call every address that the registry has ever listed, and stop if a node there admits its last boot but not its new one. That has not been tried, and would make each start wait for dead addresses.
-`an_originals_host_does_not_start_on_the_registry_of_a_copy_that_lacks_its_namesake` is expected to fail.
+## Bug 425: one of the two clusters is not there to ask
+
+The host still joins the copy if that has started no host or controller under one of the original's names. The original's nodes deny it then too, but so would its own cluster's if they had lost the registry.
+It also joins if it has no running namesake and cannot reach the original. That looks just like a cluster that has been moved while this host stayed.
+`a_host_does_not_start_on_the_registry_of_a_copy_that_has_no_nodes_yet` is expected to fail.

@@ -22,7 +22,7 @@ mod settings;
 mod state;
 mod storage_identity;
 mod tuning;
-mod twin;
+mod wrong_registry;
 
 pub use server::run;
 pub use settings::Settings;

@@ -24,7 +24,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 
-use crate::records::Boots;
+use crate::records::{Boots, ControllerRecord, HostRecord, LogServerRecord};
 use crate::tuning::REWATCH_PAUSE;
 use crate::{Listing, Registry, Revision, Swap, Versioned, WatchState};
 
@@ -35,11 +35,15 @@ const READ_INTERVAL: Duration = Duration::from_secs(5);
 /// A registry that takes longer over a read counts as out of reach.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A machine's host, log server and controller may share a name.
+fn key_of(name: &NodeName, at: &Address) -> String {
+    format!("{name}@{at}")
+}
+
 impl Registry {
     /// Lists a process that is about to call nodes. Waits for the registry for as long as it takes.
     pub async fn register_boot(&self, name: &NodeName, at: &Address, boot: BootId) -> Result<Registration> {
-        // A machine's host, log server and controller may share a name.
-        let key = format!("{name}@{at}");
+        let key = key_of(name, at);
         let mut found = self.get_patiently::<Boots>(&key).await?;
         let revision = loop {
             let (earlier, expected) = match found {
@@ -56,6 +60,50 @@ impl Registry {
         let registration = Registration { boot, revision };
         self.own.get_or_init(|| registration);
         Ok(registration)
+    }
+
+    /// For a process that refuses to start, so that the next one finds the same [boot before it](Self::boot_before).
+    pub async fn withdraw_boot(&self, name: &NodeName, at: &Address, boot: BootId) -> Result<()> {
+        let key = key_of(name, at);
+        while let Some(Versioned { mut value, revision }) = self.get_patiently::<Boots>(&key).await?
+            && value.0.contains(&boot)
+        {
+            value.0.retain(|it| *it != boot);
+            self.swap(key.as_str(), Some(revision), &value).await?;
+        }
+        Ok(())
+    }
+
+    /// The last process that had this name and address before the `own` one.
+    pub async fn boot_before(
+        &self,
+        name: &NodeName,
+        at: &Address,
+        own: Registration,
+    ) -> Result<Option<Registration>> {
+        let listed = self.get_patiently::<Boots>(&key_of(name, at)).await?;
+        let last = listed.into_iter().flat_map(|it| it.value.0).find(|it| *it != own.boot);
+        Ok(last.map(|boot| Registration { boot, ..own }))
+    }
+
+    /// The addresses at which no node is registered any more, and whose names have started elsewhere `since` then.
+    pub async fn addresses_left_since(&self, since: Option<Revision>) -> Result<BTreeSet<Address>> {
+        let (boots, hosts, controllers, log_servers) = futures::try_join!(
+            self.list_patiently::<Boots>(),
+            self.list_patiently::<HostRecord>(),
+            self.list_patiently::<ControllerRecord>(),
+            self.list_patiently::<LogServerRecord>()
+        )?;
+        let mut in_use = BTreeSet::from_iter(hosts.entries.into_iter().map(|(_, it)| it.value.address));
+        in_use.extend(controllers.entries.into_iter().map(|(_, it)| it.value.address));
+        in_use.extend(log_servers.entries.into_iter().map(|(_, it)| it.value.address));
+        let starts = boots.entries.iter().filter_map(|(key, it)| Some((key.split_once('@')?, it.revision)));
+        let started = BTreeSet::from_iter(
+            starts.clone().filter(|(_, at)| Some(*at) > since).map(|((name, _), _)| name),
+        );
+        let addresses =
+            starts.filter(|((name, _), _)| started.contains(name)).filter_map(|((_, at), _)| at.parse().ok());
+        Ok(addresses.filter(|it| !in_use.contains(it)).collect())
     }
 }
 

@@ -144,41 +144,54 @@ fn a_host_does_not_restart_on_a_copy_that_lacks_marks_which_it_has_heard_of() {
     });
 }
 
-fn restart_a_host_on_a_copys_registry(name: &'static str) {
+/// A copy that runs has only `host-0`.
+fn restart_a_host_on_a_copys_registry(name: &'static str, copy_runs: bool, original_runs: bool) {
     World::run(0, async |world| {
         let rig = super::original(&world).await;
         let copy = Copy::start_registry(&rig, snapshots(&rig));
         let storage = copy.start_own_storage();
-        copy.start_host(storage.clone());
-        copy.start_log_servers_and_controller().await;
-        rig.deployment.hosts().iter().for_each(|it| it.crash());
+        if copy_runs {
+            copy.start_host(storage.clone());
+            copy.start_log_servers_and_controller().await;
+        }
+        let nodes = [rig.deployment.hosts(), rig.deployment.controllers.clone()].concat();
+        nodes.iter().filter(|it| !original_runs || it.name().as_str() == name).for_each(|it| it.crash());
 
         let (machine, settings) = (world.node(name), rig.deployment.tuning.host.clone());
         let address = machine.address(PORT);
         let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
         let registry = Location::Embedded(world.node("copy-registry").address(PORT));
         machine.start(|env| async move {
-            let (listener, storage) =
-                (env.listen(&node.address).await.unwrap(), Arc::new(FileStore::new(&env, &storage)));
-            let Err(error) =
-                anabranch_host::run(&env, node, registry.connect(&env), storage, listener, settings).await;
-            assert!(error.to_string().contains("this registry may be a copy's"), "{error}");
-            env.count("twin_found");
+            // As a supervisor would, and more often than the registry keeps boots.
+            for _ in 0..10 {
+                let (listener, registry) = (env.listen(&node.address).await.unwrap(), registry.connect(&env));
+                let storage = Arc::new(FileStore::new(&env, &storage));
+                let Err(error) =
+                    anabranch_host::run(&env, node.clone(), registry, storage, listener, settings.clone())
+                        .await;
+                assert!(error.to_string().contains("this registry may be a copy's"), "{error}");
+                env.count("host_refused");
+            }
         });
-        world.sleep(10 * SECOND).await;
-        assert_eq!(world.count("twin_found"), 1, "the host serves the copy at the original's address");
+        world.sleep(60 * SECOND).await;
+        assert_eq!(world.count("host_refused"), 10, "the host has joined the copy at the original's address");
     });
 }
 
 #[test]
-fn an_originals_host_does_not_start_on_the_registry_of_a_running_copy() {
-    restart_a_host_on_a_copys_registry("host-0");
+fn a_host_does_not_start_on_the_registry_of_a_copy_in_which_its_namesake_runs() {
+    restart_a_host_on_a_copys_registry("host-0", true, false);
 }
 
 #[test]
-#[should_panic(expected = "the host serves the copy at the original's address")] // Known bug 425
-fn an_originals_host_does_not_start_on_the_registry_of_a_copy_that_lacks_its_namesake() {
-    restart_a_host_on_a_copys_registry("host-1");
+fn a_host_does_not_start_on_the_registry_of_a_copy_while_its_own_cluster_runs() {
+    restart_a_host_on_a_copys_registry("host-1", true, true);
+}
+
+#[test]
+#[should_panic(expected = "the host has joined the copy at the original's address")] // Known bug 425
+fn a_host_does_not_start_on_the_registry_of_a_copy_that_has_no_nodes_yet() {
+    restart_a_host_on_a_copys_registry("host-1", false, true);
 }
 
 #[test]
