@@ -7,8 +7,7 @@ use bytesize::ByteSize;
 
 /// `250ms`, `30s`, `1h 30m`.
 pub fn duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text)
-        .map_err(|error| format!("{error}; write a duration like 250ms, 30s or 2h"))
+    anabranch_client::parse_duration(text).map_err(|error| error.to_string())
 }
 
 /// `4096`, `64MiB`, `4GB`. A GB is 10^9 bytes, and a GiB is 2^30.
@@ -30,5 +29,12 @@ mod tests {
         assert_eq!(duration("1m 250ms"), Ok(Duration::from_millis(60_250)));
         assert_eq!(["4096", "4GB", "4GiB"].map(bytes), [Ok(4096), Ok(4_000_000_000), Ok(4 << 30)]);
         assert!(duration("30").is_err() && bytes("4 gallons").is_err() && bytes("-1").is_err());
+    }
+
+    #[test]
+    fn a_duration_that_no_clock_can_hold_is_refused() {
+        for text in ["18446744073709551615s 1000ms", "18446744073709551615s", "10000y 1ns", ""] {
+            assert!(duration(text).is_err(), "{text}");
+        }
     }
 }

@@ -42,6 +42,7 @@ mod state;
 mod stream;
 #[cfg(test)]
 mod testing;
+mod time_text;
 mod transaction;
 mod transport;
 mod tuning;
@@ -67,7 +68,7 @@ pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use compactor::Compactor;
 pub use groups::{ResetOptions, ResetTo};
-pub use reader::time::parse_time;
+pub use time_text::{parse_duration, parse_time};
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};

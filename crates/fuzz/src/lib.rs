@@ -19,6 +19,7 @@ mod released_records;
 mod rig;
 mod servers;
 mod texts;
+mod times;
 mod tls_records;
 mod values;
 
@@ -43,6 +44,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("table-calls", clients::tables::calls),
     ("table-requests", http::tables::requests),
     ("texts", texts::texts),
+    ("times", times::times),
     ("tls-records", tls_records::records),
     ("values", values::values),
 ];

@@ -31,7 +31,7 @@ pub fn texts(mut dice: Dice) {
     }
 }
 
-fn mistype(dice: &mut Dice, valid: &[&str]) -> String {
+pub fn mistype(dice: &mut Dice, valid: &[&str]) -> String {
     let mut text = dice.pick(valid).as_bytes().to_vec();
     for _ in 0..dice.below(3) {
         let (start, length) = (dice.below(text.len() + 1), dice.below(4));

@@ -99,6 +99,11 @@ fn no_text_name_or_beacon_is_misread() {
 }
 
 #[test]
+fn no_time_or_duration_overflows() {
+    attack("times", 20_000);
+}
+
+#[test]
 fn no_tampering_with_tls_records_goes_unnoticed() {
     attack("tls-records", 300);
 }

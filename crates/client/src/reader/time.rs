@@ -20,19 +20,6 @@ use crate::Stream;
 use crate::transport::{Need, Wait, retry_query};
 use crate::tuning::{MIN_READ_WINDOW_BYTES, SEGMENTS_SEARCHED_AT_ONCE};
 
-/// Takes RFC 3339, such as `2027-01-08T18:00:00Z`, or a span before `now`, such as `15m ago`.
-pub fn parse_time(text: &str, now: Timestamp) -> Result<Timestamp> {
-    let time = match text.strip_suffix("ago") {
-        Some(span) => humantime::parse_duration(span.trim()).ok().map(|span| now - span),
-        None => chrono::DateTime::parse_from_rfc3339(text)
-            .ok()
-            .map(|it| Timestamp(it.timestamp_micros().max(0) as u64)),
-    };
-    time.ok_or_else(|| {
-        Error::Invalid(format!("{text:?} is not a time such as 2027-01-08T18:00:00Z or \"15m ago\""))
-    })
-}
-
 /// Where a stream's events begin.
 pub struct Head {
     pub position: Position,
