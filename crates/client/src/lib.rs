@@ -68,11 +68,12 @@ pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use compactor::Compactor;
 pub use groups::{ResetOptions, ResetTo};
-pub use time_text::{parse_duration, parse_time};
+pub use reader::last::find_last;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::{Force, Stream};
+pub use time_text::{parse_duration, parse_time};
 pub use transaction::Transaction;
 pub use worker::{
     Batch, BatchIter, CommitMode, LentState, PendingCommit, Sink, SinkBatch, SinkOptions, State, Step, Tick,

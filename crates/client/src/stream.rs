@@ -18,7 +18,7 @@ use crate::transport::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{
     Allowance, NamedWriter, ReadOptions, Reader, Sink, SinkOptions, StoredEvent, Worker, WorkerOptions,
-    Writer, position,
+    Writer, find_last, position,
 };
 
 /// It stays with the stream that it was opened on, even if another later takes the name.
@@ -266,13 +266,9 @@ impl Stream {
         allowance: Option<Arc<dyn Allowance>>,
         keep: impl Fn(StoredEvent) -> T,
     ) -> Result<Option<T>> {
-        let (key, until) = (Some(key.to_vec()), Some(self.tail().await?));
-        let options = ReadOptions { key, until, until_or_later: true, ..ReadOptions::default() };
-        let (mut reader, mut latest) = (Reader::open(self, options, allowance).await?, None);
-        while let Some(mut batch) = reader.next_batch().await? {
-            latest = batch.pop().filter(|event| !event.is_tombstone()).map(&keep);
-        }
-        Ok(latest)
+        let options = ReadOptions { key: Some(key.to_vec()), ..ReadOptions::default() };
+        let keep = |event: StoredEvent| Ok((!event.is_tombstone()).then(|| keep(event)));
+        Ok(find_last(self, &options, allowance, keep).await?.0.flatten())
     }
 
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.

@@ -4,6 +4,7 @@ mod allowance;
 pub(crate) mod base;
 pub(crate) mod commit_search;
 pub(crate) mod cursor;
+pub(crate) mod last;
 mod options;
 mod stored_event;
 pub(crate) mod subscription;
@@ -100,12 +101,7 @@ impl Reader {
         options: ReadOptions,
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
-        let position = match &options.from {
-            Start::Head | Start::Unspecified => stream.head().await?,
-            Start::Tail => stream.tail().await?,
-            Start::Time(time) => stream.position_at(*time).await?,
-            Start::At(position) => position.clone(),
-        };
+        let position = options.from.position_in(stream).await?;
         for given in options.until.iter().chain([&position]) {
             position::require_usable(given, stream).await?;
             given.require_covers(options.key_range())?;

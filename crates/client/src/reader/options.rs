@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use anabranch_model::{KeyRange, Position, Timestamp};
+use anabranch_model::{KeyRange, Position, Result, Timestamp};
+
+use crate::Stream;
 
 #[derive(Clone, Debug, Default)]
 pub enum Start {
@@ -14,14 +16,25 @@ pub enum Start {
     At(Position),
     /// Wherever a worker's group has got to. A new group, or a reader, starts at the head.
     Unspecified,
-    /// See [`Stream::position_at`](crate::Stream::position_at). A group starts so much earlier that it splits no transaction.
+    /// See [`Stream::position_at`]. A group starts so much earlier that it splits no transaction.
     Time(Timestamp),
+}
+
+impl Start {
+    pub(super) async fn position_in(&self, stream: &Stream) -> Result<Position> {
+        match self {
+            Self::Head | Self::Unspecified => stream.head().await,
+            Self::Tail => stream.tail().await,
+            Self::Time(time) => stream.position_at(*time).await,
+            Self::At(position) => Ok(position.clone()),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct ReadOptions {
     pub from: Start,
-    /// Where to stop, such as [`Stream::tail`](crate::Stream::tail) or one of a cut's positions. `None` follows the stream for ever.
+    /// Where to stop, such as [`Stream::tail`] or one of a cut's positions. `None` follows the stream for ever.
     pub until: Option<Position>,
     /// Once compaction has passed `until`, a key's event from before that may have been replaced by one from after it. With
     /// this, the reader then goes on to a later cut, so it misses no key. Without it, it fails with [`Error::Truncated`](crate::Error::Truncated).

@@ -82,7 +82,7 @@ impl Pages {
 
     /// It tells where the reader starts.
     pub fn empty_page(&self) -> Vec<u8> {
-        format!("{BEGINNING}{}", self.end(Ending::Empty)).into()
+        format!("{BEGINNING}{}", page_end(self.source.start(), Ending::Empty)).into()
     }
 
     /// Between pages, unless it has failed. It also gives their limit.
@@ -140,7 +140,7 @@ impl Pages {
             };
             text.extend(if self.is_within_page() { "" } else { BEGINNING }.as_bytes());
             (self.filling, self.alarm) = (Filling::new(self.filling.limit), None);
-            text.extend(self.end(ending).as_bytes());
+            text.extend(page_end(self.position(), ending).as_bytes());
             return Ok(Chunk { text, ending: Some(ending) });
         }
         Ok(Chunk { text, ending: None })
@@ -162,11 +162,11 @@ impl Pages {
             () = alarm => Ok(Err(if_late)),
         }
     }
+}
 
-    fn end(&self, ending: Ending) -> String {
-        let (position, done) = (Token::from(self.position()), ending == Ending::Done);
-        format!("],\"position\":\"{position}\",\"done\":{done}}}\n")
-    }
+fn page_end(position: Position, ending: Ending) -> String {
+    let (position, done) = (Token::from(position), ending == Ending::Done);
+    format!("],\"position\":\"{position}\",\"done\":{done}}}\n")
 }
 
 fn revocation() -> Error {

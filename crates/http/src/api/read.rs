@@ -153,15 +153,13 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
     let allowance = gateway.read_ahead.allowance(&target.admitted);
     let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
     let open = async {
-        let take_idle = || gateway.idle_sources.take(&wanted, limit, &last_cut, &target.admitted);
-        let mut source = match (!options.latest).then(take_idle).flatten() {
-            Some(source) => source,
-            None => Source::open(stream, wanted, allowance, last_cut).await?,
-        };
         if options.latest {
-            source.skip_to_last().await?;
+            return Source::open_at_last(stream, wanted, allowance, last_cut).await;
         }
-        Ok(source)
+        match gateway.idle_sources.take(&wanted, limit, &last_cut, &target.admitted) {
+            Some(source) => Ok(source),
+            None => Source::open(stream, wanted, allowance, last_cut).await,
+        }
     };
     let source = search(&gateway.env, open).await?;
     Ok(Pages::new(&gateway.env, &target.admitted, source, limit, if follows { GATHER } else { DEADLINE }))

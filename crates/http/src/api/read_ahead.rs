@@ -76,6 +76,14 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
+    /// A large copy counts as several readers. It cannot wait for room, since its original holds some.
+    pub fn charge_for_copy(&self, bytes: usize) -> Result<()> {
+        let admitted = self.admitted.lock().clone().filter(|_| bytes > SPARE_BYTES_PER_READER);
+        admitted.map_or(Ok(()), |it| {
+            it.take_up_to(Resource::HttpReaders, bytes.div_ceil(SPARE_BYTES_PER_READER) as u64)
+        })
+    }
+
     pub fn take_spare(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
         self.spare.clone().try_acquire_many_owned(bytes as u32).ok()
     }

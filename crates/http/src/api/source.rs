@@ -14,7 +14,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use anabranch_client::{Allowance, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream};
+use anabranch_client::{
+    Allowance, Event, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream, find_last,
+};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
@@ -32,6 +34,8 @@ pub type LastCut = Arc<Mutex<Option<Position>>>;
 pub struct Source {
     pub reader: Reader,
     pub draft: Option<Draft>,
+    /// What a search for the last event found. The reader is past it.
+    last: Option<StoredEvent>,
     /// It has given no event, and so follows the head if that moves.
     is_at_head: bool,
     /// The reader is to stop at a cut from before the request.
@@ -117,11 +121,45 @@ impl Source {
             options.until = if needs_cut { earlier } else { Some(take_cut(&stream, &last_cut).await?) };
         }
         let reader = stream.reader_within(options.clone(), allowance.clone()).await?;
-        Ok(Self { reader, draft: None, is_at_head, needs_cut, stream, options, allowance, last_cut })
+        Ok(Self {
+            reader,
+            draft: None,
+            last: None,
+            is_at_head,
+            needs_cut,
+            stream,
+            options,
+            allowance,
+            last_cut,
+        })
+    }
+
+    /// Gives only the last event. It keeps a copy, since the event might be gone if it were read again.
+    pub async fn open_at_last(
+        stream: Stream,
+        options: ReadOptions,
+        allowance: Arc<ReadAhead>,
+        last_cut: LastCut,
+    ) -> Result<Self> {
+        let copy = |found: StoredEvent| {
+            allowance.charge_for_copy(found.encoded().len())?;
+            Ok(StoredEvent { event: Event::split_from(&mut found.encoded().to_vec().into())?, ..found })
+        };
+        let (last, reader) = find_last(&stream, &options, Some(allowance.clone()), copy).await?;
+        let (is_at_head, needs_cut) = (false, false);
+        Ok(Self { reader, draft: None, last, is_at_head, needs_cut, stream, options, allowance, last_cut })
+    }
+
+    /// Before the first event that it gives to a request which has just opened or taken it.
+    pub fn start(&self) -> Position {
+        self.draft.as_ref().map_or_else(|| self.reader.position(), |draft| draft.from.clone())
     }
 
     /// Safe to cancel.
     pub async fn next_event(&mut self) -> Result<Option<StoredEvent>> {
+        if let Some(last) = self.last.take() {
+            return Ok(Some(last));
+        }
         loop {
             let event = self.reader.next_event().await?;
             self.is_at_head &= event.is_none();
@@ -132,18 +170,6 @@ impl Source {
             self.go_on_from(if self.is_at_head { Start::Head } else { Start::At(self.reader.position()) })
                 .await?;
             self.needs_cut = false;
-        }
-    }
-
-    /// Leaves only the last event to be read. It keeps none meanwhile, since that would keep the room for the next.
-    pub async fn skip_to_last(&mut self) -> Result<()> {
-        let (mut before_last, mut after_last) = (None, self.reader.position());
-        while self.next_event().await?.is_some() {
-            before_last = Some(std::mem::replace(&mut after_last, self.reader.position()));
-        }
-        match before_last {
-            Some(position) => self.go_on_from(Start::At(position)).await,
-            None => Ok(()),
         }
     }
 
