@@ -4,18 +4,26 @@
 //! A key at the top of the file is for every command that has that flag. One in a table such as `[log-server]`
 //! is for that command, and wins. A key or variable that no command knows is an error, as it is likely a typo.
 //! `ANABRANCH_TOKEN` alone has no flag, because anyone on the machine can read a command line.
+//!
+//! The file's values join the command line, so all settings are checked together, as flags are. A value is left out if
+//! something of higher rank gives the same setting, or one that conflicts with it.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anabranch_platform::text::read_file;
 use anabranch_tls::TOKEN_VARIABLE;
 use anyhow::{Context, Result, bail};
 use clap::error::ContextKind;
-use clap::{Arg, ArgMatches, Command, Parser, value_parser};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgGroup, ArgMatches, Command, Parser, value_parser};
 use toml::{Table, Value};
 
 const VARIABLE_PREFIX: &str = "ANABRANCH_";
 const CONFIG: &str = "config";
+/// A conflict with this is always an error, so that nothing turns security off in passing.
+const SECURE: &str = "secure";
 
 /// Exits, as clap does, after `--help` or a bad flag.
 pub fn parse<T: Parser>() -> Result<T> {
@@ -25,28 +33,108 @@ pub fn parse<T: Parser>() -> Result<T> {
         T::command().arg(config.value_parser(value_parser!(PathBuf)).help_heading("Common options")),
     );
     check_variables(&command)?;
-    let early = command.clone().ignore_errors(true).try_get_matches().ok();
-    let matches = match early.as_ref().and_then(|matches| matches.get_one::<PathBuf>(CONFIG)) {
-        Some(path) => match_with_file(command, path)
+    let early = command.clone().ignore_errors(true).try_get_matches().unwrap_or_default();
+    let matches = match early.try_get_one::<PathBuf>(CONFIG).ok().flatten() {
+        Some(path) => match_with_file(command, &early, path)
             .with_context(|| format!("cannot use the settings in {}", path.display()))?,
-        None => command.get_matches(),
+        None => command.try_get_matches().unwrap_or_else(|error| error.exit()),
     };
     Ok(T::from_arg_matches(&matches)?)
 }
 
-fn match_with_file(command: Command, path: &Path) -> Result<ArgMatches> {
-    let error = match with_defaults(command.clone(), &read(path, &command)?).try_get_matches() {
-        Ok(matches) => return Ok(matches),
-        Err(error) => error,
-    };
-    // Flags and variables are checked before defaults, so a bad value that they do not give is the file's.
-    let bad_value = |error: &clap::Error| error.get(ContextKind::InvalidValue).cloned();
-    if bad_value(&error).is_none()
-        || command.try_get_matches().is_err_and(|it| bad_value(&it) == bad_value(&error))
-    {
-        error.exit();
+fn match_with_file(command: Command, given: &ArgMatches, path: &Path) -> Result<ArgMatches> {
+    let added = flags_from_file(command.clone(), given, &read(path, &command)?)?;
+    let mut line = Vec::from_iter(std::env::args_os());
+    let end = line.iter().position(|word| word == "--").unwrap_or(line.len());
+    line.splice(end..end, added.into_iter().map(Into::into));
+    command.clone().try_get_matches_from(line).or_else(|error| {
+        let fault = |it: &clap::Error| (it.kind(), it.get(ContextKind::InvalidArg).cloned());
+        if command.try_get_matches().is_err_and(|without_file| fault(&without_file) == fault(&error)) {
+            error.exit();
+        }
+        bail!("{}", error.to_string().trim_start_matches("error: ").trim_end())
+    })
+}
+
+/// The file's values for the command that is being run, except those that something of higher rank overrides.
+fn flags_from_file(mut root: Command, mut given: &ArgMatches, file: &Table) -> Result<Vec<String>> {
+    root.build();
+    let (mut command, mut tables) = (&root, vec![Some(file)]);
+    while let Some((name, its_flags)) = given.subcommand() {
+        (command, given) = (command.find_subcommand(name).expect("it was matched"), its_flags);
+        tables.insert(0, tables[0].and_then(|table| table.get(name)?.as_table()));
     }
-    bail!("{}", error.to_string().trim_start_matches("error: ").trim_end())
+    let source = |arg: &Arg| {
+        given
+            .try_contains_id(arg.get_id().as_str())
+            .ok()
+            .and_then(|_| given.value_source(arg.get_id().as_str()))
+    };
+    let mut used =
+        Vec::from_iter(command.get_arguments().filter(|arg| source(arg) > Some(ValueSource::DefaultValue)));
+    let (mut decided, mut flags) =
+        (BTreeSet::from_iter(used.iter().filter_map(|arg| arg.get_long())), Vec::new());
+    for table in tables.into_iter().flatten() {
+        let higher = used.clone();
+        for arg in command.get_arguments() {
+            let Some((flag, value)) = arg.get_long().and_then(|flag| table.get_key_value(flag)) else {
+                continue;
+            };
+            let is_overridden = flag != SECURE && higher.iter().any(|other| conflict(command, arg, other));
+            if !value.is_table()
+                && decided.insert(flag)
+                && value_of(&variable(flag)).is_none()
+                && !is_overridden
+            {
+                let words = as_flags(arg, flag, value)?;
+                used.extend((!words.is_empty()).then_some(arg));
+                flags.extend(words);
+            }
+        }
+    }
+    Ok(flags)
+}
+
+fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
+    let excludes = |one, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
+    let has_both =
+        |group: &ArgGroup| [one, other].iter().all(|arg| group.get_args().any(|id| id == arg.get_id()));
+    excludes(one, other)
+        || excludes(other, one)
+        || command.get_groups().any(|group| has_both(group) && !group.clone().is_multiple())
+}
+
+fn as_flags(arg: &Arg, flag: &str, value: &Value) -> Result<Vec<String>> {
+    let with_value = |value| format!("--{flag}={}", text(value));
+    Ok(match value {
+        _ if !arg.get_action().takes_values() => {
+            let is_on: bool =
+                text(value).parse().ok().with_context(|| format!("`{flag}` must be true or false"))?;
+            Vec::from_iter(is_on.then(|| format!("--{flag}")))
+        }
+        Value::Array(values) if values.is_empty() && !arg.get_default_values().is_empty() => {
+            bail!("`{flag}` is empty")
+        }
+        Value::Array(values) => values.iter().map(with_value).collect(),
+        value => vec![with_value(value)],
+    })
+}
+
+/// `None` also for a variable that Kubernetes has made for a service whose name begins with `anabranch`.
+fn value_of(name: &str) -> Option<OsString> {
+    let value = std::env::var_os(name)?;
+    let is_protocol = |word: &str| ["tcp", "udp", "sctp"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    let words = Vec::from_iter(name.split('_'));
+    let is_link = match words[..] {
+        [.., "SERVICE", "HOST"] => true,
+        _ if words.windows(2).any(|pair| pair == ["SERVICE", "PORT"]) => true,
+        [.., "PORT", _, protocol, "PROTO" | "PORT" | "ADDR"] | [.., "PORT", _, protocol] => {
+            is_protocol(protocol)
+        }
+        [.., "PORT"] => value.to_string_lossy().split_once("://").is_some_and(|it| is_protocol(it.0)),
+        _ => false,
+    };
+    (!is_link).then_some(value)
 }
 
 fn variable(flag: &str) -> String {
@@ -63,9 +151,13 @@ fn flags(command: &Command) -> Vec<&str> {
 }
 
 fn with_variables(command: Command) -> Command {
+    // A switch that is off must neither conflict with a flag, nor stand for one that is required.
+    let is_on = |arg: &Arg, name: &str| {
+        value_of(name).is_some_and(|it| arg.get_action().takes_values() || it != "false")
+    };
     let with_variable = |arg: Arg| match arg.get_long().map(variable) {
-        Some(name) => arg.env(name).hide_env(true),
-        None => arg,
+        Some(name) if is_on(&arg, &name) => arg.env(name).hide_env(true),
+        _ => arg,
     };
     command.mut_args(with_variable).mut_subcommands(with_variables)
 }
@@ -73,7 +165,11 @@ fn with_variables(command: Command) -> Command {
 fn check_variables(command: &Command) -> Result<()> {
     let known: Vec<_> = flags(command).into_iter().map(variable).collect();
     for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
-        if name.starts_with(VARIABLE_PREFIX) && !known.contains(&name) && name != TOKEN_VARIABLE {
+        if name.starts_with(VARIABLE_PREFIX)
+            && !known.contains(&name)
+            && name != TOKEN_VARIABLE
+            && value_of(&name).is_some()
+        {
             bail!("the environment variable {name} is not a setting; --help lists them");
         }
     }
@@ -96,22 +192,6 @@ fn check_keys(command: &Command, table: &Table) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Makes the file's values the defaults, which leaves clap to check them and to let all else override them.
-fn with_defaults(command: Command, table: &Table) -> Command {
-    let with_default = |arg: Arg| match arg.get_long().and_then(|flag| table.get(flag)) {
-        None | Some(Value::Table(_)) => arg,
-        Some(Value::Array(values)) => arg.required(false).default_values(values.iter().map(text)),
-        Some(value) => arg.required(false).default_value(text(value)),
-    };
-    command.mut_args(with_default).mut_subcommands(|subcommand| {
-        let mut inherited = table.clone();
-        inherited.retain(|_, value| !value.is_table());
-        inherited
-            .extend(table.get(subcommand.get_name()).and_then(Value::as_table).cloned().unwrap_or_default());
-        with_defaults(subcommand, &inherited)
-    })
 }
 
 fn text(value: &Value) -> String {

@@ -65,3 +65,24 @@ fn a_folder_or_port_in_use_is_refused_and_its_owner_is_unharmed() {
     assert!(owner.terminate().unwrap().success());
     serving(with("data"));
 }
+
+#[test]
+fn a_node_starts_beside_kubernetes_services_that_share_its_name() {
+    let folder = TempDir::new().unwrap();
+    let mut command = registry(&folder, "data-dir = 'data'");
+    for service in ["ANABRANCH", "ANABRANCH_LOG_SERVER"] {
+        for (name, value) in [
+            ("SERVICE_HOST", "127.0.0.1"),
+            ("SERVICE_PORT", "7400"),
+            ("SERVICE_PORT_HTTP_API", "7400"),
+            ("PORT", "tcp://127.0.0.1:7400"),
+            ("PORT_7400_UDP", "udp://127.0.0.1:7400"),
+            ("PORT_7400_TCP_PROTO", "tcp"),
+            ("PORT_7400_TCP_PORT", "7400"),
+            ("PORT_7400_TCP_ADDR", "127.0.0.1"),
+        ] {
+            command.env(format!("{service}_{name}"), value);
+        }
+    }
+    serving(command);
+}

@@ -92,7 +92,7 @@ struct Changes {
     /// Keep only each key's latest event, in place of any retention limit. Events without a key are all kept
     // It bounds a stream by its keys, and not by its age. It is off because it deletes events. Use it for a stream that
     // is a table of latest values (journal/compaction.md).
-    #[arg(long, overrides_with = "no_compact")]
+    #[arg(long, conflicts_with = "no_compact")]
     compact: bool,
 
     /// Keep all that is written from now on

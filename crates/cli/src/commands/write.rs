@@ -239,7 +239,8 @@ impl Sink {
         part: Option<Transaction>,
         settings: &Settings,
     ) -> Result<Self> {
-        let transaction = match (&settings.writer, part) {
+        let (transaction, ours) = match (&settings.writer, part) {
+            (_, Some(part)) => (part, false),
             (Some(name), _) => {
                 let used = match (settings.resume, settings.unchecked) {
                     (false, _) => UsedNumbers::Refuse,
@@ -248,16 +249,15 @@ impl Sink {
                 };
                 return Ok(Self::Named(Import::open(&stream, name, used).await?.into()));
             }
-            (_, Some(part)) => part,
-            _ if settings.atomic => client.begin(settings.timeout).await?,
+            _ if settings.atomic => (client.begin(settings.timeout).await?, true),
             _ => return Ok(Self::Plain(stream.writer())),
         };
-        let contents = (!settings.atomic && settings.part.is_none()).then(|| {
+        let contents = (!ours && settings.part.is_none()).then(|| {
             let mut contents = digest::Context::new(&digest::SHA256);
             contents.update(&codec::encode(&settings.stream));
             contents.into()
         });
-        Ok(Self::Transaction { transaction: transaction.into(), stream, ours: settings.atomic, contents })
+        Ok(Self::Transaction { transaction: transaction.into(), stream, ours, contents })
     }
 
     /// Sends what it has gathered, unless more `input` is at hand.
