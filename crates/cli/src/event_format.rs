@@ -39,9 +39,19 @@ impl Format<'_> {
         self.terminator == Some(b'\n')
     }
 
-    /// Whether this is a line with nothing but white space, in a format in which that cannot be an event.
-    pub fn is_filler(&self, record: &[u8]) -> bool {
-        self.is_text() && record.trim_ascii().is_empty() && self.parse(record).is_err()
+    pub fn has_keys(&self) -> bool {
+        self.json || self.key_separator.is_some()
+    }
+
+    /// Whether this is a blank line among lines that have keys. A spreadsheet's blank row has its separators.
+    pub fn is_filler(&self, mut record: &[u8]) -> bool {
+        let is_space = |it: &&u8| it.is_ascii_whitespace();
+        while let Some(rest) = (self.key_separator.and_then(|it| record.strip_prefix(it)))
+            .or_else(|| record.first().filter(is_space).map(|_| &record[1..]))
+        {
+            record = rest;
+        }
+        self.is_text() && self.has_keys() && record.is_empty()
     }
 
     pub fn parse<'r>(&self, record: &'r [u8]) -> Result<Given<'r>> {

@@ -2,7 +2,7 @@
 //!
 //! No event with a new highest number is sent before the store has a digest of the input up to it. A later run works out the
 //! same digest as it reads.
-//! Events that were saved then go to the writer at once, which skips them. Those that may not have been are held until the
+//! Events that were saved are then passed over, and those that may not have been are held, until the
 //! digests have matched. So an input that has changed stores nothing under numbers that had another meaning.
 //! A digest that another run records meanwhile is compared in the same way, before this run replaces it.
 //!
@@ -53,6 +53,8 @@ pub struct Import {
     writer: NamedWriter,
     resumes: bool,
     trusts_numbers: bool,
+    /// The number of a first event that brings none.
+    first: Sequence,
     input: InputDigest,
     /// One for each earlier input whose end has not been reached.
     checks: Vec<Check>,
@@ -67,8 +69,10 @@ pub struct Import {
     recorded_at_start: Vec<InputDigest>,
     /// Events that wait for a check. They follow any in `batch`.
     held: Batch,
-    /// The last number that the writer was given.
+    /// The last number that the writer was given, or that was passed over.
     written: Sequence,
+    /// Events that an earlier run saved, unless a check fails.
+    passed_over: u64,
     /// Some of its numbers were unused, but below the name's highest. No digest keeps other writers from those.
     fills_gaps: bool,
 }
@@ -86,13 +90,14 @@ struct Check {
 }
 
 impl Import {
-    pub async fn open(stream: &Stream, name: &str, used: UsedNumbers) -> Result<Self> {
+    pub async fn open(stream: &Stream, name: &str, used: UsedNumbers, first: Sequence) -> Result<Self> {
         let writer = stream.named_writer(name).await?;
         let recorded = writer.recorded_inputs().await?;
         Ok(Self {
             writer,
             resumes: used != UsedNumbers::Refuse,
             trusts_numbers: used == UsedNumbers::SkipUnlessChanged,
+            first,
             input: InputDigest::default(),
             // Even an input of which nothing is stored is binding, since its run may be about to store it.
             checks: recorded.iter().map(|&earlier| Check { earlier, now: InputDigest::default() }).collect(),
@@ -103,6 +108,7 @@ impl Import {
             recorded,
             held: Batch::default(),
             written: Sequence(0),
+            passed_over: 0,
             fills_gaps: false,
         })
     }
@@ -124,11 +130,12 @@ impl Import {
         self.input.add_event(sequence, &event);
         // An earlier input that began before this one cannot be compared with it.
         self.checks.retain(|check| check.earlier.first >= self.input.first);
-        let mut is_covered = false;
+        let (mut is_covered, mut is_saved) = (false, false);
         for Check { earlier, now } in &mut self.checks {
             if (earlier.first..=earlier.last).contains(&sequence) {
                 now.add_event(sequence, &event);
                 is_covered = true;
+                is_saved |= sequence <= earlier.saved;
             }
         }
         for check in self.checks.iter().filter(|check| check.earlier.last <= sequence) {
@@ -136,6 +143,16 @@ impl Import {
         }
         self.checks.retain(|check| check.earlier.last > sequence);
 
+        if is_saved {
+            self.release_held().await?;
+            if self.held.events.is_empty() {
+                self.send_batch().await?;
+            }
+            if self.held.events.is_empty() {
+                self.pass_over(sequence);
+                return Ok(());
+            }
+        }
         if is_covered {
             self.held.push(sequence, event);
             return self.release_held().await;
@@ -152,6 +169,11 @@ impl Import {
             self.send_batch().await?;
         }
         Ok(())
+    }
+
+    /// The writer would skip the event if the input is the same. If it is not, the number may be unused, and would be stored.
+    fn pass_over(&mut self, sequence: Sequence) {
+        (self.written, self.passed_over) = (sequence, self.passed_over + 1);
     }
 
     /// For a number that no check covers. It is not free if an earlier run may still be about to store it.
@@ -195,7 +217,7 @@ impl Import {
         Ok(())
     }
 
-    /// When it returns, the store has a digest that vouches for all that is left in `batch`, or has saved those numbers.
+    /// When it returns, the store has a digest that vouches for all that is left in `batch`.
     async fn record_batch(&mut self) -> Result<()> {
         let ours = InputDigest { saved: self.written, ..self.batch_digest };
         while !self.recorded.contains(&ours) {
@@ -226,14 +248,19 @@ impl Import {
     /// Another run is further on, so the two can be compared only when more has been read.
     fn hold_batch_for(&mut self, check: Check) {
         for (sequence, event) in std::mem::take(&mut self.batch).events {
-            let part = if sequence <= check.earlier.saved { &mut self.batch } else { &mut self.held };
-            part.push(sequence, event);
+            match sequence <= check.earlier.saved {
+                true => self.pass_over(sequence),
+                false => self.held.push(sequence, event),
+            }
         }
         self.checks.push(check);
     }
 
     fn require_no_open_check(&self) -> Result<(), InputChanged> {
-        self.checks.iter().find(|check| check.now.events > 0).map_or(Ok(()), |check| Err(check.changed()))
+        // An empty input has begun no check, but falls short of them all.
+        let lacks_all = self.resumes && self.input.events == 0;
+        let is_open = |check: &&Check| check.now.events > 0 || lacks_all && check.earlier.last >= self.first;
+        self.checks.iter().find(is_open).map_or(Ok(()), |check| Err(check.changed()))
     }
 
     async fn send(&mut self, batch: Batch) -> Result<()> {
@@ -259,7 +286,8 @@ impl Import {
     }
 
     pub fn counts(&self) -> WriteCounts {
-        self.writer.counts()
+        let counts = self.writer.counts();
+        WriteCounts { skipped: counts.skipped + self.passed_over, ..counts }
     }
 
     pub fn may_have_stored(&self) -> bool {

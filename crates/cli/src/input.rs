@@ -36,9 +36,12 @@ impl<'a> Input<'a> {
         let ((sender, mut chunks), is_text) = (mpsc::channel(CHUNKS_READ_AHEAD), format.is_text());
         std::thread::spawn(move || {
             let stdin = BufReader::with_capacity(CHUNK_BYTES, io::stdin().lock());
-            match is_text {
-                true => send_chunks(text::decode(stdin), &sender),
-                false => send_chunks(stdin, &sender),
+            if !is_text {
+                return send_chunks(stdin, &sender);
+            }
+            match text::decode_lines(stdin, MAX_RECORD_BYTES as u64) {
+                Ok(text) => send_chunks(text, &sender),
+                Err(error) => drop(sender.blocking_send(Err(error))),
             }
         });
         let bytes = stream::poll_fn(move |context| chunks.poll_recv(context)).boxed().into_async_read();
@@ -74,7 +77,7 @@ impl<'a> Input<'a> {
             None => input.read_to_end(record).await?,
         };
         if self.format.is_text() {
-            text::strip_line_end(record, self.lines_read == 0)?;
+            text::trim_line(record);
         } else {
             record.pop_if(|last| Some(*last) == terminator);
         }

@@ -7,6 +7,7 @@ use anabranch_cli::commands::Command;
 use anabranch_cli::exit::WrongSettings;
 use anabranch_cli::output::LogFormat;
 use anabranch_cli::{allocator, exit, output, restart, settings};
+use anabranch_model::Secret;
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -75,7 +76,7 @@ fn run() -> Result<ExitCode> {
     match (restart::if_asked_for(cli.command.run()), cli.log_format) {
         // Why a node stopped is the line of its log that matters most.
         (Err(error), LogFormat::Json) if !error.is::<output::Closed>() => {
-            tracing::error!(error = format!("{error:#}"), "stopped");
+            tracing::error!(error = Secret::redact(&format!("{error:#}")), "stopped");
             Ok(exit::code(&error))
         }
         (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),

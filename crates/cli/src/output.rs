@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
-use anabranch_model::Timestamp;
+use anabranch_model::{Secret, Timestamp};
 use anyhow::Result;
 use serde::Serialize;
 use tabwriter::TabWriter;
@@ -60,9 +60,9 @@ pub fn print(bytes: &[u8]) -> Result<()> {
     })
 }
 
-/// A line on stderr. If that cannot be written, the exit code must still tell the truth.
+/// A line on stderr, without any token. If that cannot be written, the exit code must still tell the truth.
 pub fn note(line: impl Display) {
-    writeln!(io::stderr(), "{line}").ok();
+    writeln!(io::stderr(), "{}", Secret::redact(&line.to_string())).ok();
 }
 
 pub fn table(heading: &str, rows: impl IntoIterator<Item = String>) -> String {

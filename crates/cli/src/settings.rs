@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
+use anabranch_model::Secret;
 use anabranch_platform::text::read_file;
 use anabranch_tls::TOKEN_VARIABLE;
 use anyhow::{Context, Result, bail};
@@ -37,9 +38,18 @@ pub fn parse<T: Parser>() -> Result<T> {
     let matches = match early.try_get_one::<PathBuf>(CONFIG).ok().flatten() {
         Some(path) => match_with_file(command, &early, path)
             .with_context(|| format!("cannot use the settings in {}", path.display()))?,
-        None => command.try_get_matches().unwrap_or_else(|error| error.exit()),
+        None => command.try_get_matches().unwrap_or_else(|error| exit(&error)),
     };
     Ok(T::from_arg_matches(&matches)?)
+}
+
+fn exit(error: &clap::Error) -> ! {
+    let message = error.to_string();
+    if Secret::redact(&message) == message {
+        error.exit();
+    }
+    crate::output::note(message.trim_end());
+    std::process::exit(error.exit_code())
 }
 
 fn match_with_file(command: Command, given: &ArgMatches, path: &Path) -> Result<ArgMatches> {
@@ -50,7 +60,7 @@ fn match_with_file(command: Command, given: &ArgMatches, path: &Path) -> Result<
     command.clone().try_get_matches_from(line).or_else(|error| {
         let fault = |it: &clap::Error| (it.kind(), it.get(ContextKind::InvalidArg).cloned());
         if command.try_get_matches().is_err_and(|without_file| fault(&without_file) == fault(&error)) {
-            error.exit();
+            exit(&error);
         }
         bail!("{}", error.to_string().trim_start_matches("error: ").trim_end())
     })

@@ -26,6 +26,19 @@ impl Secret {
         TokenHash(digest(&SHA256, &self.0).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 
+    /// Blanks out every token in a message, even one that is mistyped or cut short.
+    pub fn redact(message: &str) -> String {
+        let mut parts = message.split(SECRET_PREFIX);
+        let start = parts.next().unwrap_or_default().to_owned();
+        parts.fold(start, |text, part| {
+            let rest = part.trim_start_matches(|it: char| it.is_ascii_alphanumeric());
+            match part.len() - rest.len() >= SECRET_BYTES {
+                true => text + SECRET_PREFIX + "[hidden]" + rest,
+                false => text + SECRET_PREFIX + part,
+            }
+        })
+    }
+
     pub fn reveal(&self) -> String {
         self.0.iter().fold(SECRET_PREFIX.into(), |text, byte| format!("{text}{byte:02x}"))
     }

@@ -10,6 +10,7 @@ use encoding_rs::{Decoder, DecoderResult, UTF_8};
 
 /// Bounds the copy that is made of an input which is all in memory.
 const CHUNK_BYTES: usize = 64 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 const MALFORMED: &str = "the text is not valid UTF-8, or UTF-16 with a byte order mark; save it as UTF-8";
 const ZERO_BYTE: &str =
@@ -25,25 +26,43 @@ pub fn read_file(path: &Path) -> io::Result<String> {
     io::read_to_string(decode(BufReader::new(File::open(path)?)))
 }
 
+/// Decodes an input that is to be divided into lines, and refuses it if they end in CR alone.
+///
+/// That is so if its only line has a CR within it. Any other CR that is not at a line's end is part of the line.
+pub fn decode_lines<R: BufRead>(input: R, max_line_bytes: u64) -> io::Result<impl BufRead + use<R>> {
+    let (mut text, mut start) = (BufReader::new(decode(input)).take(max_line_bytes), Vec::new());
+    text.read_until(b'\n', &mut start)?;
+    if start.trim_ascii_end().contains(&b'\r') {
+        while let Some(&byte) = text.fill_buf()?.first().filter(|byte| b"\r\n".contains(byte)) {
+            start.push(byte);
+            text.consume(1);
+        }
+        if text.fill_buf()?.is_empty() {
+            return Err(invalid(CR_ALONE));
+        }
+    }
+    Ok(Cursor::new(start).chain(text.into_inner()))
+}
+
 /// Decodes an input, and gives its lines without their ends.
 pub fn lines<R: BufRead>(input: R) -> impl Iterator<Item = io::Result<Vec<u8>>> + use<R> {
-    let mut text = BufReader::new(decode(input));
-    (1_u64..).map_while(move |number| {
-        let mut line = Vec::new();
-        match text.read_until(b'\n', &mut line) {
-            Ok(0) => None,
-            read => Some(read.and_then(|_| strip_line_end(&mut line, number == 1)).map(|()| line)),
-        }
+    let (text, error) = match decode_lines(input, u64::MAX) {
+        Ok(text) => (Some(text), None),
+        Err(error) => (None, Some(Err(error))),
+    };
+    let lines = text.into_iter().flat_map(|text| text.split(b'\n')).chain(error);
+    lines.map(|mut line| {
+        line.iter_mut().for_each(trim_line);
+        line
     })
 }
 
-/// Removes the LF or CRLF from a line that was read up to an LF, or else to the end of its input.
-///
-/// Any other CR is part of its line, unless the whole input has no LF.
-pub fn strip_line_end(line: &mut Vec<u8>, is_first: bool) -> io::Result<()> {
-    let has_line_feed = line.pop_if(|last| *last == b'\n').is_some();
+/// Removes a line's LF or CRLF, and any byte order mark at its start, which joining files leaves there.
+pub fn trim_line(line: &mut Vec<u8>) {
+    line.pop_if(|last| *last == b'\n');
     line.pop_if(|last| *last == b'\r');
-    if has_line_feed || !is_first || !line.contains(&b'\r') { Ok(()) } else { Err(invalid(CR_ALONE)) }
+    let marks = line.chunks(BYTE_ORDER_MARK.len()).take_while(|it| *it == BYTE_ORDER_MARK).count();
+    line.drain(..marks * BYTE_ORDER_MARK.len());
 }
 
 fn invalid(reason: &str) -> io::Error {

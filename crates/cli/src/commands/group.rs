@@ -74,7 +74,8 @@ pub fn run(settings: &Settings) -> Result<()> {
             );
             let (before, after) = (client.group(name).await?, client.reset_group(name, options).await?);
             let both = group_json::reset(&before, &after, reset.dry_run);
-            output.show(&both, describe_reset(&before, &after, reset.dry_run))
+            let text = describe_reset(&before, &after, reset.dry_run);
+            if reset.dry_run { output.show(&both, text) } else { output.confirm(&both, text) }
         }
         Action::State { group, key } => {
             let missing = || Error::NotFound(format!("state for the key {key:?} in group {group}"));

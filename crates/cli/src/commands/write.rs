@@ -143,7 +143,9 @@ async fn write(
     output: Output,
 ) -> Result<()> {
     let stream = client.stream(settings.stream.as_str()).await?;
-    let needs_keys = settings.key.is_empty() && stream.describe().await?.summary.compaction.is_some();
+    // A line's own key wins over the flag's, even if it is empty.
+    let may_lack_keys = settings.key.is_empty() || settings.format.format(settings.client.json).has_keys();
+    let needs_keys = may_lack_keys && stream.describe().await?.summary.compaction.is_some();
     if let Some((part, name)) = part.as_ref().zip(settings.part.as_ref()) {
         part.name_part(name.as_str()).await.with_context(|| format!("beginning part {name}"))?;
     }
@@ -199,7 +201,8 @@ async fn copy(
         let event = given.encode(&mut buffer, settings.key.as_bytes(), env.wall_clock())?;
         ensure!(
             !(needs_keys && event.key().is_empty()),
-            "line {line} has no key, so this compacted stream would keep it for ever; give --key-separator or --key"
+            "line {line} has no key, so this compacted stream would keep it for ever; {}",
+            if given.key.is_some() { "put one in the line" } else { "give --key-separator or --key" }
         );
         sink.write(last, event).await?;
         *events += 1;
@@ -247,7 +250,8 @@ impl Sink {
                     (true, false) => UsedNumbers::SkipIfSame,
                     (true, true) => UsedNumbers::SkipUnlessChanged,
                 };
-                return Ok(Self::Named(Import::open(&stream, name, used).await?.into()));
+                let first = Sequence(settings.first_sequence.unwrap_or(1));
+                return Ok(Self::Named(Import::open(&stream, name, used, first).await?.into()));
             }
             _ if settings.atomic => (client.begin(settings.timeout).await?, true),
             _ => return Ok(Self::Plain(stream.writer())),

@@ -43,6 +43,8 @@ fn text_in_any_other_form_is_refused_by_name_and_nothing_garbled_is_stored() {
         (b"caf\xe9\r\n", "not valid UTF-8"),
         (b"\xff\xfea\0b", "not valid UTF-8, or UTF-16"),
         (b"a\rb\r", "CR alone"),
+        (b"a\rb\n", "CR alone"),
+        (b"a\rb\r\n\r\n", "CR alone"),
     ] {
         let output = shell.output(input, "write s");
         let said = String::from_utf8_lossy(&output.stderr);
@@ -107,4 +109,17 @@ fn a_bad_value_is_blamed_on_the_settings_file_only_if_it_is_there() {
     shell.fails_with(&[2], "", "status --config bad.toml", "the settings in bad.toml: invalid value 'soon'");
     let said = String::from_utf8(shell.output(b"", "status --config bad.toml --wait later").stderr).unwrap();
     assert!(said.contains("invalid value 'later'") && !said.contains("bad.toml"), "{said}");
+}
+
+#[test]
+fn joined_files_and_blank_rows_give_the_events_of_a_clean_file() {
+    let shell = Shell::with_streams(&[]);
+    for separator in [",", "\t"] {
+        let input = "\u{feff}a,1\r\n,\r\n\u{feff}\u{feff}a,\u{feff}2\r\n, ,\r\n".replace(',', separator);
+        assert_eq!(
+            stored(&shell, input, &format!(" --key-separator {separator}")),
+            "a=1\0a=\u{feff}2\0".as_bytes()
+        );
+    }
+    assert_eq!(stored(&shell, "a\rb\n\nc", ""), b"=a\rb\0=\0=c\0");
 }

@@ -143,3 +143,21 @@ async fn numbers_that_another_run_is_about_to_store_are_not_taken_without_resume
     shell.pipe("a\nb\n", "write s --writer w");
     assert_eq!(shell.run("read s"), "a\nb");
 }
+
+#[test]
+fn a_changed_input_stores_nothing_in_the_gaps_between_saved_numbers() {
+    let shell = Shell::with_streams(&["s"]);
+    let line = |number: u32| format!("{{\"data\":0,\"sequence\":{number}}}\n");
+    let earlier = String::from_iter((1..70_000).map(|it| line(2 * it + 1)));
+    shell.pipe(line(1) + &earlier, "write s --writer w --json");
+    shell.fails_with(&[1], line(1) + &line(2) + &earlier, &format!("{RESUME} --json"), "has changed");
+    assert_eq!(shell.run("read s").lines().count(), 70_000);
+}
+
+#[test]
+fn an_empty_input_does_not_finish_an_earlier_one() {
+    let shell = Shell::with_streams(&["s"]);
+    shell.fails_with(&[4], "a,1\nbad\n", "write s --writer w --key-separator ,", "stopped at event 2");
+    shell.fails_with(&[1], "", RESUME, "has changed");
+    shell.run(&format!("{RESUME} --first-sequence 2"));
+}

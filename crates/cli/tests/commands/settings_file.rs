@@ -49,3 +49,18 @@ fn a_variable_that_turns_a_switch_off_overrides_the_file_and_conflicts_with_noth
         assert_eq!(read.env("ANABRANCH_JSON", "false").output().unwrap().stdout, wanted.as_bytes());
     }
 }
+
+#[test]
+fn no_error_quotes_a_token() {
+    let (shell, digits) = (Shell::at("127.0.0.1:1"), "5e".repeat(32));
+    for (file, words) in [
+        ("token = TOKEN", "status"),
+        ("TOKEN", "status"),
+        ("", "token revoke TOKEN"),
+        ("", "status --token-file TOKEN --log-format json"),
+    ] {
+        let [file, words] = [file, words].map(|it| it.replace("TOKEN", &format!("anb_{digits}")));
+        let said = String::from_utf8(shell.output(b"", &with_file(&shell, &file, &words)).stderr).unwrap();
+        assert!(said.contains("error") && !said.contains(&digits), "{said}");
+    }
+}

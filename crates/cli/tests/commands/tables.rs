@@ -69,3 +69,11 @@ async fn a_stream_that_workers_read_is_deleted_only_by_force() {
     shell.fails_with(&[1], "", "stream delete s", "group scoring would be deleted, with its running workers");
     shell.run("stream delete s --force");
 }
+
+#[test]
+fn a_lines_empty_key_is_refused_though_the_flag_gives_one() {
+    let shell = Shell::with_streams(&["s --compact"]);
+    shell.fails(r#"{"key": "", "data": 1}"#, "write s --json --key k", "has no key");
+    shell.fails(",1", "write s --key-separator , --key k", "has no key");
+    assert_eq!(shell.run("read s"), "");
+}
