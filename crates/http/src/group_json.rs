@@ -23,8 +23,8 @@ pub fn position(group: &GroupDescription) -> Token {
     Token(Cut { positions: group.sources().into_iter().map(|source| source.position).collect() })
 }
 
-pub fn reset(before: &GroupDescription, after: &GroupDescription, is_dry_run: bool) -> Value {
-    json!({ "dry_run": is_dry_run, "before": group(before), "after": group(after) })
+pub fn reset(before: Option<&GroupDescription>, after: &GroupDescription, is_dry_run: bool) -> Value {
+    json!({ "dry_run": is_dry_run, "before": before.map(group), "after": group(after) })
 }
 
 pub fn key_state(KeyState { value, expires_at, timers }: &KeyState) -> Value {

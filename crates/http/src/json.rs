@@ -53,34 +53,57 @@ struct JsonEvent<'a> {
     data: Option<&'a RawValue>,
     data_base64: Option<String>,
     #[serde(default)]
-    tombstone: bool,
+    tombstone: NotText<bool>,
     #[serde(default)]
-    headers: Vec<JsonHeader>,
-    time_us: Option<Timestamp>,
-    sequence: Option<Sequence>,
+    headers: NotText<Vec<NotText<JsonHeader>>>,
+    #[serde(default)]
+    time_us: NotText<Option<Timestamp>>,
+    #[serde(default)]
+    sequence: NotText<Option<Sequence>>,
     #[serde(default, rename = "stored")]
     _stored: IgnoredAny,
 }
 
+/// A field that is neither a string nor long.
+#[derive(Default)]
+struct NotText<T>(T);
+
+/// Room for the most headers that an event can have, however they are escaped.
+const MAX_FIELD_BYTES: usize = 2 << 20;
+
+impl<'a, T: Deserialize<'a>> Deserialize<'a> for NotText<T> {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        let json = <&RawValue>::deserialize(from)?.get().as_bytes();
+        Error::require_size("a field", json.len(), MAX_FIELD_BYTES).map_err(D::Error::custom)?;
+        parse_unless_text(json).map(Self).map_err(D::Error::custom)
+    }
+}
+
+/// Serde would quote the whole of an unexpected string in its error, which can take a second.
+fn parse_unless_text<'a, T: Deserialize<'a>>(json: &'a [u8]) -> serde_json::Result<T> {
+    let is_long_text = json.len() > 100 && json.trim_ascii_start().starts_with(b"\"");
+    serde_json::from_slice(if is_long_text { b"\"...\"" } else { json })
+}
+
 /// Takes what [`write_event`] gives, too.
 pub fn parse_event(record: &[u8]) -> Result<Given<'static>> {
-    let event: JsonEvent = serde_json::from_slice(record).map_err(invalid)?;
+    let event: JsonEvent = parse_unless_text(record).map_err(invalid)?;
     let text = |data: &RawValue| match data.get().starts_with('"') {
         true => serde_json::from_str(data.get()).map_err(invalid),
         false => Ok(data.get().to_owned()),
     };
     let payload = either("data", event.data.map(text).transpose()?, event.data_base64)?;
-    let payload = payload.or(event.tombstone.then(Vec::new));
+    let payload = payload.or(event.tombstone.0.then(Vec::new));
     let header = |JsonHeader { name, value, value_base64 }| {
         Ok((name, either("value", value, value_base64)?.ok_or_else(|| invalid("a header has no `value`"))?))
     };
     Ok(Given {
-        is_tombstone: event.tombstone,
-        headers: event.headers.into_iter().map(header).collect::<Result<_>>()?,
+        is_tombstone: event.tombstone.0,
+        headers: event.headers.0.into_iter().map(header).collect::<Result<_>>()?,
         key: either("key", event.key, event.key_base64)?.map(Cow::Owned),
         payload: payload.ok_or_else(|| invalid("it has neither `data` nor `data_base64`"))?.into(),
-        time: event.time_us,
-        sequence: event.sequence,
+        time: event.time_us.0,
+        sequence: event.sequence.0,
     })
 }
 
@@ -268,6 +291,17 @@ mod tests {
         let (text, mut out) = (String::from_iter('\0'..'\u{900}'), Vec::new());
         write_encoded(text.as_bytes(), true, &mut out);
         assert_eq!([b"\"", &out[..], b"\""].concat(), serde_json::to_vec(&text).unwrap());
+    }
+
+    #[test]
+    fn a_long_string_in_the_wrong_place_is_not_quoted() {
+        let text = format!("\"{}\"", "\u{d55c}".repeat(10_000));
+        let fields =
+            ["tombstone", "headers", "time_us", "sequence"].map(|it| format!("{{\"{it}\": {text}}}"));
+        for line in fields.into_iter().chain([format!(" {text}"), format!("{{\"headers\": [{text}]}}")]) {
+            let message = parse_event(line.as_bytes()).unwrap_err().to_string();
+            assert!(message.contains("invalid type: string") && message.len() < 200, "{message}");
+        }
     }
 
     #[test]

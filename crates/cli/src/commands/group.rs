@@ -73,7 +73,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 },
             );
             let (before, after) = (client.group(name).await?, client.reset_group(name, options).await?);
-            let both = group_json::reset(&before, &after, reset.dry_run);
+            let both = group_json::reset(Some(&before), &after, reset.dry_run);
             let text = describe_reset(&before, &after, reset.dry_run);
             if reset.dry_run { output.show(&both, text) } else { output.confirm(&both, text) }
         }

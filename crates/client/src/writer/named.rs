@@ -58,6 +58,14 @@ impl NamedWriter {
         if self.is_undivided() { Ok(()) } else { self.named.require_current().await }
     }
 
+    /// The same, before events that begin at `first`. A used number sends no append, so it then asks in any stream.
+    pub async fn require_not_forgotten_before(&self, first: Sequence) -> Result<()> {
+        match self.is_known_unused(first) {
+            true => self.require_not_forgotten().await,
+            false => self.named.require_current().await,
+        }
+    }
+
     /// The highest number that was stored under this name when the writer was opened. After a crash, lower numbers with
     /// other keys may be missing, so this does not say where to go on from.
     pub fn highest_stored(&self) -> Option<Sequence> {

@@ -179,13 +179,15 @@ impl Leader {
         let sets_start = self.context.env.level().is_finalised();
         let admit =
             |leader: &mut Self| leader.state().admit_reset(&request, sets_start, &leader.bounds()).map(Some);
+        let (id, subject) = (request.request_id, Subject::Group(request.group.clone(), None));
+        let is_superseded =
+            id != Default::default() && self.state().requests.require_latest(id, &subject).is_err();
         let not_applied = match request.is_dry_run {
+            true if is_superseded => Err(Error::Superseded),
             true => self.state().admit_reset(&request, sets_start, &self.bounds()).and_then(|reset| {
                 loss_checks::require_no_loss(self, request.request_id, &reset).map(|()| Some(reset))
             }),
-            false => self
-                .once(request.request_id, Subject::Group(request.group.clone(), None), admit)
-                .map(|()| None),
+            false => self.once(id, subject, admit).map(|()| None),
         };
         let (state, meter) = (self.state(), &self.hosts.meter);
         let length = |segment| meter.length(segment, &state.streams);

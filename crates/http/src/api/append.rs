@@ -154,7 +154,7 @@ impl Batch {
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);
             }
-            outcome(acks).await?;
+            outcome(acks, || writer.counts().skipped - skipped_before).await?;
             writer.flush().await?;
             if writer.uncounted() > 0 {
                 let reason = "an answer was lost, so it is not known whether this request stored its events";
@@ -168,24 +168,25 @@ impl Batch {
             for (_, event) in &self.events {
                 acks.push(writer.write_event(event.clone()).await);
             }
-            outcome(acks).await?;
+            outcome(acks, || 0).await?;
             0
         };
         Ok(Json(json!({ "stored": self.events.len() as u64 - skipped, "skipped": skipped })))
     }
 }
 
-/// A failure has an unknown outcome unless it is certain that not one event was stored.
-async fn outcome(acks: Vec<Result<Ack>>) -> Result<()> {
-    let (mut first_error, mut any_stored) = (None, false);
+/// A failure has an unknown outcome unless it is certain that not one event was stored. Those that were `skipped` were not.
+async fn outcome(acks: Vec<Result<Ack>>, skipped: impl FnOnce() -> u64) -> Result<()> {
+    let (mut first_error, mut may_be_saved) = (None, 0);
     for ack in acks {
         let saved = async { ack?.await }.await;
-        any_stored |= saved.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::Unknown);
+        may_be_saved +=
+            u64::from(saved.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::Unknown));
         first_error = first_error.or(saved.err());
     }
     match first_error {
         None => Ok(()),
-        Some(error) if any_stored => Err(error.in_doubt()),
+        Some(error) if may_be_saved > skipped() => Err(error.in_doubt()),
         Some(error) => Err(error),
     }
 }

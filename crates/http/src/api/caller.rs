@@ -167,7 +167,7 @@ impl Target {
         let idle = self.caller.writers.lock().pop(&(stream.id(), id));
         match idle {
             Some((writer, last)) if last < first => {
-                writer.require_not_forgotten().await.map(|()| writer).map_err(Failure::harmless)
+                writer.require_not_forgotten_before(first).await.map(|()| writer).map_err(Failure::harmless)
             }
             _ => stream.resume_writer(name, generation).await.map_err(Failure::harmless),
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anabranch_client::{GroupDescription, ResetOptions, ResetTo, StateReset};
-use anabranch_model::{GroupName, Resource};
-use anabranch_wire::calls::control::DeleteGroup;
+use anabranch_model::{Error, GroupName, Resource};
+use anabranch_wire::calls::control::{DeleteGroup, RequestId, ResetGroup};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
@@ -61,6 +61,22 @@ impl FromRequestParts<Arc<Gateway>> for Group {
 }
 
 impl Group {
+    /// Asks by a dry run, which is refused for its lack of positions unless it is superseded.
+    async fn may_have_been_reset_by(&self, request_id: RequestId) -> Answer<bool> {
+        let dry_run = ResetGroup {
+            request_id,
+            group: self.name.clone(),
+            to: Vec::new(),
+            state: None,
+            is_dry_run: true,
+        };
+        match self.caller.client.change(Some(request_id), |_| dry_run.clone()).await {
+            Err(Error::Superseded) => Ok(true),
+            Err(error) if !error.is_refusal() => Err(Failure::harmless(error)),
+            _ => Ok(false),
+        }
+    }
+
     /// A group that is not the caller's is not found.
     async fn describe(&self) -> Answer<GroupDescription> {
         self.caller.list(self.caller.client.group(self.name.as_str())).await.map_err(Failure::harmless)
@@ -98,9 +114,14 @@ pub async fn reset(State(gateway): State<Arc<Gateway>>, group: Group, id: GivenI
         KeepOrClear::Clear => StateReset::Clear,
     });
     let options = ResetOptions { to: ResetTo::parse(&to, gateway.env.wall_clock())?, state, dry_run };
-    let before = group.describe().await?;
+    let mut before = Some(group.describe().await?);
+    if let Some(id) = id.filter(|_| !dry_run)
+        && group.may_have_been_reset_by(id).await?
+    {
+        before = None;
+    }
     let after = group.caller.client.reset_group_with_id(group.name.as_str(), options, id).await?;
-    Ok(Json(group_json::reset(&before, &after, dry_run)))
+    Ok(Json(group_json::reset(before.as_ref(), &after, dry_run)))
 }
 
 pub async fn delete(group: Group, id: GivenId) -> Answer<StatusCode> {

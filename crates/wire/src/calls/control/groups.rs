@@ -170,7 +170,8 @@ pub struct ResetGroup {
     pub to: Vec<Position>,
     /// A group that has state is refused without this.
     pub state: Option<StateReset>,
-    /// Changes nothing, and describes the group as it would be.
+    /// Changes nothing, and describes the group as it would be. If it has an id, it is superseded once that request or a
+    /// later one has dealt with the group.
     pub is_dry_run: bool,
 }
 
