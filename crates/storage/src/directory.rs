@@ -85,10 +85,9 @@ impl LongTerm for Directory {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
-        let folder = folder_of(prefix);
-        folder.map_or(Ok(()), check_name)?;
-        let (root, folder) = (self.root.clone(), PathBuf::from(folder.unwrap_or_default()));
-        let files = spawn_blocking(move || partial_files::files_under(&root, &folder, Partial::Counted));
+        folder_of(prefix).map_or(Ok(()), check_name)?;
+        let (root, start) = (self.root.clone(), prefix.to_owned());
+        let files = spawn_blocking(move || partial_files::files_under(&root, &start, Partial::Counted));
         Ok(sizes(files.await.map_err(unavailable)?.map_err(unavailable)?, prefix))
     }
 
@@ -149,11 +148,7 @@ fn list_files_beside(root: &Path, witness: &Witness, prefix: &str) -> io::Result
     let (above, within) = prefix.split_at(shared);
     // Without /proc, the folder would seem empty.
     fs::metadata(open.path())?;
-    let files = partial_files::files_under(
-        &open.path(),
-        Path::new(folder_of(within).unwrap_or_default()),
-        Partial::Empty,
-    )?;
+    let files = partial_files::files_under(&open.path(), within, Partial::Empty)?;
     Ok(Some(sizes(files.into_iter().map(|(name, bytes)| (format!("{above}{name}"), bytes)), prefix)))
 }
 

@@ -15,13 +15,19 @@ pub(crate) enum Partial {
     Empty,
 }
 
-/// For every file under `folder`, whole or not, its object's name and its size. A name may come more than once.
-pub(crate) fn files_under(root: &Path, folder: &Path, partial: Partial) -> io::Result<Vec<(String, u64)>> {
+/// For every file whose name has this `prefix`, whole or not, its object's name and its size. A name may come more than once.
+/// Nothing else is opened, since it may be another program's.
+pub(crate) fn files_under(root: &Path, prefix: &str, partial: Partial) -> io::Result<Vec<(String, u64)>> {
+    let (folder, start) = prefix.rsplit_once('/').unwrap_or(("", prefix));
+    files_in(root, folder.as_ref(), start, partial)
+}
+
+fn files_in(root: &Path, folder: &Path, start: &str, partial: Partial) -> io::Result<Vec<(String, u64)>> {
     let mut files = Vec::new();
-    for entry in entries(&root.join(folder))? {
+    for entry in entries(&root.join(folder))?.into_iter().filter(|it| object_of(it).starts_with(start)) {
         match unless_gone(entry.metadata())? {
             Some(found) if found.is_dir() => {
-                files.extend(files_under(root, &folder.join(entry.file_name()), partial)?)
+                files.extend(files_in(root, &folder.join(entry.file_name()), "", partial)?)
             }
             Some(found) => {
                 let counts = partial == Partial::Counted || entry.file_name() == *object_of(&entry);

@@ -19,6 +19,19 @@ async fn a_directory_conforms() {
     conforms(&Env::real(), folder.path().join("new/folder").to_str().unwrap()).await;
 }
 
+/// The other folder is too deep to be walked, which stops root too.
+#[tokio::test]
+async fn a_listing_enters_no_folder_that_lacks_its_prefix() {
+    let (folder, deep) = (tempfile::tempdir().unwrap(), format!("{}/", "x".repeat(200)).repeat(12));
+    let path = |name: &str| folder.path().join(name);
+    ["other", "rest"].iter().for_each(|name| std::fs::create_dir_all(path(name).join(&deep)).unwrap());
+    std::fs::rename(path("rest"), path("other").join(&deep).join("rest")).unwrap();
+    let store = Location::Directory(folder.path().into()).connect(&Env::real()).unwrap();
+    store.put("cluster-1/a", vec![random(1)]).await.unwrap();
+    assert!(store.list("").await.is_err());
+    assert_eq!(store.list("cluster-").await.unwrap().len(), 1);
+}
+
 #[tokio::test]
 async fn what_a_killed_host_left_half_written_in_a_directory_is_listed_and_deleted_but_never_read() {
     let folder = tempfile::tempdir().unwrap();

@@ -64,9 +64,8 @@ impl LongTerm for Bucket {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
-        let folder = folder_of(prefix);
-        folder.map_or(Ok(()), check_name)?;
-        Ok(sizes(self.s3.list(folder.unwrap_or_default()).await?, prefix))
+        folder_of(prefix).map_or(Ok(()), check_name)?;
+        Ok(sizes(self.s3.list(prefix).await?, prefix))
     }
 
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {

@@ -148,19 +148,37 @@ impl S3 {
         }
         let mut page_token = None;
         loop {
-            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = self.client.list_paginated(Some(key.as_ref()), options).await;
-            let page = page.map_err(|error| unavailable(reason(&error)))?;
-            if let Some(object) = page.result.objects.into_iter().find(|it| it.location == key) {
+            let (objects, next) = self.page(key.as_ref(), page_token).await?;
+            if let Some(object) = objects.into_iter().find(|it| it.location == key) {
                 return Ok(object);
             }
-            page_token = Some(page.page_token.filter(|it| !it.is_empty()).ok_or_else(|| missing(name))?);
+            page_token = Some(next.ok_or_else(|| missing(name))?);
         }
     }
 
-    pub async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
-        let objects: Vec<_> = (self.client.list(Some(&self.key(folder))).try_collect().await)
-            .map_err(|error| unavailable(reason(&error)))?;
+    /// Some of the keys that begin with `start`, and the token for the next page.
+    async fn page(
+        &self,
+        start: &str,
+        page_token: Option<String>,
+    ) -> Result<(Vec<ObjectMeta>, Option<String>)> {
+        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+        let page = self.client.list_paginated(Some(start), options).await;
+        let page = page.map_err(|error| unavailable(reason(&error)))?;
+        Ok((page.result.objects, page.page_token.filter(|it| !it.is_empty())))
+    }
+
+    pub async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        let mut start = String::from(self.key(prefix));
+        if !start.is_empty() && (prefix.is_empty() || prefix.ends_with('/')) {
+            start.push('/');
+        }
+        let (mut objects, mut next) = self.page(&start, None).await?;
+        while next.is_some() {
+            let (more, token) = self.page(&start, next).await?;
+            objects.extend(more);
+            next = token;
+        }
         let named = |object: ObjectMeta| {
             Some((Path::from_iter(object.location.prefix_match(&self.prefix)?).into(), object.size))
         };

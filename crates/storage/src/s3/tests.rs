@@ -188,6 +188,16 @@ async fn a_range_past_the_end_is_cut_short_unless_the_object_is_missing() {
     }
 }
 
+#[tokio::test]
+async fn a_listing_asks_only_for_names_with_its_prefix() {
+    let (fake, bucket) = start();
+    bucket.put("cluster-1/a", vec!["events".into()]).await.unwrap();
+    fake.hook(|request| {
+        (request.verb == "LIST" && !request.key.ends_with("cluster-")).then(|| error(403, "AccessDenied"))
+    });
+    assert_eq!(bucket.list("cluster-").await.unwrap(), [("cluster-1/a".into(), 6)].into());
+}
+
 /// As a tool does that copies a bucket, under the name that the host uses.
 async fn swap_for_a_copy(bucket: &Bucket) {
     for name in bucket.list("").await.unwrap().into_keys() {
