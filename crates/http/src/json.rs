@@ -7,7 +7,7 @@ use anabranch_model::{Error, Event, NewEvent, Result, Sequence, StreamSettings, 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{Error as _, IgnoredAny};
 use serde_json::ser::{CharEscape, CompactFormatter, Formatter};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -94,7 +94,7 @@ pub fn parse_event(record: &[u8]) -> Result<Given<'static>> {
     };
     let payload = either("data", event.data.map(text).transpose()?, event.data_base64)?;
     let payload = payload.or(event.tombstone.0.then(Vec::new));
-    let header = |JsonHeader { name, value, value_base64 }| {
+    let header = |NotText(JsonHeader { name, value, value_base64 })| {
         Ok((name, either("value", value, value_base64)?.ok_or_else(|| invalid("a header has no `value`"))?))
     };
     Ok(Given {

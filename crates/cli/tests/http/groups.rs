@@ -91,3 +91,24 @@ fn a_group_is_closed_to_strangers_and_to_mere_readers_of_its_source() {
         admin.succeeds(request, body);
     }
 }
+
+#[test]
+fn the_commands_reset_is_not_called_refused_though_it_cannot_print() {
+    let site = site();
+    site.run(stage(&site).leave()).unwrap();
+    for (flag, code) in [("--dry-run", 1), ("--json", 4)] {
+        let mut reset = std::process::Command::new(crate::BINARY);
+        reset.args([
+            "group",
+            "reset",
+            "g",
+            "--to=head",
+            "--clear-state",
+            flag,
+            "--connect",
+            &site.cluster.hosts(),
+        ]);
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        assert_eq!(reset.stdout(full).output().unwrap().status.code(), Some(code));
+    }
+}

@@ -95,15 +95,16 @@ fn a_writer_that_the_gateway_has_dropped_for_others_is_still_checked() {
     assert_eq!(api.succeeds("GET /s/events?limit=5000", "")["events"].as_array().unwrap().len(), 1500);
 }
 
+fn api_with(budget: &str) -> (Site, Api) {
+    let plan = |plan| Plan { http: Some([].into()), ..plan }.flag(Role::LogServer, budget);
+    let site = Site::start(BINARY, plan).unwrap();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s", "segments": 3}"#);
+    (site, api)
+}
+
 #[test]
 fn the_largest_event_is_stored_by_a_small_log_and_refused_by_one_that_could_never_hold_it() {
-    let api_with = |budget: &str| {
-        let plan = |plan| Plan { http: Some([].into()), ..plan }.flag(Role::LogServer, budget);
-        let site = Site::start(BINARY, plan).unwrap();
-        let api = Api::at(&site, 0);
-        api.succeeds("POST", r#"{"name": "s", "segments": 3}"#);
-        (site, api)
-    };
     let (largest, (_site, api)) = (vec![b'x'; 8 * MIB], api_with("--budget=64MB"));
     let writer = api.open_writer("w");
     for key in 0..10 {
@@ -115,4 +116,13 @@ fn the_largest_event_is_stored_by_a_small_log_and_refused_by_one_that_could_neve
     let refusal = api.call("POST /s/events", &largest);
     assert!(refusal.status == 413 && refusal.text.contains("--budget"), "{refusal:?}");
     api.succeeds("POST /s/events", &largest[..MIB]);
+}
+
+#[test]
+fn the_repeat_of_a_batch_with_an_event_beyond_the_budget_is_refused() {
+    let (_site, api) = api_with("--budget=32MB");
+    let batch = format!("POST /s/batch?{}&sequence=1", api.open_writer("w"));
+    let first = "{\"data\": 1}\n";
+    api.succeeds(&batch, first);
+    api.fails(&batch, format!("{first}{{\"data\": \"{}\"}}", "x".repeat(8 * MIB)), 413, "refused");
 }
