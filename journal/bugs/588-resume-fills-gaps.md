@@ -10,7 +10,7 @@ Numbers up to the last saved one went to the writer before the digests were comp
 
 ## Fix
 
-They are no longer sent, and count as skipped. Refusing only numbers known to be unused was rejected, since old ones need a look-up.
+If the earlier input had gaps, they are not sent, and count as skipped. A first fix did so for every input, which broke `a_command_whose_counts_cannot_be_known_says_so_and_exits_with_4`. Without gaps the store still does the counting. Refusing only numbers known to be unused was rejected, since old ones need a look-up.
 
 ## Tests
 

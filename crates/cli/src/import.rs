@@ -2,8 +2,9 @@
 //!
 //! No event with a new highest number is sent before the store has a digest of the input up to it. A later run works out the
 //! same digest as it reads.
-//! Events that were saved are then passed over, and those that may not have been are held, until the
-//! digests have matched. So an input that has changed stores nothing under numbers that had another meaning.
+//! Events that were saved then go to the writer, which skips them, or are passed over if the numbers had gaps.
+//! Those that may not have been are held until the digests have matched.
+//! So an input that has changed stores nothing under numbers that had another meaning.
 //! A digest that another run records meanwhile is compared in the same way, before this run replaces it.
 //!
 //! The store keeps no event beside its number. So a number that may be used, and that no digest lets this run compare, is
@@ -135,7 +136,7 @@ impl Import {
             if (earlier.first..=earlier.last).contains(&sequence) {
                 now.add_event(sequence, &event);
                 is_covered = true;
-                is_saved |= sequence <= earlier.saved;
+                is_saved |= sequence <= earlier.saved && has_gaps(earlier);
             }
         }
         for check in self.checks.iter().filter(|check| check.earlier.last <= sequence) {
@@ -171,7 +172,7 @@ impl Import {
         Ok(())
     }
 
-    /// The writer would skip the event if the input is the same. If it is not, the number may be unused, and would be stored.
+    /// The writer would skip the event if the input is the same. If it is not, the number may lie in a gap, and would be stored.
     fn pass_over(&mut self, sequence: Sequence) {
         (self.written, self.passed_over) = (sequence, self.passed_over + 1);
     }
@@ -249,7 +250,8 @@ impl Import {
     fn hold_batch_for(&mut self, check: Check) {
         for (sequence, event) in std::mem::take(&mut self.batch).events {
             match sequence <= check.earlier.saved {
-                true => self.pass_over(sequence),
+                true if has_gaps(&check.earlier) => self.pass_over(sequence),
+                true => self.batch.push(sequence, event),
                 false => self.held.push(sequence, event),
             }
         }
@@ -293,6 +295,10 @@ impl Import {
     pub fn may_have_stored(&self) -> bool {
         self.counts().stored + self.writer.uncounted() > 0
     }
+}
+
+fn has_gaps(input: &InputDigest) -> bool {
+    input.events <= input.last.0.saturating_sub(input.first.0)
 }
 
 impl Batch {
