@@ -12,8 +12,6 @@ Causes come from reading. None has a fix or a test yet.
 | 707 | After a move, shares' positions cannot be joined if only some were saved again | Joining demands one cluster id |
 | 708 | Giving up one object of a compacted stream ends its reads, its compaction and the cluster's backups | The placeholder records no loss |
 | 709 | Six openings of a name each write 16,000 irregular numbers to two segments during a short stall, without a flush. All later batches are refused | A new opening's first append displaces no window in `marks/named.rs`, and eviction runs only after an append is stored |
-| 710 | Resuming an unfinished import with an empty input exits with 0 | `require_no_open_check` looks only at checks that have seen an event |
 | 711 | After 11 other openings, a replay is `uncounted`, or a 504, with no fault | The first `Fenced` answer puts all lanes in doubt |
-| 712 | With a 32 MB budget, a batch with an oversized event is partly stored, and each repeat gets a 504 | HTTP counts skipped events as stored by this request |
 | 713 | Python's `renew` and `abort` wait behind a pending commit | The object's lock is held through the commit |
 | 714 | One stall stops 7 to 9 of 60 named writers for good | `require_room_to_grow` gives a final refusal for a shortage that passes |
