@@ -1,7 +1,9 @@
-//! Finds a log again from what its servers hold, when a stale registry lacks it, or names entries that have since been truncated.
+//! Finds a log again from what its servers hold, when a stale registry lacks any of its ledgers or truncations.
 //!
-//! This is only for a cluster that is read-only. The log cannot go back to what its record says, so it goes forward to
-//! its newest state. A ledger's number tells its owner, and a later owner's entries replace an earlier one's, so the
+//! This is only for a cluster that is read-only. A log that went back to what its record says would name objects that
+//! have been deleted, and disagree with the other logs. So it always goes forward to its newest state.
+//!
+//! A ledger's number tells its owner, and a later owner's entries replace an earlier one's, so the
 //! ledgers can be put in line from the newest backwards. The replay starts at the last whole snapshot. That is at or
 //! after the true checkpoint, so it meets nothing that a takeover had left out and a truncation has since uncovered.
 
@@ -34,7 +36,7 @@ pub(crate) struct Rediscovered {
 /// Consecutive entries of one ledger, each of which some server holds.
 type Stretch = (LedgerNumber, Range<Lsn>);
 
-/// Gives `None` if the servers still have the log from where `record` starts, or have no snapshot to start from. A log
+/// Gives `None` if `record` names all that the servers have of the log, or they have no snapshot to start from. A log
 /// without a ledger on record would then begin again, empty, so that waits for as long as any server holds part of it.
 pub(crate) async fn rediscover(
     client: &LogClient,
@@ -59,12 +61,13 @@ pub(crate) async fn rediscover(
         let reaches_start = line.first().is_some_and(|(_, entries)| entries.start <= record.start);
         // A log that began after the backup has no ledger on record, so all of it must be found again.
         let is_unrecorded = record.ledgers.is_empty();
-        let (has_start, beginning) =
-            (reaches_start && !is_unrecorded, (reaches_start && is_unrecorded).then_some(record.start));
-        if has_start && (silent.is_empty() || others < LEAST_QUORUM) {
+        let has_all = reaches_start && !is_unrecorded && (silent.is_empty() || others < LEAST_QUORUM);
+        let has_gone_on = line.last().map(|(ledger, _)| *ledger) > record.ledgers.last().map(|it| it.number);
+        if has_all && !has_gone_on {
             return Ok(None);
         }
-        match silent.first() {
+        let beginning = reaches_start.then_some(record.checkpoint);
+        match silent.first().filter(|_| !has_all) {
             Some(server) => waiting(Wait::Salvage(format!(
                 "log server {server}, which may have what is left of the log. Start it, or run `{}`",
                 LostDisk::COMMAND

@@ -141,7 +141,7 @@ impl Takeover<'_> {
             (record.start, record.checkpoint, record.ledgers) = (ledgers[0].first, checkpoint, ledgers);
         };
         ownership.update(replace).await?;
-        tracing::warn!(log = %self.log, "the log began or was truncated after the registry's time, and has been found again");
+        tracing::warn!(log = %self.log, "the log went on after the registry's time, and has been found again");
         self.client.env.count("log_rediscovered");
         Ok(Opened { answers, salvage: self.client.find_salvage().await?, tenure: Testimony::default() })
     }

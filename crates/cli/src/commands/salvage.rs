@@ -5,12 +5,12 @@
 //! Every container is asked, since the segments that led to the others may have been forgotten.
 //! A successor's id is higher than its predecessors', which keeps each key's events in order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_client::{ReadOptions, Start, StoredEvent, Stream};
+use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
 use anabranch_model::{ContainerId, Error, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
 use anabranch_wire::calls::events::Subscribe;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::future::join_all;
 
@@ -47,69 +47,117 @@ pub fn run(settings: &Settings) -> Result<()> {
             events.iter().try_for_each(|event| format.append(event, &mut printed))?;
             print(&printed)
         };
-        let compacted = stream.compacted_until().await?;
-        if compacted.is_some() {
-            let mut base =
-                stream.reader(ReadOptions { until: compacted.clone(), ..ReadOptions::default() }).await?;
-            while let Some(events) = base.next_batch().await.context("cannot salvage the compacted events")? {
-                show(events)?;
+        let (compacted, mut gaps) = (stream.compacted_until().await?, Gaps::default());
+        let cut = compacted.as_ref().map_or(&[][..], |it| &it.places);
+        for part in cut {
+            let options =
+                ReadOptions { until: compacted.clone(), keys: part.range, ..ReadOptions::default() };
+            if let Err(error) = show_all(&mut stream.reader(options).await?, show).await? {
+                gaps.note(format!("compacted events are missing: {error}"));
             }
         }
-        let compacted = compacted.map_or(Vec::new(), |cut| cut.places);
         let show = |mut events: Vec<StoredEvent>| {
-            events.retain(|event| !event.is_before(&compacted));
+            events.retain(|event| !event.is_before(cut));
             show(events)
         };
-        let described = stream.describe().await?;
-        let containers = (0..described.containers).map(ContainerId);
+        let (described, head) = (stream.describe().await?, stream.head().await?);
+        let is_meant = |truncation: Place| {
+            let mut bounds =
+                [cut, &head.places].into_iter().flat_map(|it| Place::overlapping(it, truncation.range));
+            bounds.any(|it| !it.is_compacted() && truncation.next_id() <= it.next_id())
+        };
+        let mut unread = BTreeMap::from_iter(described.segments.iter().map(|it| (it.segment.id, it.segment)));
+        let (containers, mut silent) = ((0..described.containers).map(ContainerId), BTreeSet::new());
         let listings = join_all(containers.clone().map(|it| stream.segments_in(it))).await;
-        let known =
-            described.segments.iter().map(|it| &it.segment).chain(listings.iter().flatten().flatten());
-        let mut unread = BTreeMap::from_iter(known.map(|&it| (it.id, it)));
-        while let Some((id, segment)) = unread.pop_first() {
-            let successors = read_segment(&stream, segment, show).await;
-            let successors = successors.with_context(|| format!("cannot salvage segment {id}"))?;
-            unread.extend(successors.into_iter().map(|it| (it.id, it)));
+        for (container, listing) in containers.zip(listings) {
+            match listing {
+                Ok(segments) => unread.extend(segments.into_iter().map(|it| (it.id, it))),
+                Err(error) => {
+                    gaps.note(format!("container {container} may have more: {error}"));
+                    silent.insert(container);
+                }
+            }
         }
-        // Only now, so that a container that is beyond repair does not keep the rest from being printed.
-        containers.zip(listings).try_for_each(|(container, listing)| {
-            let warning = || format!("all else has been printed, but container {container} may have more");
-            listing.map(drop).with_context(warning)
-        })
+        while let Some((_, segment)) = unread.pop_first() {
+            if !silent.contains(&segment.container) {
+                let successors = read_segment(&stream, segment, show, is_meant, &mut gaps).await?;
+                unread.extend(successors.into_iter().map(|it| (it.id, it)));
+            }
+        }
+        ensure!(gaps.0.is_empty(), "the salvage is incomplete, as said above; all else has been printed");
+        Ok(())
     })
 }
 
-/// Gives the successors that its container knows of.
+/// What could not be salvaged. It fails the command only at the end, so that it keeps nothing else from being printed.
+#[derive(Default)]
+struct Gaps(BTreeSet<String>);
+
+impl Gaps {
+    fn note(&mut self, gap: String) {
+        if self.0.insert(gap.clone()) {
+            note(gap);
+        }
+    }
+}
+
+/// The inner error is the reader's.
+async fn show_all(
+    reader: &mut Reader,
+    show: impl Fn(Vec<StoredEvent>) -> Result<()>,
+) -> Result<Result<(), Error>> {
+    loop {
+        match reader.next_batch().await {
+            Ok(Some(events)) => show(events)?,
+            end => return Ok(end.map(drop)),
+        }
+    }
+}
+
+/// Gives the successors that its container knows of. A truncation `is_meant` if retention or compaction explains it.
 async fn read_segment(
     stream: &Stream,
     segment: Segment,
     show: impl Fn(Vec<StoredEvent>) -> Result<()>,
+    is_meant: impl Fn(Place) -> bool,
+    gaps: &mut Gaps,
 ) -> Result<Vec<Segment>> {
-    let at = |offset| Position {
-        cluster: None,
-        stream: stream.id(),
-        places: vec![Place { range: segment.range, segment, offset }],
-    };
-    let open = |offset| {
-        let (from, until) = (Start::At(at(offset)), Some(at(Subscribe::ALL_THAT_IS_LEFT)));
-        stream.reader(ReadOptions { from, until, keys: segment.range, ..ReadOptions::default() })
-    };
-    let mut reader = open(Offset(0)).await?;
+    let (id, place) = (segment.id, |offset| Place { range: segment.range, segment, offset });
+    let at = |offset| Position { cluster: None, stream: stream.id(), places: vec![place(offset)] };
+    let (mut from, mut until) = (Offset(0), Subscribe::ALL_THAT_IS_LEFT);
     loop {
-        match reader.next_batch().await {
-            Ok(Some(events)) => show(events)?,
-            Ok(None) => break,
-            Err(Error::Truncated { head, .. }) => reader = open(head).await?,
-            Err(Error::EventsLost { offset, .. }) => {
-                note(format!(
-                    "events that were given up are missing at offset {offset} of segment {}",
-                    segment.id
-                ));
-                reader = open(offset + LOSS_MARKER.len() as u64).await?;
+        let options = ReadOptions {
+            from: Start::At(at(from)),
+            until: Some(at(until)),
+            keys: segment.range,
+            ..ReadOptions::default()
+        };
+        let mut reader = stream.reader(options).await?;
+        let (end, places) = (show_all(&mut reader, &show).await?, reader.position().places);
+        let is_at_damage =
+            std::mem::replace(&mut until, Subscribe::ALL_THAT_IS_LEFT) == Subscribe::PAST_DAMAGE;
+        match end {
+            Ok(()) => return Ok(places.iter().map(|it| it.segment).filter(|next| next.id > id).collect()),
+            Err(Error::Truncated { head, .. }) => {
+                if !is_at_damage && !is_meant(place(head)) {
+                    gaps.note(format!("segment {id} has lost its events before offset {head}, to a compaction or a truncation that the controller has forgotten"));
+                }
+                from = head;
             }
-            Err(error) => return Err(error.into()),
+            Err(Error::EventsLost { offset, .. }) => {
+                note(format!("events that were given up are missing at offset {offset} of segment {id}"));
+                from = offset + LOSS_MARKER.len() as u64;
+            }
+            Err(error @ Error::Invalid(_)) if !is_at_damage => {
+                return Err(error).context(format!("cannot salvage segment {id}"));
+            }
+            Err(error) => {
+                gaps.note(format!("events of segment {id} are missing: {error}"));
+                if is_at_damage || !matches!(error, Error::Unreadable(_) | Error::Damaged(_)) {
+                    return Ok(Vec::new());
+                }
+                (from, until) = (places[0].offset, Subscribe::PAST_DAMAGE);
+            }
         }
     }
-    let places = reader.position().places.into_iter();
-    Ok(places.map(|place| place.segment).filter(|next| next.id > segment.id).collect())
 }

@@ -6,8 +6,9 @@ use std::io::{Seek, Write};
 use std::process::{Command, Output};
 use std::time::Duration;
 
+use anabranch_client::{Error, ReadOptions, Start};
 use anabranch_drills::Site;
-use anabranch_processes::Role;
+use anabranch_processes::{Role, wait_for};
 use anabranch_registry::Location;
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::orders::ContainerReport;
@@ -195,10 +196,7 @@ fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_
     site.wait_for_containers("unreadable pieces", is_stuck)?;
     pass(&site, 2)?;
 
-    let registry = site.cluster.launcher.registry.parse::<Location>()?;
-    let salvage = Salvage { evidence: "a test".into(), may_deliver_orders: false };
-    site.run(async { salvage.declare(&registry.connect(&site.env)).await })?;
-    site.restart(&[Role::Host, Role::Controller])?;
+    make_read_only(&mut site)?;
     site.wait_for_containers("unreadable pieces", is_stuck)?;
     ensure!(text(&site, "", "salvage committed --json")?.is_empty());
 
@@ -208,5 +206,61 @@ fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_
     let complaints = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success() && complaints.matches("given up").count() == 2, "{complaints}");
     ensure!(counts(&String::from_utf8(output.stdout)?)?.into_iter().eq(ROUND_EVENTS..2 * ROUND_EVENTS));
+    Ok(())
+}
+
+fn make_read_only(site: &mut Site) -> Result<()> {
+    let registry = site.cluster.launcher.registry.parse::<Location>()?;
+    let salvage = Salvage { evidence: "a test".into(), may_deliver_orders: false };
+    site.run(async { salvage.declare(&registry.connect(&site.env)).await })?;
+    site.restart(&[Role::Host, Role::Controller])
+}
+
+#[test]
+fn a_salvage_prints_all_that_lies_beyond_missing_objects_and_then_fails() -> Result<()> {
+    let mut site = start()?;
+    text(&site, "", "stream create plain --segments 2")?;
+    text(&site, &round(0), "write plain --json")?;
+    wait_until_tiered(&site)?;
+    let first_objects = site.objects()?;
+    text(&site, &round(1), "write plain --json")?;
+    wait_until_tiered(&site)?;
+    make_read_only(&mut site)?;
+    site.wait_for_containers("the takeovers", |_| true)?;
+    first_objects.into_iter().try_for_each(|(path, _)| fs::remove_file(path))?;
+
+    let output = run(&site, "", "salvage plain --json")?;
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    ensure!(!output.status.success() && complaints.contains("restore it"), "{complaints}");
+    ensure!(
+        counts(&String::from_utf8(output.stdout)?)?.into_iter().eq(ROUND_EVENTS..2 * ROUND_EVENTS),
+        "{complaints}"
+    );
+    Ok(())
+}
+
+#[test]
+fn what_compaction_and_retention_have_dropped_is_no_gap_in_a_salvage() -> Result<()> {
+    let mut site = start()?;
+    text(&site, "", "stream create table --segments 3 --compact")?;
+    text(&site, "", "stream create brief --segments 1 --retain-for 1s")?;
+    let brief = site.run(site.client.stream("brief"))?;
+    let first_head = site.run(brief.head())?;
+    text(&site, &round(0), "write table --json")?;
+    wait_for("a pass", || Ok((text(&site, "", "read table")?.lines().count() as u64 == KEYS).then_some(())))?;
+    text(&site, &round(0), "write brief --json")?;
+    let read_first = async || {
+        let options = ReadOptions { from: Start::At(first_head.clone()), ..ReadOptions::default() };
+        brief.reader(options).await?.next_batch().await
+    };
+    let is_truncated = async || anyhow::Ok(matches!(read_first().await, Err(Error::Truncated { .. })));
+    wait_for("a truncation", || Ok(site.run(is_truncated())?.then_some(())))?;
+    text(&site, "", "stream scale table 2")?;
+    make_read_only(&mut site)?;
+    site.wait_for_containers("the takeovers", |_| true)?;
+    ensure!(
+        counts(&text(&site, "", "salvage table --json")?)?.into_iter().eq(ROUND_EVENTS - KEYS..ROUND_EVENTS)
+    );
+    ensure!(text(&site, "", "salvage brief")?.is_empty());
     Ok(())
 }

@@ -255,9 +255,7 @@ impl Reader {
         self.subscriptions.remove(&tag.range);
         let may_be_in_base = match error {
             Error::NotFound(_) => leg.from.is_compacted(),
-            Error::Truncated { .. } => {
-                !leg.from.is_compacted() && leg.until != Some(Subscribe::ALL_THAT_IS_LEFT)
-            }
+            Error::Truncated { .. } => !leg.from.is_compacted() && leg.until < Some(Subscribe::PAST_DAMAGE),
             _ => false,
         };
         if !may_be_in_base {

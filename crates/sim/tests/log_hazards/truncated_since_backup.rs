@@ -167,3 +167,28 @@ fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_wiped_and_the_other_
 fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_on_an_old_disk_and_the_other_starts_last() {
     (1..=3).for_each(|laggards| restore_after_truncations_with(0, false, laggards, Twist::OldDisk));
 }
+
+#[test]
+fn logs_that_have_only_been_taken_over_since_the_backup_are_salvaged_whole() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Default::default(), 6).await;
+        let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
+        deployment.finish("a write", rig.write(KEYS, 10)).await;
+        let (backup, processes) = (cluster.registry_store.copy(), cluster.processes());
+        let owners = [deployment.hosts(), deployment.controllers.clone()].concat();
+        owners.iter().for_each(|process| process.crash());
+        owners.iter().for_each(Process::start);
+        deployment.finish("a write", rig.write(KEYS, 10)).await;
+        deployment.finish("a creation", rig.client.create_stream("later", 1, Default::default())).await;
+
+        processes.iter().for_each(|process| process.crash());
+        cluster.registry_store.restore(&backup);
+        processes[0].start();
+        let registry = Location::Embedded(processes[0].node.address(7400)).connect(&world.env());
+        Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
+        processes[1..].iter().for_each(Process::start);
+        world.sleep(20 * SECOND).await;
+        assert_eq!(deployment.finish("salvaging", salvage(&rig.stream)).await, 2 * KEYS);
+        deployment.finish("opening a later stream", rig.client.stream("later")).await;
+    });
+}

@@ -399,6 +399,8 @@ pub struct Subscribe {
 impl Subscribe {
     /// As `until`, only in a read-only cluster: as far as the container has the segment, if it has it at all.
     pub const ALL_THAT_IS_LEFT: Offset = Offset(u64::MAX);
+    /// Likewise, to get past what cannot be read. The answer is `Truncated`, at the next offset where an event is known to begin.
+    pub const PAST_DAMAGE: Offset = Offset(u64::MAX - 1);
 }
 
 /// Finds a segment's first event, from `from` on, whose time is `time` or later. It must be sent as a stream, which has one reply.

@@ -74,6 +74,26 @@ impl Container {
         Ok(!core.state().segment(id).is_ok_and(|segment| segment.length > offset || segment.is_sealed()))
     }
 
+    /// Where the extent that has `offset` ends, or else the page of the index that has it and cannot be read.
+    pub async fn end_of_extent(&self, id: SegmentId, client: ClientId, offset: Offset) -> Result<Offset> {
+        let length = self.serving()?.state().segment(id)?.length;
+        if offset >= length {
+            return Err(Error::Invalid(format!("segment {id} has nothing at offset {offset}")));
+        }
+        let (stream, mut located) = self.locate(Origin::Segment(id, client), &(offset..length))?;
+        while let Located { bytes, location: DataLocation::Page(page), .. } = located[0] {
+            match self.page(stream, page).await {
+                Ok(items) => {
+                    located.clear();
+                    locate_in(&items, &(offset..offset + bytes), &mut located);
+                }
+                Err(error) if error.is_refusal() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(offset + located[0].bytes)
+    }
+
     /// Waits until a segment has durable bytes past `offset`, or is sealed. Gives its length, and any successors.
     pub async fn readable_past(
         &self,
