@@ -249,7 +249,8 @@ impl Host {
                 self.answer(responder, |host| async move {
                     let ContainerContext { claim, verdicts, .. } = &host.context;
                     let failure = host.probes.check_storage(claim.storage(), request).await;
-                    Ok(failure.or_else(|| verdicts.require_checked().err().map(|it| it.to_string())))
+                    let refusal = claim.require_home().and_then(|()| verdicts.require_checked()).err();
+                    Ok(failure.or(refusal.map(|it| it.to_string())))
                 })
             }
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {

@@ -109,7 +109,9 @@ async fn repair(
         client.is_staying(server) && (!refusals.is_lasting(server, client) || is_whole())
     });
     add_stand_ins(log, ledger, &usable).await?;
-    for (server, holdings) in ledger.servers().filter_map(|server| Some((server, answers.get(server)?))) {
+    // A copy on a draining server counts for nothing, and a slow disk is a likely reason for the drain.
+    let staying = ledger.servers().filter(|server| client.is_staying(server));
+    for (server, holdings) in staying.filter_map(|server| Some((server, answers.get(server)?))) {
         let member = Member { server: server.clone(), identity: holdings.identity };
         for gap in missing_from(holdings, ledger.number, entries.clone()) {
             if refusals.this_round.contains(server) {

@@ -1,7 +1,9 @@
 //! What a store must offer to serve as the registry.
 
 use anabranch_model::{Address, Error, Result};
-use anabranch_wire::calls::registry::{Incarnation, Listing, RegistryHealth, Revision, Swap, Versioned};
+use anabranch_wire::calls::registry::{
+    Incarnation, Listing, RegistryFault, RegistryHealth, Revision, Swap, Versioned,
+};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -14,6 +16,16 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 /// answered over one unbroken connection, and so by a registry that was not restarted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session(pub(crate) u64);
+
+/// The store needs most of its members.
+#[derive(Clone, Debug, Default)]
+pub struct Membership {
+    /// By the store's own count, which includes any that this process was not told of.
+    pub size: usize,
+    /// Those that have just answered, once each.
+    pub serving: Vec<Address>,
+    pub faults: Vec<(Address, RegistryFault)>,
+}
 
 /// News of the keys under a prefix. After it, their follower has every write up to the listing's revision.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,9 +99,9 @@ pub trait Backend: Send + Sync + 'static {
         RegistryHealth::default()
     }
 
-    /// Where its members are. It needs most of them.
-    fn addresses(&self) -> Vec<Address> {
-        Vec::new()
+    /// Asks every member whether it is in touch with a quorum.
+    async fn probe_members(&self) -> Membership {
+        Membership::default()
     }
 
     /// The incarnation that the present session leads to, or `None` if the backend can never tell. It may be asked only

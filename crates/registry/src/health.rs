@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, Error, Result};
+use anabranch_model::{Error, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::health::PROBE_PADDING;
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::records::WriteProbe;
 use crate::tuning::{HEALTH_CHECK_INTERVAL, HEALTH_CHECK_WAIT};
-use crate::{Record, Registry, RegistryFault, RegistryFaultKind, RegistryHealth, Revision};
+use crate::{Membership, Record, Registry, RegistryFault, RegistryFaultKind, RegistryHealth, Revision};
 
 /// No key has it, so a write that expects it changes nothing. etcd still checks its quota, its alarms and the caller's
 /// rights, and puts the write through its log.
@@ -36,9 +36,9 @@ impl Registry {
         self.backend.health()
     }
 
-    /// Where its members are. It needs most of them.
-    pub fn addresses(&self) -> Vec<Address> {
-        self.backend.addresses()
+    /// Asks every member whether it is in touch with a quorum. That costs each two small reads.
+    pub async fn probe_members(&self) -> Membership {
+        self.backend.probe_members().await
     }
 
     /// For reads that a person waits for. If they fail, or outlast `limit`, the error names the registry as the cause.

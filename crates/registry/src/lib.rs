@@ -33,7 +33,7 @@ mod watched;
 pub use anabranch_wire::calls::registry::{
     Incarnation, Listing, RegistryFault, RegistryFaultKind, RegistryHealth, Revision, Swap, Versioned,
 };
-pub use backend::{Backend, MAX_VALUE_BYTES, Session, Update};
+pub use backend::{Backend, MAX_VALUE_BYTES, Membership, Session, Update};
 pub use boots::KnownBoots;
 pub use fork_guard::{ForkGuard, IfStale, MarkRequirement};
 pub use levels::Finalised;

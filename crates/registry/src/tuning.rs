@@ -44,7 +44,10 @@ pub const REWATCH_PAUSE: (Duration, Duration) = (Duration::from_millis(20), Dura
 /// However many ask for the status, the registry's health is tested at most this often.
 pub const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A status waits no longer for that test. A later status has its outcome.
+/// A member that takes longer over a status's probe is not counted on to make a quorum.
+pub const MEMBER_PROBE_WAIT: Duration = Duration::from_secs(1);
+
+/// A status waits no longer for the test of health. A later status has its outcome.
 pub const HEALTH_CHECK_WAIT: Duration = Duration::from_millis(500);
 
 /// A node first asks so many log servers whether a new registry is its own, and all of them only if most of those do not say

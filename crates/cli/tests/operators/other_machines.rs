@@ -57,6 +57,17 @@ fn a_cluster_whose_log_servers_start_on_copies_of_their_files_tiers_once_its_sto
         copy_folder(&kept, &folder)?;
     }
     assert_eq!(start_all(&mut site), [""; 0]);
+    let is_named = tokio::sync::Notify::new();
+    let whole = site.client.wait_until_whole(1, |pending| {
+        pending.iter().filter(|it| it.contains("unclaimed")).for_each(|_| is_named.notify_one());
+    });
+    site.run(async {
+        tokio::select! {
+            biased;
+            whole = whole => anyhow::bail!("with nothing to tier yet, waiting for a whole cluster gave {whole:?}"),
+            () = is_named.notified() => Ok(()),
+        }
+    })?;
     let after = fill(&site, "after")?;
     site.wait_for_containers("the reason to be shown", |all| {
         all.iter().any(|it| it.tiering_error.as_ref().is_some_and(|it| it.contains("unclaimed")))

@@ -75,3 +75,22 @@ async fn a_running_process_does_not_move_to_another_etcd_at_its_only_address() {
     let _second = LoneEtcd::start(env, &folder.path().join("second"), &port.address(), &[]).await;
     while !backend.get("key").await.unwrap_err().to_string().contains("another etcd cluster") {}
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_members_that_answer_a_probe_count_towards_the_quorum_that_etcd_itself_needs() {
+    let (env, folder) = (&Env::real(), TempDir::new().unwrap());
+    let mut etcd = Etcd::start(folder.path()).unwrap();
+    let backend = location(&etcd.addresses()[..2]).backend(env);
+    set(env, &*backend, "key", Some("value")).await;
+    let mut members = backend.probe_members().await;
+    while members.serving.len() < 2 {
+        env.sleep(std::time::Duration::from_millis(50)).await;
+        members = backend.probe_members().await;
+    }
+    assert_eq!(members.size, 3);
+
+    // The first still takes connections, and lists the members.
+    (1..3).for_each(|index| etcd.member(index).freeze().unwrap());
+    let members = backend.probe_members().await;
+    assert_eq!((members.serving.len(), members.faults.len()), (0, 2));
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anabranch_ledger::FailureDomains;
 use anabranch_model::{ContainerId, Error, GroupName, LogId, NodeName, Result, codec};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
@@ -12,7 +13,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::GetReplicaStatus;
 use anabranch_wire::rpc::{Call, Inbound, Responder};
-use futures::future::{join, try_join3};
+use futures::future::{join, join3, try_join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 
@@ -85,15 +86,20 @@ impl Leader {
                 list_hosts(&context, observations),
                 list_logs(&context),
             );
-            let (listings, registry) = join(
+            let (listings, mut registry) = join(
                 context.registry.read_within(REGISTRY_ANSWERS_WITHIN, listings),
                 context.registry.check_health(),
             )
             .await;
             let (log_servers, mut hosts, logs) = listings?;
-            // A frozen zone keeps both waiting.
-            let (mut log_servers, ready): (Vec<_>, _) =
-                join(log_servers.collect(), ready_standbys(&context)).await;
+            // A frozen zone keeps them all waiting.
+            let (mut log_servers, ready, members): (Vec<_>, _, _) =
+                join3(log_servers.collect(), ready_standbys(&context), context.registry.probe_members())
+                    .await;
+            let is_new = |address| registry.members.iter().all(|(known, _)| known != address);
+            let found = Vec::from_iter(members.faults.iter().filter(|(address, _)| is_new(address)).cloned());
+            registry.members.extend(found);
+            problems.extend(missing_log_servers(&log_servers, &logs));
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
             problems.extend(registry.problems());
             hosts.iter_mut().for_each(|it| it.verdict = sick.get(&Component::Host(it.name.clone())).copied());
@@ -101,7 +107,7 @@ impl Leader {
                 .iter_mut()
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
-                zones: zone_statuses(&context, &hosts, &log_servers, &logs, &ready).await,
+                zones: zone_statuses(&context, &hosts, &log_servers, &logs, &ready, &members).await,
                 logs: logs.into_iter().map(describe_log).collect(),
                 problems,
                 commits: context.env.metrics().latencies(Timing::Commit),
@@ -118,6 +124,18 @@ impl Leader {
             .diagnosed())
         }
     }
+}
+
+/// One that has never joined, or has not been replaced, leaves logs as short of a copy as one that is down.
+/// One that is drained still counts here, since that is meant.
+fn missing_log_servers(servers: &[LogServerStatus], logs: &[(LogId, LogRecord)]) -> Option<Problem> {
+    let copies = logs.iter().filter_map(|(_, record)| Some(record.ledgers.last()?.copies)).max()?;
+    let domains = FailureDomains::new(copies, servers.iter().map(|it| &it.zone));
+    let possible = domains.count(servers.iter().map(|it| (&it.machine, &it.zone)));
+    let detail = format!(
+        "missing: the machines and zones of those that have joined allow {possible} of {copies} copies"
+    );
+    (possible < copies).then(|| Cause::NodeDown.of("a log server", detail))
 }
 
 /// Every host in the registry. The placer's copies of the records will not do, since it hears of a drain, an undrain or

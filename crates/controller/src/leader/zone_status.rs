@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_model::{Address, LogId, Zone};
+use anabranch_registry::Membership;
 use anabranch_registry::records::{ControllerRecord, LogRecord};
 use anabranch_wire::calls::control::{HostStatus, LogServerStatus, ZoneStatus};
 use futures::future::join_all;
@@ -25,6 +26,7 @@ pub async fn zone_statuses(
     log_servers: &[LogServerStatus],
     logs: &[(LogId, LogRecord)],
     ready: &BTreeSet<Arc<Address>>,
+    members: &Membership,
 ) -> Vec<ZoneStatus> {
     let ControllerContext { name, registry, .. } = context;
     let controllers = Vec::from_iter(registry.follow::<ControllerRecord>().view().values().cloned());
@@ -41,9 +43,7 @@ pub async fn zone_statuses(
     let needs =
         join_all(logs.iter().map(|(log, record)| context.logs.zones_needed_by(*log, record, &zones, &up)))
             .await;
-    let (members, faults) = (registry.addresses(), registry.health().members);
-    let working = members.iter().filter(|member| faults.iter().all(|(faulty, _)| faulty != *member));
-    let working = Vec::from_iter(working.map(|member| zone_at(member, &nodes)));
+    let working = Vec::from_iter(members.serving.iter().map(|member| zone_at(member, &nodes)));
 
     let status = |zone: &Zone| {
         let is_elsewhere = |other: &Option<Zone>| other.as_ref().is_some_and(|it| it != zone);
@@ -53,7 +53,7 @@ pub async fn zone_statuses(
         let risks = [
             (short > 0, format!("{short} of {} logs would have too few copies", logs.len())),
             (
-                !members.is_empty() && 2 * members_left <= members.len(),
+                members.size > 0 && 2 * members_left <= members.size,
                 "the registry would have no quorum".into(),
             ),
             (!controllers.any(|it| is_elsewhere(&it.zone)), "no controller would be left".into()),
@@ -62,7 +62,7 @@ pub async fn zone_statuses(
         ZoneStatus {
             name: zone.clone(),
             risks: risks.into_iter().filter_map(|(applies, risk)| applies.then_some(risk)).collect(),
-            is_registry_checked: !members.is_empty() && !working.contains(&None),
+            is_registry_checked: members.size > 0 && !working.contains(&None),
         }
     };
     zones.iter().map(status).collect()

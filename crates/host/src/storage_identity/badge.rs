@@ -386,7 +386,12 @@ impl LongTerm for Badged {
     async fn list(&self, prefix: &str) -> Result<Listing> {
         self.places().try_for_each(|place| self.require_found(place))?;
         let prefix = &self.full_name(prefix);
-        let objects = try_join_all(self.places().map(|place| self.list_beside_badge(place, prefix))).await?;
+        let mut objects =
+            try_join_all(self.places().map(|place| self.list_beside_badge(place, prefix))).await?;
+        // A read asks only an object's own place, so a copy in another does not count.
+        for (place, listing) in objects.iter_mut().enumerate() {
+            listing.retain(|name, _| self.storage.place_of(name) == place);
+        }
         let within = |(name, bytes): (String, u64)| Some((name.strip_prefix(&self.folder)?.into(), bytes));
         Ok(objects.into_iter().flatten().filter_map(within).collect())
     }

@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
 use crate::backend::check_size;
-use crate::{Backend, Incarnation, Listing, Revision, Session, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, Membership, Revision, Session, Swap, Versioned};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -41,8 +41,9 @@ impl Client {
 
 #[async_trait]
 impl Backend for Client {
-    fn addresses(&self) -> Vec<Address> {
-        vec![self.peer.address().clone()]
+    async fn probe_members(&self) -> Membership {
+        // Whoever can read anything has heard from the only member.
+        Membership { size: 1, serving: vec![self.peer.address().clone()], faults: Vec::new() }
     }
 
     async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {

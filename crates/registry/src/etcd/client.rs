@@ -15,7 +15,9 @@ use futures::{StreamExt, TryStreamExt};
 use super::members::Members;
 use super::messages::{Compare, Event, KeyValue, Operation, Range, Txn, Watch};
 use crate::backend::check_size;
-use crate::{Backend, Incarnation, Listing, RegistryHealth, Revision, Session, Swap, Update, Versioned};
+use crate::{
+    Backend, Incarnation, Listing, Membership, RegistryHealth, Revision, Session, Swap, Update, Versioned,
+};
 
 /// The revision of an empty etcd. No key has it, and none has a lower one.
 const EMPTY_REVISION: u64 = 1;
@@ -30,18 +32,13 @@ pub fn reserved_part(prefix: &str) -> Option<&str> {
 
 pub struct Client {
     members: Members,
-    addresses: Vec<Address>,
     prefix: String,
 }
 
 impl Client {
     pub fn new(env: &Env, members: &[Address], prefix: &str) -> Self {
         let absent_key = Range::one(format!("/{prefix}/{KEPT}/").into());
-        Self {
-            members: Members::new(env, members, absent_key),
-            addresses: members.into(),
-            prefix: prefix.into(),
-        }
+        Self { members: Members::new(env, members, absent_key), prefix: prefix.into() }
     }
 
     async fn read(&self, range: Range) -> Result<Listing<Bytes>> {
@@ -145,8 +142,8 @@ impl Backend for Client {
         Ok(reply.found().map(|found| (found.value, found.version)).collect())
     }
 
-    fn addresses(&self) -> Vec<Address> {
-        self.addresses.clone()
+    async fn probe_members(&self) -> Membership {
+        self.members.probe().await
     }
 
     fn health(&self) -> RegistryHealth {

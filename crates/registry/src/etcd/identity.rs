@@ -15,8 +15,8 @@ use crate::{RegistryFault, RegistryFaultKind};
 #[derive(Clone, Debug)]
 pub struct Identity {
     pub cluster: u64,
-    member: u64,
-    members: BTreeSet<u64>,
+    pub member: u64,
+    pub members: BTreeSet<u64>,
     /// Where those serve clients, as `host:port`.
     advertised: BTreeSet<String>,
 }

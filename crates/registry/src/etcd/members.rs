@@ -18,7 +18,7 @@ use super::faults::{Handling, classify, handling, unreachable};
 use super::messages::{Event, Range, Txn, TxnReply, Watch};
 use super::routing::{Route, Router, term_on};
 use crate::tuning::{REFUSAL_PAUSE, REQUEST_TIMEOUT, RESEND_FACTOR};
-use crate::{Incarnation, RegistryFault, RegistryFaultKind, RegistryHealth, Session};
+use crate::{Incarnation, Membership, RegistryFault, RegistryFaultKind, RegistryHealth, Session};
 
 /// Replies to a watch that have already arrived are taken together, up to this many.
 const REPLIES_AT_ONCE: usize = 4096;
@@ -48,6 +48,10 @@ impl Members {
     pub fn health(&self) -> RegistryHealth {
         let fault = self.failures.lock().iter().flatten().next().map(|(fault, _)| fault.clone());
         RegistryHealth { fault, members: self.router.member_faults() }
+    }
+
+    pub async fn probe(&self) -> Membership {
+        self.router.probe_members().await
     }
 
     /// `txn` may be carried out more than once, and may have been even if this fails.

@@ -4,6 +4,7 @@
 //! all the members at once, while new requests wait. So trouble costs etcd a few small reads for each process, however
 //! many requests that has waiting. The member in use is kept unless another is clearly quicker.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -21,9 +22,10 @@ use super::faults::{Handling, handling, unreachable};
 use super::identity::Identity;
 use super::messages::{Range, Txn, TxnReply};
 use crate::tuning::{
-    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN, retry_pause,
+    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN,
+    retry_pause,
 };
-use crate::{Incarnation, RegistryFault, RegistryFaultKind, Session};
+use crate::{Incarnation, Membership, RegistryFault, RegistryFaultKind, Session};
 
 pub struct Router {
     pub env: Env,
@@ -171,6 +173,33 @@ impl Router {
 
     pub fn member_faults(&self) -> Vec<(Address, RegistryFault)> {
         self.state.borrow().faults()
+    }
+
+    /// A member that is not in use answers pings even if it has lost its peers, so only a probe shows that it counts.
+    pub async fn probe_members(&self) -> Membership {
+        let probe = async |index: usize| {
+            let ask = async {
+                let connection = self.state.borrow().usable(index).cloned();
+                let connection = connection.ok_or_else(|| unreachable("not connected".to_string()))?;
+                let (identity, reply) = futures::join!(connection.identify(), connection.run(&self.probe));
+                term_if_served(reply).and(identity)
+            };
+            let silent = || Err(unreachable(format!("silent for {MEMBER_PROBE_WAIT:?}")));
+            self.env.timeout(MEMBER_PROBE_WAIT, ask).await.unwrap_or_else(silent)
+        };
+        let addresses = Vec::from_iter(self.state.borrow().members.iter().map(|it| it.address.clone()));
+        let answers = join_all((0..addresses.len()).map(probe)).await;
+        let (mut found, mut ids, mut size) = (Membership::default(), BTreeSet::new(), None);
+        for (address, answer) in addresses.iter().cloned().zip(answers) {
+            match answer {
+                Ok(identity) => {
+                    size = size.max(Some(identity.members.len()));
+                    found.serving.extend(ids.insert(identity.member).then_some(address));
+                }
+                Err(fault) => found.faults.push((address, fault)),
+            }
+        }
+        Membership { size: size.unwrap_or(addresses.len()), ..found }
     }
 
     pub fn late_after(&self, txn: &Txn) -> Duration {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::future::ready;
 use std::sync::Arc;
 
-use anabranch_model::{Address, Error, Result};
+use anabranch_model::{Error, Result};
 use anabranch_platform::Env;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,7 +18,8 @@ use tokio::sync::Notify;
 
 use crate::tuning::REQUEST_TIMEOUT;
 use crate::{
-    Backend, Incarnation, Listing, RegistryFault, RegistryHealth, Revision, Session, Swap, Update, Versioned,
+    Backend, Incarnation, Listing, Membership, RegistryFault, RegistryHealth, Revision, Session, Swap,
+    Update, Versioned,
 };
 
 /// Several times as many as can last at once. One that is forgotten is only checked again.
@@ -230,8 +231,8 @@ impl Backend for Gate {
         RegistryHealth { fault: health.fault.or(refusal), ..health }
     }
 
-    fn addresses(&self) -> Vec<Address> {
-        self.inner.addresses()
+    async fn probe_members(&self) -> Membership {
+        self.inner.probe_members().await
     }
 
     fn begun_incarnations(&self) -> Vec<Incarnation> {

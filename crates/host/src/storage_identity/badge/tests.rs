@@ -426,3 +426,16 @@ fn a_probe_does_not_fail_for_a_put_that_is_only_slow_after_one_that_failed() {
         }
     });
 }
+
+#[test]
+fn an_object_in_another_place_than_its_own_is_not_listed() {
+    Rig::run(async |rig| {
+        let name = &rig.found_cluster().await[0];
+        let host = Badged::new(&rig.world.env(), rig.storage(["a", "b"]), CLUSTER);
+        assert_eq!(rig.look(&host).await, Some(Ok(())));
+        assert!(host.list("events").await.unwrap().contains_key(name));
+        host.delete(name).await.unwrap();
+        rig.storage(["b", "a"]).put(&host.full_name(name), vec!["ours".into()]).await.unwrap();
+        assert!(!host.list("events").await.unwrap().contains_key(name));
+    });
+}
