@@ -12,6 +12,7 @@ mod boot;
 mod budget;
 mod compaction;
 mod continuity;
+mod failed_reads;
 #[cfg(test)]
 mod fingerprint;
 mod first_start;

@@ -35,12 +35,18 @@ async fn read_in_place(shared: &Shared, read: &Read) -> Option<(Vec<EntryInfo>, 
     let mut cuts = cuts.flat_map(stream::iter);
     let (mut infos, mut body) = (Vec::new(), Vec::new());
     let mut is_unbroken = true;
-    for Planned { info, place, cut_count } in entries {
+    for &Planned { info, place, cut_count } in &entries {
         let mut pieces: Vec<_> = cuts.by_ref().take(cut_count).collect().await;
+        let has_failed = pieces.iter().any(Bytes::is_empty);
         let mut bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
         let Ok(entry) = Entry::split_from(info, read.parts, &mut bytes) else {
             let index = &mut shared.state.lock().store.index;
-            if index.log(read.log).discard(read.ledger, info.lsn, place) {
+            let held = index.ledger(read.log, read.ledger).and_then(|it| it.run_from(info.lsn).next());
+            let is_in_place = held.is_some_and(|it| it.extents[0].start == place);
+            if has_failed && is_in_place && !shared.failed_reads.lock().note_failure(place, shared.env.now())
+            {
+                shared.env.count("log_server_read_failed");
+            } else if index.log(read.log).discard(read.ledger, info.lsn, place) {
                 shared.env.count("log_server_read_damaged_entry");
                 tracing::error!(log = %read.log, lsn = %info.lsn, "an entry is damaged on the disk");
             } else if index
@@ -58,6 +64,7 @@ async fn read_in_place(shared: &Shared, read: &Read) -> Option<(Vec<EntryInfo>, 
             body.extend([entry.head, entry.body]);
         }
     }
+    shared.failed_reads.lock().note_success(entries[..infos.len()].iter().map(|it| it.place));
     Some((infos, body))
 }
 
@@ -124,11 +131,18 @@ impl Plan {
 }
 
 impl Span {
-    /// What cannot be read comes back empty, and so counts as damaged.
+    /// What cannot be read comes back empty.
     async fn read(self, folder: &Folder) -> Vec<Bytes> {
         let span_bytes = (self.end - self.start) as usize;
         // A file that has been truncated away meanwhile may have been deleted.
-        let read = async { folder.find(self.slot)?.read(self.start, span_bytes).await.ok() };
+        let read = async {
+            folder
+                .find(self.slot)?
+                .read(self.start, span_bytes)
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "cannot read the journal"))
+                .ok()
+        };
         let bytes = match read.await {
             Some(bytes) if bytes.len() == span_bytes => bytes,
             _ => return vec![Bytes::new(); self.cuts.len()],

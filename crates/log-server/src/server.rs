@@ -20,6 +20,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::boot::{Booted, boot};
 use crate::compaction::compact_files;
 use crate::continuity::ContinuityMemory;
+use crate::failed_reads::FailedReads;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
@@ -91,6 +92,7 @@ impl LogServer {
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
+            failed_reads: Mutex::default(),
             job_queued: Notify::new(),
             file_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
@@ -155,6 +157,7 @@ pub(crate) struct Shared {
     pub env: Env,
     pub folder: Folder,
     pub state: Mutex<State>,
+    pub failed_reads: Mutex<FailedReads>,
     pub job_queued: Notify,
     pub file_wanted: Notify,
     pub compaction_wanted: Notify,

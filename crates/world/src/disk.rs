@@ -37,6 +37,7 @@ pub(crate) struct DiskState {
     stalled: bool,
     is_steady: bool,
     fail_next_sync: bool,
+    fails_reads: bool,
 }
 
 impl DiskState {
@@ -89,6 +90,10 @@ impl SimulatedDisk {
     /// Holds all writes back, or releases them.
     pub fn stall(&self, stalled: bool) {
         self.with(|disk, _| disk.stalled = stalled);
+    }
+
+    pub fn fail_reads(&self, fails: bool) {
+        self.with(|disk, _| disk.fails_reads = fails);
     }
 
     pub fn fail_next_sync(&self) {
@@ -238,6 +243,9 @@ impl DiskFile for OpenFile {
 
     async fn read(&self, offset: u64, bytes: usize) -> io::Result<Bytes> {
         self.disk.take_time().await;
+        if self.disk.with(|disk, _| disk.fails_reads) {
+            return Err(io::Error::other("the simulated disk failed to read"));
+        }
         self.disk.with(|disk, _| Ok(disk.file(&self.name)?.read(offset as usize, bytes).into()))
     }
 

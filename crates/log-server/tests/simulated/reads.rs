@@ -62,3 +62,24 @@ fn a_read_that_races_truncation_gives_only_the_right_bytes_and_harms_nothing() {
         });
     }
 }
+
+#[test]
+fn an_entry_that_cannot_be_read_is_held_until_the_failure_has_lasted() {
+    with_server(1, async |rig| {
+        rig.store(PEN, 0..5).await;
+        let disk = rig.node.disk();
+        for _ in 0..2 {
+            disk.fail_reads(true);
+            assert_eq!(rig.read(PEN, 0..5).await, []);
+            disk.fail_reads(false);
+            assert_eq!(rig.read(PEN, 0..5).await, PEN.entries(0..5));
+            rig.world.sleep(Duration::from_secs(61)).await;
+        }
+        disk.fail_reads(true);
+        for held_runs in [1, 0] {
+            assert_eq!(rig.read(PEN, 0..5).await, []);
+            assert_eq!(rig.survey(PEN, 0).await.held.len(), held_runs);
+            rig.world.sleep(Duration::from_secs(61)).await;
+        }
+    });
+}

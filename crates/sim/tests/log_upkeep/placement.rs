@@ -1,7 +1,7 @@
 //! Where the copies of an acknowledged entry are: never all in one zone, and never on drained servers.
 
 use anabranch_ledger::{Parts, Wait};
-use anabranch_registry::records::LogServerRecord;
+use anabranch_registry::records::{LogRecord, LogServerRecord};
 use anabranch_world::Impairment;
 
 use super::*;
@@ -181,5 +181,23 @@ fn a_takeover_that_needs_a_drained_server_says_so_and_goes_on_once_that_is_undra
         }
         anabranch_ledger::undrain(&site.registry, &site.cluster.log_servers[3].name()).await.unwrap();
         append(&takeover.await.unwrap(), 10).await;
+    });
+}
+
+#[test]
+fn a_drain_does_not_wait_for_the_draining_servers_own_disk() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 4, 1).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        site.world.sleep(5 * SECOND).await;
+        let record = site.registry.get::<LogRecord>(&LOG).await.unwrap().unwrap().value;
+        let name = &record.ledgers.last().unwrap().members[0].server;
+        let server = site.cluster.process(name.as_str());
+        server.node.disk().stall(true);
+        append(&log, 10).await;
+        let record = site.registry.get::<LogServerRecord>(name).await.unwrap().unwrap().value;
+        site.registry.put(name, &LogServerRecord { draining: true, ..record }).await.unwrap();
+        site.world.sleep(12 * SECOND).await;
+        assert_eq!(site.other.census(Some(name)).await.unwrap(), [""; 0]);
     });
 }
