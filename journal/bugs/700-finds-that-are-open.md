@@ -5,8 +5,6 @@ Causes come from reading. None has a fix or a test yet.
 
 | bug | how it showed | cause |
 | --- | --- | --- |
-| 701 | One read fails on each holder of an entry, and the takeover hangs until a log server restarts | The log server's reader takes an I/O error for damage, and discards the span |
-| 703 | Draining a server with a slow disk takes over 60 s, against 8 s if it is dead | Repair fills draining servers too, one after another |
 | 704 | After `txn give-up`, no reader gets the 100 commits that were acknowledged while the piece waited | Cuts wait behind those commits, and only salvage can step over the marker |
 | 705 | After that, a compacted stream stays unreadable though every key is written again | The marker matches every key, and has the greatest time |
 | 707 | After a move, shares' positions cannot be joined if only some were saved again | Joining demands one cluster id |
