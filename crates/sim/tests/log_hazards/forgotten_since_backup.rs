@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{ReadOptions, Retention, Start, Stream, StreamSettings};
-use anabranch_model::{ContainerId, Error, Offset, Place, Position, Result, Segment};
+use anabranch_model::{ContainerId, Error, LogId, Offset, Place, Position, Result, Segment};
 use anabranch_registry::Location;
-use anabranch_registry::records::Salvage;
+use anabranch_registry::records::{LogRecord, Salvage};
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::events::{ListSegments, Subscribe};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 
-use crate::rig::{Rig, SECOND};
+use crate::rig::{AGES, Rig, SECOND};
 
 const KEYS: u32 = 50;
 
@@ -51,11 +51,15 @@ fn restore_after_forgetting(is_secure: bool) {
         }
         let (mut tuning, memory) = (Tuning::default(), 120 * SECOND);
         tuning.controller.segment_memory.usual = memory;
+        // A leader then goes on from a stale record, so that not even a salvage can bring the later ledger back.
+        tuning.controller.log.believe_after = Some(AGES);
         let rig = Rig::start(&world, tuning, 3).await;
         let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
         let keeping_for = |age| StreamSettings { retention: Retention { age, bytes: None }, autoscale: None };
         rig.stream.configure(keeping_for(Some(SECOND))).await.unwrap();
-        let backup = cluster.registry_store.copy();
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+        let record = async || registry.get_patiently::<LogRecord>(&LogId::Controller).await.unwrap().unwrap();
+        let backup = record().await.value;
         // What the next leader logs is in a ledger that the backup lacks.
         deployment.controllers.iter().for_each(|it| it.crash());
         deployment.controllers.iter().for_each(|it| it.start());
@@ -66,13 +70,15 @@ fn restore_after_forgetting(is_secure: bool) {
         rig.stream.configure(keeping_for(None)).await.unwrap();
         deployment.finish("a write", rig.write(KEYS, 10)).await;
 
-        let processes = cluster.processes();
-        processes.iter().for_each(|it| it.crash());
-        cluster.registry_store.restore(&backup);
-        processes[0].start();
-        let registry = Location::Embedded(processes[0].node.address(7400)).connect(&world.env());
-        Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
-        processes[1..].iter().for_each(|it| it.start());
+        deployment.controllers.iter().for_each(|it| it.crash());
+        let newest = record().await;
+        let set_back = LogRecord { owner: newest.value.owner, ..backup };
+        registry.swap(&LogId::Controller, Some(newest.revision), &set_back).await.unwrap();
+        deployment.controllers.iter().for_each(|it| it.start());
+        world.sleep(20 * SECOND).await;
+        assert!(world.count("logs_out_of_step") > 0);
+        cluster.processes().iter().for_each(|it| it.crash());
+        cluster.processes().iter().for_each(|it| it.start());
         world.sleep(20 * SECOND).await;
 
         let described = deployment.finish("a description", rig.stream.describe()).await;
