@@ -10,11 +10,11 @@ A deleted record was taken for an operator's removal. But the leader deletes the
 
 ## Fix
 
-A controller's build counts until it starts with another, or is named in `--forget`.
+A controller's build counts until it starts with another, or is named in `--forget`. That flag also forgot its nodes when the command went on to refuse, and now does not.
 
 ## Tests
 
-`an_upgrade_is_finalised_only_once_every_node_is_upgraded_removed_or_forgotten`. That test used to treat the deletion of a controller's record as a removal. It now removes a host, and requires the absent controller to be named.
+`no_node_is_forgotten_while_another_holds_the_upgrade_up`, and `an_upgrade_is_finalised_only_once_every_node_is_upgraded_removed_or_forgotten`. That test used to treat the deletion of a controller's record as a removal. It now removes a host, and requires the absent controller to be named.
 
 ## Cost
 

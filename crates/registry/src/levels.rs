@@ -135,6 +135,14 @@ impl Registry {
         Ok(())
     }
 
+    /// Forgets the nodes with these names, but only if no other would hold the upgrade up.
+    pub async fn forget_for_finalising(&self, gone: &[NodeName]) -> Result<()> {
+        let (build, (_, nodes)) = (self.env.level().build, self.builds().await?);
+        let (named, rest): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|it| gone.contains(&it.name));
+        require_upgraded(&rest, build)?;
+        self.forget_builds(named).await
+    }
+
     /// Raises the cluster to this build's level, for good. It is safe to repeat after a crash.
     pub async fn finalise(&self) -> Result<Finalised> {
         let (build, mut outcome) = (self.env.level().build, Finalised::Already);

@@ -116,3 +116,18 @@ fn a_node_that_is_too_old_or_too_new_is_told_what_to_do_and_writes_nothing() {
         assert_eq!(backend(&world, "test").list("").await, before);
     });
 }
+
+#[test]
+fn no_node_is_forgotten_while_another_holds_the_upgrade_up() {
+    World::run(0, async |world| {
+        let operator = old_cluster(&world).await;
+        for name in ["a", "b"] {
+            node(&world, name, OLD).find_cluster().await.unwrap();
+        }
+        let gone = ["a", "b"].map(|name| name.parse().unwrap());
+        assert!(operator.forget_for_finalising(&gone[..1]).await.is_err());
+        assert_eq!(operator.builds().await.unwrap().1.len(), 2);
+        operator.forget_for_finalising(&gone).await.unwrap();
+        assert_eq!(operator.finalise().await, Ok(Finalised::Now));
+    });
+}

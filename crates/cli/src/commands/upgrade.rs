@@ -77,12 +77,11 @@ pub fn run(settings: &Settings) -> Result<()> {
 async fn finalise(env: &Env, registry: &Registry, gone: &[NodeName], output: Output) -> Result<()> {
     // A program that cannot run in the cluster must change nothing.
     registry.find_cluster().await?;
-    let (_, mut nodes) = registry.builds().await?;
+    let (_, nodes) = registry.builds().await?;
     if let Some(unknown) = gone.iter().find(|name| nodes.iter().all(|node| node.name != **name)) {
         note(format_args!("there is no node named {unknown}, or it has been forgotten already"));
     }
-    nodes.retain(|node| gone.contains(&node.name));
-    registry.forget_builds(nodes).await?;
+    registry.forget_for_finalising(gone).await?;
     let release = ReleaseNumber::THIS.to_string();
     match registry.finalise().await? {
         Finalised::Now => {
