@@ -25,3 +25,8 @@ pub use policy::CompactionPace;
 pub use settings::{Limits, Settings};
 pub use state::SegmentMemory;
 pub use state::catalog::{Catalog, ControllerSeed};
+
+/// Whether this build has the rules for an earlier release's version of the log.
+pub fn reads_released_log(version: u8) -> bool {
+    state::migration::VERSIONS.migration(version).is_some()
+}

@@ -26,3 +26,8 @@ mod wrong_registry;
 
 pub use server::run;
 pub use settings::Settings;
+
+/// Whether this build has the rules for an earlier release's version of the log.
+pub fn reads_released_log(version: u8) -> bool {
+    state::migration::VERSIONS.migration(version).is_some()
+}

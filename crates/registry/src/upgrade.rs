@@ -45,6 +45,12 @@ impl ReleasedCluster {
         self.record.value.id
     }
 
+    /// Of the controller's log, and of a container's.
+    pub fn log_versions(&self) -> (u8, u8) {
+        let [_, controller, container, ..] = self.record.value.versions;
+        (controller, container)
+    }
+
     /// The release raised this number after it had put objects, and only then wrote it to long-term storage.
     pub async fn last_receipt(&self) -> Result<u64> {
         let receipt = self.registry.get_patiently::<ReleasedReceipt>(ReleasedReceipt::KEY).await?;

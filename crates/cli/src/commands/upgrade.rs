@@ -135,6 +135,12 @@ fn announcement(id: ClusterId) -> String {
 
 /// For a cluster that is known to have stopped.
 async fn upgrade(cluster: ReleasedCluster, registry: &Registry, storage: &dyn LongTerm) -> Result<ClusterId> {
+    let (controller, container) = cluster.log_versions();
+    ensure!(
+        anabranch_controller::reads_released_log(controller) && anabranch_host::reads_released_log(container),
+        "release {} is too new for this cluster, whose data has not been changed; upgrade one release at a time",
+        ReleaseNumber::THIS
+    );
     // A cluster that is being salvaged is known to have gone back, and leaves its storage as it is.
     if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
         require_matching_storage(&cluster, registry, storage).await?;

@@ -25,6 +25,8 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Requests", "base")
         .added("State", "backup_folders")
         .added("Stream", "last_shared_commit")
+        // So the release's standby outlasts the finalising. Its backups then have the stream as untracked.
+        .dispensable("Stream", "last_shared_commit")
         .added("Record::ResetGroup", "sets_start")
         .added("Group", "is_freed")
         .added("Transaction", "parts")
