@@ -128,8 +128,11 @@ impl Copier {
             goes_on = all_read.is_ok() && !rests.is_empty() && self.target.env.now() < deadline;
             let bytes: usize = parts.iter().map(|it| it.bytes.len()).sum();
             if bytes >= if goes_on { OBJECT_BYTES } else { 1 } {
+                // A long queue would put off the saving of progress.
+                drop(self.target.await_turn(bytes).await?);
                 let object = copy.add_object(key, self.uploader, std::mem::take(&mut parts));
                 uploads.push(self.upload(object, bytes).await);
+                goes_on &= self.target.env.now() < deadline;
             }
         }
         drop(turn);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anabranch_client::Client;
 use anabranch_model::{Error, Result, Timestamp};
-use anabranch_platform::{Env, HealthReport, Metric};
+use anabranch_platform::{Backoff, Env, HealthReport, Metric};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -17,7 +17,7 @@ use crate::progress::Progress;
 use crate::prune::{Keep, prune_with};
 use crate::run::{Run, Saved};
 use crate::target::Target;
-use crate::tuning::{PROGRESS_SAVED_EVERY, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
+use crate::tuning::{LONGEST_RETRY_PAUSE, PROGRESS_SAVED_EVERY, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
 use crate::verify::Verifier;
 
 const LAG: Metric = Metric::new(
@@ -76,6 +76,8 @@ pub async fn follow(
     let mut run = Run::start(&connect.await?, target, Kind::Standby, progress).await?;
     let (mut pruning, faulty, newest) = (None, Faulty::default(), watch::Sender::new(None));
     let _checking = env.spawn(keep_checking(target.clone(), newest.subscribe(), faulty.clone()));
+    let superseded = watch::Sender::new(Vec::new());
+    let _deleting = env.spawn(keep_deleting(target.clone(), superseded.subscribe()));
     loop {
         run.copy_again(&std::mem::take(&mut *faulty.lock()))?;
         let next = env.now() + following.interval;
@@ -83,7 +85,7 @@ pub async fn follow(
             Ok(saved) => {
                 standing.lock().note(&saved);
                 on_saved(&saved);
-                saved.delete_superseded(target).await?;
+                superseded.send_replace(saved.superseded);
                 newest.send_replace(Some(Arc::new(saved.backup)));
                 drop(making_room.take());
                 pruning.get_or_insert_with(|| {
@@ -102,6 +104,21 @@ pub async fn follow(
 /// Damage in the cluster may be repaired.
 fn may_pass(error: &Error) -> bool {
     !error.is_refusal() || matches!(error, Error::Damaged(_) | Error::Unreadable(_))
+}
+
+/// Each list of indexes includes what is left of the one before.
+async fn keep_deleting(target: Target, mut superseded: watch::Receiver<Vec<String>>) {
+    let mut backoff = Backoff::new(LONGEST_RETRY_PAUSE, STANDBY_PRUNE_INTERVAL);
+    while superseded.changed().await.is_ok() {
+        let names = superseded.borrow_and_update().clone();
+        match target.try_to_delete(&names).await {
+            Ok(()) => backoff.reset(),
+            Err(error) => {
+                tracing::warn!(%error, "the standby cannot delete its old indexes, which slow it as they pile up");
+                backoff.wait(&target.env).await;
+            }
+        }
+    }
 }
 
 async fn keep_checking(target: Target, mut newest: watch::Receiver<Option<Arc<Backup>>>, faulty: Faulty) {

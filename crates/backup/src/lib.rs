@@ -13,6 +13,7 @@ mod fingerprint;
 mod folder;
 mod follow;
 mod index;
+mod link;
 mod migration;
 mod needs;
 mod progress;

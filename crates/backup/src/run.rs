@@ -57,12 +57,12 @@ pub struct Saved {
     pub backup: Backup,
     pub copied_bytes: u64,
     /// Indexes that this one makes needless.
-    superseded: Vec<String>,
+    pub(crate) superseded: Vec<String>,
 }
 
 impl Saved {
     pub async fn delete_superseded(&self, target: &Target) -> Result<()> {
-        target.delete(&self.superseded).await
+        target.try_to_delete(&self.superseded).await
     }
 }
 
@@ -275,7 +275,10 @@ impl Run {
         self.progress_time = self.env.wall_clock().max(Timestamp(self.progress_time.0 + 1));
         let (_, superseded) =
             self.write_index(Kind::Progress, self.progress_time, encode(&self.env, &self.index)?).await?;
-        self.copier.target.delete(&superseded).await
+        if let Err(error) = self.copier.target.try_to_delete(&superseded).await {
+            tracing::warn!(%error, "some old indexes are left for later");
+        }
+        Ok(())
     }
 
     /// Has retention and compaction wait until the task is dropped.

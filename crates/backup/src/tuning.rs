@@ -1,5 +1,6 @@
 //! Sizes and timers, each with its reason.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// An object is closed at this size. Larger ones would save few requests, and take more memory.
@@ -10,6 +11,10 @@ pub const CONCURRENT_STREAMS: usize = 16;
 pub const CONCURRENT_SEGMENTS: usize = 4;
 /// On their way to the target. That is 2.5 GB/s at 100 ms. A small object counts as a whole mebibyte.
 pub const UPLOAD_MEBIBYTES: usize = 256;
+/// Of those, so many bytes are being sent at once, as the link allows. The least takes a link of 100 kB/s about 10 s.
+pub const UPLOAD_WINDOW_BYTES: Range<usize> = 1 << 20..UPLOAD_MEBIBYTES << 20;
+/// One read asks for so much, as the link allows. The most is a whole object, which a file store sends in one reply.
+pub const READ_PART_BYTES: Range<usize> = 32 << 10..16 << 20;
 /// Objects that a restore or a verification reads at once.
 pub const CONCURRENT_OBJECTS: usize = 16;
 /// Indexes and attachments are small, so their time is all round trips.
@@ -23,6 +28,10 @@ pub const PROGRESS_SAVED_EVERY: Duration = Duration::from_secs(20);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A call to the target that has had no answer for so long is made again, with twice the time. Its connection may be dead.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Transfers grow while they take less than this. Grown, they still fit into the 30 s that a request to S3 has.
+pub const PROMPT_CALL: Duration = Duration::from_secs(8);
+/// Storage that is slow with one call, but answers others, gets so many more tries, each with twice the time.
+pub const SLOW_TRIES: usize = 5;
 /// A segment's last bytes that take longer than this to read are taken to be in storage that is down.
 pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 /// A standby that starts, and a promotion, spend only so long on checks that grow with the whole history.

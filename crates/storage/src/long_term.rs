@@ -66,6 +66,11 @@ pub trait LongTerm: Send + Sync + 'static {
     /// half-written, if that takes room.
     async fn list(&self, prefix: &str) -> Result<Listing>;
 
+    /// One request's worth of [`LongTerm::list`], and the token for the next page unless this is the last.
+    async fn list_page(&self, prefix: &str, _token: Option<&str>) -> Result<(Listing, Option<String>)> {
+        Ok((self.list(prefix).await?, None))
+    }
+
     /// As [`LongTerm::list`], but it asks only one of the places among which objects are divided.
     async fn list_place(&self, _place: usize, prefix: &str) -> Result<Listing> {
         self.list(prefix).await

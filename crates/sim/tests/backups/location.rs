@@ -15,6 +15,7 @@ pub struct Disks {
     beneath_the_mount: BTreeMap<String, Bytes>,
     pub calls: usize,
     pub unmounted_for: Range<usize>,
+    pub denies_deletions: bool,
     pub room_bytes: Option<usize>,
 }
 
@@ -56,6 +57,9 @@ impl LongTerm for Location {
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
+        if self.0.lock().denies_deletions {
+            return Err(Error::Interrupted("access is denied".into()));
+        }
         self.call(|files| files.remove(name));
         Ok(())
     }

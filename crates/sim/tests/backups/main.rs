@@ -3,6 +3,7 @@
 mod histories;
 mod location;
 mod outages;
+mod slow_links;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -81,3 +81,17 @@ fn backups_go_on_without_long_term_storage_if_the_location_has_all_that_is_there
         });
     }
 }
+
+#[test]
+fn a_standby_goes_on_while_deletions_are_denied_and_deletes_once_they_are_allowed() {
+    World::run(1, async |world| {
+        let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
+        location.0.lock().denies_deletions = true;
+        let _standby = standby(&world, &client, &target);
+        world.sleep(Duration::from_secs(30)).await;
+        assert!(target.contents().await.unwrap().backups().count() > 25);
+        location.0.lock().denies_deletions = false;
+        world.sleep(Duration::from_secs(120)).await;
+        assert!(target.contents().await.unwrap().backups().count() < 15);
+    });
+}

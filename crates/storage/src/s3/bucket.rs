@@ -68,6 +68,12 @@ impl LongTerm for Bucket {
         Ok(sizes(self.s3.list(prefix).await?, prefix))
     }
 
+    async fn list_page(&self, prefix: &str, token: Option<&str>) -> Result<(Listing, Option<String>)> {
+        folder_of(prefix).map_or(Ok(()), check_name)?;
+        let (files, next) = self.s3.list_page(prefix, token.map(Into::into)).await?;
+        Ok((sizes(files, prefix), next))
+    }
+
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
         self.beside(witness, self.list(prefix)).await
     }

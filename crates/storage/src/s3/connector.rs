@@ -1,5 +1,5 @@
 //! Sits between `object_store` and its HTTP client, to keep what that would drop from S3's answers: an error's code,
-//! and a stored object's checksum. It also damages a probe, after that has been signed.
+//! a bucket's region and a stored object's checksum. It also damages a probe, after that has been signed.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,22 +11,23 @@ use object_store::client::{
 
 use super::digests::{CRC64_HEADER, StoredCrc64};
 use super::errors::{ErrorResponse, Meaning, has_root};
+use super::region::NamedRegion;
 
 /// On a request, a body to send in place of the one that was signed. It must be as long.
 #[derive(Clone)]
 pub struct DamageOnPurpose(pub Bytes);
 
 #[derive(Debug)]
-pub struct Connector;
+pub struct Connector(pub NamedRegion);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Inspector(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Inspector(ReqwestConnector::default().connect(options)?, self.0.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Inspector(HttpClient);
+struct Inspector(HttpClient, NamedRegion);
 
 /// Any other document, such as a proxy's page, would pass for a listing with nothing in it.
 #[derive(Debug, thiserror::Error)]
@@ -52,9 +53,11 @@ impl HttpService for Inspector {
             return Ok(HttpResponse::from_parts(head, body));
         }
         let body = body.bytes().await?;
-        match ErrorResponse::parse(head.status, &body)
-            .or_else(|| is_head.then(|| ErrorResponse::of_status(head.status)))
-        {
+        let error = ErrorResponse::parse(head.status, &body);
+        if matches!(head.status.as_u16(), 301 | 400) {
+            self.1.note_refusal(&head.headers, error.as_ref().and_then(|it| it.region.as_deref()));
+        }
+        match error.or_else(|| is_head.then(|| ErrorResponse::of_status(head.status))) {
             // `object_store` repeats a request after the first kind, and never after the second.
             Some(error) if error.meaning() == Meaning::Transient => {
                 Err(HttpError::new(HttpErrorKind::Request, error))

@@ -36,6 +36,9 @@ pub struct ErrorResponse {
     code: String,
     #[serde(default)]
     message: String,
+    /// The bucket's, if the request was signed for another.
+    #[serde(default)]
+    pub region: Option<String>,
 }
 
 impl ErrorResponse {
@@ -46,7 +49,12 @@ impl ErrorResponse {
 
     /// For a failed HEAD, whose answer has no body.
     pub fn of_status(status: StatusCode) -> Self {
-        Self { status, code: status.canonical_reason().unwrap_or_default().into(), message: String::new() }
+        Self {
+            status,
+            code: status.canonical_reason().unwrap_or_default().into(),
+            message: String::new(),
+            region: None,
+        }
     }
 
     pub fn meaning(&self) -> Meaning {

@@ -9,12 +9,15 @@ use std::thread;
 
 use ring::digest::{SHA256, digest};
 
+pub const PAGE_KEYS: usize = 20;
+
 #[derive(Clone, Default)]
 pub struct Request {
     /// GET, HEAD, PUT, LIST or DELETE.
     pub verb: String,
     /// For a listing, the prefix.
     pub key: String,
+    pub page: usize,
     pub headers: BTreeMap<String, String>,
     pub body: Vec<u8>,
     /// What a put is answered with, each with its line's end.
@@ -139,11 +142,16 @@ impl State {
             }
             ("LIST", _) => {
                 let found = self.objects.iter().filter(|(name, _)| name.starts_with(key));
+                let mut rest = found.skip(request.page * PAGE_KEYS);
+                let found = Vec::from_iter(rest.by_ref().take(PAGE_KEYS)).into_iter();
+                let next = rest.next().map_or(String::new(), |_| {
+                    format!("<NextContinuationToken>{}</NextContinuationToken>", request.page + 1)
+                });
                 let rows = String::from_iter(found.map(|(name, (bytes, year))| {
                     let put_at = format!("<LastModified>{year}-01-01T00:00:00.250Z</LastModified>");
                     format!("<Contents><Key>{name}</Key><Size>{}</Size>{put_at}</Contents>", bytes.len())
                 }));
-                document(200, format!("<ListBucketResult>{rows}</ListBucketResult>"))
+                document(200, format!("<ListBucketResult>{next}{rows}</ListBucketResult>"))
             }
             (_, None) => document(404, error(404, "NoSuchKey").1),
             (_, Some((bytes, year))) => {
@@ -178,5 +186,6 @@ fn read_request(input: &mut BufReader<&TcpStream>) -> io::Result<Option<Request>
         verb => (verb, after(&first, "/bucket/")),
     };
     let (verb, key, digests) = (verb.into(), key.unwrap_or_default(), "etag: \"0\"\r\n".into());
-    Ok(Some(Request { verb, key, headers, body, digests }))
+    let page = after(&first, "continuation-token=").map_or(0, |it| it.parse().unwrap());
+    Ok(Some(Request { verb, key, page, headers, body, digests }))
 }

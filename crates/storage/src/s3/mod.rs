@@ -11,6 +11,7 @@ mod errors;
 #[cfg(test)]
 mod fake;
 mod put_timeouts;
+mod region;
 mod staging;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,7 @@ use anabranch_model::{Error, Result};
 use anabranch_platform::Env;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -37,6 +38,7 @@ pub(crate) use bucket::Bucket;
 use connector::Connector;
 use errors::{Meaning, meaning, reason};
 use put_timeouts::PutTimeouts;
+use region::{NamedRegion, RegionalClient};
 use staging::Staging;
 
 /// A request that fails in passing is repeated for this long. Every caller then tries again at its own pace, and
@@ -47,9 +49,9 @@ const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct S3 {
     env: Env,
-    client: AmazonS3,
+    client: RegionalClient,
     /// For whole objects. It lacks the fixed limit that other requests have on their time.
-    upload_client: AmazonS3,
+    upload_client: RegionalClient,
     put_timeouts: PutTimeouts,
     staging: Staging,
     prefix: Path,
@@ -70,7 +72,8 @@ impl S3 {
             ..BackoffConfig::default()
         };
         let retry = RetryConfig { backoff, retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-        let settings = settings.with_retry(retry).with_http_connector(Connector);
+        let region = NamedRegion::default();
+        let settings = settings.with_retry(retry).with_http_connector(Connector(region.clone()));
         let longest = format!("{}s", put_timeouts::LONGEST.as_secs());
         let for_uploads =
             settings.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);
@@ -79,10 +82,10 @@ impl S3 {
         let prefix = Path::from(prefix);
         Ok(Self {
             env: env.clone(),
-            client: settings.build()?,
-            upload_client: for_uploads.build()?,
+            client: RegionalClient::new(settings, &region)?,
+            upload_client: RegionalClient::new(for_uploads, &region)?,
             put_timeouts: PutTimeouts::new(env),
-            staging: Staging::new(env, for_single_tries.build()?, &prefix),
+            staging: Staging::new(env, RegionalClient::new(for_single_tries, &region)?, &prefix),
             prefix,
         })
     }
@@ -105,17 +108,17 @@ impl S3 {
     /// Gives whether the store has shown that it holds `payload` under `key`.
     async fn upload(&self, key: &Path, payload: &PutPayload) -> object_store::Result<bool> {
         if self.staging.is_needed().await {
-            return self.staging.put(&self.upload_client, key, payload).await;
+            return self.staging.put(&self.upload_client.get(), key, payload).await;
         }
-        let answer = upload::send(&self.upload_client, key, payload).await?;
-        upload::holds(&self.upload_client, key, answer, payload).await
+        let answer = upload::send(&self.upload_client.get(), key, payload).await?;
+        upload::holds(&self.upload_client.get(), key, answer, payload).await
     }
 
     pub async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return self.head(name).await.map(|_| Bytes::new());
         }
-        let error = match self.client.get_range(&self.key(name), range.clone()).await {
+        let error = match self.client.get().get_range(&self.key(name), range.clone()).await {
             Ok(bytes) => return Ok(bytes),
             Err(error) => error,
         };
@@ -139,7 +142,7 @@ impl S3 {
     /// from a missing bucket, or say why access is denied. A listing can, and needs no right to the object itself.
     pub async fn head(&self, name: &str) -> Result<ObjectMeta> {
         let key = self.key(name);
-        match self.client.head(&key).await {
+        match self.client.get().head(&key).await {
             Ok(object) => return Ok(object),
             Err(error) if meaning(&error) == Some(Meaning::Transient) => {
                 return Err(unavailable(reason(&error)));
@@ -163,38 +166,48 @@ impl S3 {
         page_token: Option<String>,
     ) -> Result<(Vec<ObjectMeta>, Option<String>)> {
         let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-        let page = self.client.list_paginated(Some(start), options).await;
+        let page = self.client.get().list_paginated(Some(start), options).await;
         let page = page.map_err(|error| unavailable(reason(&error)))?;
         Ok((page.result.objects, page.page_token.filter(|it| !it.is_empty())))
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        let (mut files, mut next) = self.list_page(prefix, None).await?;
+        while next.is_some() {
+            let (more, token) = self.list_page(prefix, next).await?;
+            files.extend(more);
+            next = token;
+        }
+        Ok(files)
+    }
+
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        token: Option<String>,
+    ) -> Result<(Vec<(String, u64)>, Option<String>)> {
         let mut start = String::from(self.key(prefix));
         if !start.is_empty() && (prefix.is_empty() || prefix.ends_with('/')) {
             start.push('/');
         }
-        let (mut objects, mut next) = self.page(&start, None).await?;
-        while next.is_some() {
-            let (more, token) = self.page(&start, next).await?;
-            objects.extend(more);
-            next = token;
-        }
+        let (objects, next) = self.page(&start, token).await?;
         let named = |object: ObjectMeta| {
             Some((Path::from_iter(object.location.prefix_match(&self.prefix)?).into(), object.size))
         };
         let staged = self.key(staging::FOLDER);
-        Ok(objects.into_iter().filter(|it| !it.location.prefix_matches(&staged)).filter_map(named).collect())
+        let files = objects.into_iter().filter(|it| !it.location.prefix_matches(&staged)).filter_map(named);
+        Ok((files.collect(), next))
     }
 
     /// One request takes a thousand names. Tells whether the store has confirmed every one.
     pub async fn delete_together(&self, names: &[String]) -> bool {
         let keys = BTreeSet::from_iter(names.iter().map(|name| self.key(name)));
-        let deleted = self.client.delete_stream(futures::stream::iter(keys.clone()).map(Ok).boxed());
+        let deleted = self.client.get().delete_stream(futures::stream::iter(keys.clone()).map(Ok).boxed());
         deleted.try_collect::<BTreeSet<_>>().await.is_ok_and(|deleted| deleted == keys)
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
-        match self.client.delete(&self.key(name)).await {
+        match self.client.get().delete(&self.key(name)).await {
             Err(error) if meaning(&error) != Some(Meaning::Missing) => Err(interrupted(reason(&error))),
             _ => Ok(()),
         }

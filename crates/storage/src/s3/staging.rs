@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::connector::DamageOnPurpose;
 use super::errors::{Meaning, is_wrong_digest, meaning, reason};
+use super::region::RegionalClient;
 use super::upload::{holds, send};
 use super::{FIRST_RETRY_PAUSE, LONGEST_RETRY_PAUSE, RETRY_FOR};
 
@@ -39,14 +40,14 @@ enum DigestCheck {
 pub struct Staging {
     env: Env,
     /// It never repeats a request, so each staged key is sent one body at most.
-    single_try_client: AmazonS3,
+    single_try_client: RegionalClient,
     folder: Path,
     digest_check: Mutex<DigestCheck>,
     next_sweep: Mutex<Instant>,
 }
 
 impl Staging {
-    pub fn new(env: &Env, single_try_client: AmazonS3, prefix: &Path) -> Self {
+    pub fn new(env: &Env, single_try_client: RegionalClient, prefix: &Path) -> Self {
         Self {
             env: env.clone(),
             single_try_client,
@@ -73,14 +74,14 @@ impl Staging {
     async fn probe(&self) -> DigestCheck {
         let (key, mut options) = (self.new_key(), PutOptions::default());
         options.extensions.insert(DamageOnPurpose("damaged".into()));
-        match self.single_try_client.put_opts(&key, "correct".into(), options).await {
+        match self.single_try_client.get().put_opts(&key, "correct".into(), options).await {
             Err(error) if is_wrong_digest(&error) => DigestCheck::Seen(self.env.now()),
             Err(_) => DigestCheck::Unknown,
             Ok(_) => {
                 tracing::info!(
                     "S3 does not check the digest of a put, so objects are staged and then copied"
                 );
-                self.single_try_client.delete(&key).await.ok();
+                self.single_try_client.get().delete(&key).await.ok();
                 DigestCheck::Lacking
             }
         }
@@ -114,7 +115,7 @@ impl Staging {
             |error: &_| meaning(error) == Some(Meaning::Transient) && self.env.now() < began + RETRY_FOR;
         loop {
             let key = self.new_key();
-            match send(&self.single_try_client, &key, payload).await {
+            match send(&self.single_try_client.get(), &key, payload).await {
                 Err(error) if may_retry(&error) => backoff.wait(&self.env).await,
                 outcome => return outcome.map(|answer| (key, answer)),
             }

@@ -5,7 +5,7 @@ use object_store::aws::{AmazonS3Builder, Checksum};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::digests::{CRC64_HEADER, crc64};
-use super::fake::{FakeS3, Request, error};
+use super::fake::{FakeS3, PAGE_KEYS, Request, error};
 use super::{Bucket, S3};
 use crate::long_term::missing;
 use crate::{LongTerm, VolumeId};
@@ -261,4 +261,33 @@ async fn many_objects_are_deleted_in_one_request_and_one_that_is_refused_holds_b
     fake.hook(|it| (it.key == "p/d").then(|| error(403, "AccessDenied")));
     assert!(matches!(bucket.delete_all(&names[3..]).await[..], [Err(_), Ok(())]));
     assert_eq!(fake.keys(), ["p/d"]);
+}
+
+#[tokio::test]
+async fn a_listing_can_be_taken_one_request_at_a_time() {
+    let (_fake, bucket) = start();
+    for name in (0..=PAGE_KEYS).map(|it| format!("a/{it}")).chain(["ab/0".into()]) {
+        bucket.put(&name, vec!["bytes".into()]).await.unwrap();
+    }
+    for prefix in ["a/", ""] {
+        let (mut all, token) = bucket.list_page(prefix, None).await.unwrap();
+        let (rest, end) = bucket.list_page(prefix, Some(&token.unwrap())).await.unwrap();
+        all.extend(rest);
+        assert_eq!((all, end), (bucket.list(prefix).await.unwrap(), None));
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_is_followed_to_the_region_that_s3_names() {
+    for (region, is_plain) in [("eu-north-1", true), ("no.region", false)] {
+        let (fake, bucket) = start();
+        let refusal =
+            format!("<Error><Code>AuthorizationHeaderMalformed</Code><Region>{region}</Region></Error>");
+        fake.hook(move |request| {
+            (!request.headers["authorization"].contains(region)).then(|| (400, refusal.clone()))
+        });
+        assert!(!bucket.list("").await.unwrap_err().is_refusal());
+        assert_eq!(bucket.put("a", vec!["bytes".into()]).await.is_ok(), is_plain);
+        assert_eq!(bucket.get("a", 0..5).await.ok(), is_plain.then(|| "bytes".into()));
+    }
 }
