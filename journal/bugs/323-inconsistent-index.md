@@ -1,19 +1,23 @@
-# Bug 323: an index that was changed behind its checksum makes the command panic
+# 323: An index that was changed behind its checksum made the command panic
 
-**Open.** It loses nothing.
+**Fixed.** The fuzz target `backups` found it.
 
 ## How it showed
 
-The fuzz target `backups` found it within 100 inputs of its first guided run. If a backup's catalog gives a name to a stream that it lacks, `Catalog::decode` panics. So would any command that reads that backup.
+If a backup's catalog gave a name to a stream that it lacked, every command that read the backup panicked. Damage by accident fails the checksum first, so this took someone who had computed that again.
 
 ## Cause
 
-A catalog holds the controller's own types, which assert their invariants and do not check them. Damage by accident fails the index's checksum first, and is reported. So this needs someone who has changed the file and computed its checksum again.
+A catalog holds the controller's own types, which assert their invariants.
 
-## What a fix needs
+## Fix
 
-Decoding should check that names, streams, segments and bases refer to each other. It was found after the release's code was frozen. Until then `make fuzz` runs that target last, since it stops at the first failure.
+Decoding checks that names, streams, segments and bases refer to each other. `verify` and `restore` go on to build a whole cluster's state, which depends on the backup alone. Any invariant that breaks there is reported as damage.
 
-## Test
+## Tests
 
-`an_index_that_was_changed_behind_its_checksum_causes_no_panic`, which is expected to fail.
+`an_index_that_was_changed_behind_its_checksum_causes_no_panic`, which now also verifies each changed index, and changes three bits of each byte in turn.
+
+## Cost
+
+One pass over the segments for each catalog. An index that is made to claim billions of objects can still use up a command's memory.

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anabranch_client::{Client, Credentials, Settings};
@@ -48,6 +49,9 @@ pub struct ClientArgs {
     /// Use JSON, with one value on each line
     #[arg(long, global = true)]
     pub json: bool,
+
+    #[arg(skip)]
+    loaded_certs: OnceLock<NodeCerts>,
 }
 
 impl ClientArgs {
@@ -80,8 +84,13 @@ impl ClientArgs {
         self.wait.unwrap_or(DEFAULT_WAIT)
     }
 
+    /// They follow their files, since a command may run for years.
     pub fn node_certs(&self) -> Result<Option<NodeCerts>> {
-        Ok(self.certs.as_deref().map(NodeCerts::load).transpose()?)
+        if let (Some(folder), None) = (&self.certs, self.loaded_certs.get()) {
+            let certs = NodeCerts::load(folder)?;
+            self.loaded_certs.get_or_init(|| certs).keep_renewed(None)?;
+        }
+        Ok(self.loaded_certs.get().cloned())
     }
 
     /// For a command that goes to the registry itself, and so takes a node's certificates in a secure cluster.
@@ -111,8 +120,8 @@ impl ClientArgs {
 
     fn credentials(&self) -> Result<Option<Credentials>> {
         let token = self.token_file.as_deref();
-        if let (Some(certs), None, None) = (&self.certs, &token, std::env::var_os(TOKEN_VARIABLE)) {
-            return Ok(Some(NodeCerts::load(certs)?.credentials()));
+        if let (Some(_), None, None) = (&self.certs, &token, std::env::var_os(TOKEN_VARIABLE)) {
+            return Ok(self.node_certs()?.map(|it| it.credentials()));
         }
         let ca = self.ca.clone().or_else(|| self.certs.as_ref().map(|certs| certs.join(CA_FILE)));
         Ok(Credentials::find_with_token_file(ca, token)?)

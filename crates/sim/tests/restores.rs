@@ -562,17 +562,35 @@ fn a_backup_has_a_token_that_only_one_host_has_heard_of() {
 }
 
 #[test]
-#[should_panic(expected = "no entry found for key")] // Known bug 323
+fn a_restore_that_is_run_again_gives_the_same_cut_though_a_stream_has_been_deleted() {
+    for is_in_place in [false, true] {
+        World::run(1, async |world| {
+            let (old, client, _) = start(&world).await;
+            let (site, restore) = restore_of(&old, &back_up(&old, &client).await, is_in_place).await;
+            let cut = site.finish("the restore", restore.run()).await.cut;
+            let stream = site.client().await.stream("payments").await.unwrap();
+            assert_eq!(cut.positions, [stream.restored_at().await.unwrap().unwrap()]);
+            stream.delete().await.unwrap();
+            assert_eq!(restore.run().await.unwrap().cut, cut);
+        });
+    }
+}
+
+#[test]
 fn an_index_that_was_changed_behind_its_checksum_causes_no_panic() {
     World::run(1, async |world| {
         let (site, client, _) = start(&world).await;
         let name = back_up(&site, &client).await.name;
         let file = &site.backend.objects()[&name.to_string()];
         let index = anabranch_host::backup::open_file(&name.to_string(), file).unwrap();
-        for at in 0..index.len() {
+        world.confine_panics();
+        for (at, bit) in (0..index.len()).flat_map(|at| [1, 2, 64].map(|bit| (at, bit))) {
             let mut changed = index.to_vec();
-            changed[at] ^= 2;
-            Backup::decode(name, &changed).and_then(|it| it.summary()).ok();
+            changed[at] ^= bit;
+            if let Ok(backup) = Backup::decode(name, &changed) {
+                let verdict = verify(&target(&site), &backup, &Progress::default()).await;
+                assert!(backup.summary().is_ok() || verdict != Ok(Vec::new()));
+            }
         }
     });
 }

@@ -6,6 +6,7 @@
 //! Until the new nodes have answered, a restore decides nothing: it claims no location, and gives the registry no token.
 //! It then looks at the location again, and its [`Restoration`] binds the registry to one backup for good.
 
+mod cut;
 mod objects;
 mod promotion;
 mod seeds;
@@ -80,7 +81,8 @@ impl Restore {
         };
         let client = self.await_containers(cluster, from.containers).await?;
         self.progress.begin("tidying up", 0);
-        let (cut, ()) = futures::try_join!(cut_of(&client), self.tidy(from.folder.unwrap_or(cluster)))?;
+        let cut = cut::find(self.storage.as_ref().unwrap_or(&self.target), &client, &from);
+        let (cut, ()) = futures::try_join!(cut, self.tidy(from.folder.unwrap_or(cluster)))?;
         Ok(Restored { cluster, from, cut, existed: existing.is_some() })
     }
 
@@ -187,6 +189,7 @@ impl Restore {
                 // Only once, or it would never catch up with a standby.
                 self.require_still_chosen(&backup).await?;
             }
+            cut::save(self.storage.as_ref().unwrap_or(target), cluster, &from, backup.summary()?.cut).await?;
             from.clone().record(&self.registry, cluster).await?;
             self.require_no_other_backup(cluster, &backup).await?;
             Tokens::import_with_quotas(&self.registry, access::to_import(seeds.access.unwrap_or_default()))
@@ -296,17 +299,6 @@ impl Restore {
             _ => Ok(()),
         }
     }
-}
-
-async fn cut_of(client: &Client) -> Result<Cut> {
-    let mut asks = Vec::new();
-    for summary in client.streams().await? {
-        asks.push(async move { client.stream(summary.name.as_str()).await?.restored_at().await });
-    }
-    let positions: Vec<_> = stream::iter(asks).buffered(CONCURRENT_FILES).try_collect().await?;
-    let mut positions = Vec::from_iter(positions.into_iter().flatten());
-    positions.sort_by_key(|it| it.stream);
-    Ok(Cut { positions })
 }
 
 fn is_taken(cluster: ClusterId) -> Error {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_controller::{Catalog, ControllerSeed};
 use anabranch_host::backup::{ContainerSeed, SeedContext, visible_stream};
-use anabranch_model::{ClusterId, ContainerId, IdGap, LogId, Result};
-use anabranch_wire::calls::backup::AccessRecords;
+use anabranch_model::{ClusterId, ContainerId, Error, IdGap, LogId, Result};
+use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 
 use crate::contents::Contents;
 use crate::index::Backup;
@@ -27,6 +27,20 @@ impl Seeds {
         cluster: ClusterId,
     ) -> Result<Self> {
         let (news, access) = futures::try_join!(backup.read_writers(target), backup.read_access(target))?;
+        // The cluster's own types assert their invariants, which an index may break though its checksum is right.
+        let built = target.env.confine(|| Self::assemble(contents, backup, cluster, news, access));
+        built.unwrap_or_else(|what| {
+            Err(Error::Damaged(format!("{} contradicts itself ({what})", backup.name)))
+        })
+    }
+
+    fn assemble(
+        contents: &Contents,
+        backup: &Backup,
+        cluster: ClusterId,
+        news: Vec<(ContainerId, Vec<WriterEvent>)>,
+        access: Option<AccessRecords>,
+    ) -> Result<Self> {
         let catalog = Catalog::decode(&backup.at_cut()?.cut)?;
         let ControllerSeed { encoded, segments, newest_segment } =
             catalog.restore(backup.index.source, cluster);

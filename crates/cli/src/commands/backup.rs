@@ -186,9 +186,11 @@ impl Settings {
         let Some(address) = &self.metrics else { return Ok(()) };
         let listener =
             env.listen(address).await.with_context(|| format!("cannot serve metrics on {address}"))?;
-        let guard = self.client.node_certs()?.map(|certs| Guard::new(env, &certs, None));
+        let certs = self.client.node_certs()?;
+        let guard = certs.as_ref().map(|certs| Guard::new(env, certs, None));
+        let routes = monitor::plain_routes(&env.with_tls(certs));
         tracing::info!(address = %listener.address(), "serving HTTP");
-        env.spawn(anabranch_http::serve(env.clone(), listener, guard, monitor::plain_routes(env))).detach();
+        env.spawn(anabranch_http::serve(env.clone(), listener, guard, routes)).detach();
         Ok(())
     }
 }

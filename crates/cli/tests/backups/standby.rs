@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use anabranch_processes::wait_for;
+use anabranch_processes::{Plan, Role, wait_for};
+use anabranch_tls::Authority;
 use anyhow::Result;
 
 use crate::rig::Desk;
@@ -70,4 +71,28 @@ fn no_backup_goes_to_the_empty_folder_beneath_a_location_until_the_operator_says
     }
     site.run("anabranch backup --to standby --afresh; anabranch backup --to standby")?;
     Ok(())
+}
+
+#[test]
+fn a_standby_goes_on_through_a_change_of_authority_and_a_restart_of_its_host() -> Result<()> {
+    let desk = Desk::new(true)?;
+    let mut site = desk.site(|plan| Plan { hosts: 1, ..plan })?;
+    let _standby = site.start("anabranch backup --follow --to standby")?;
+    wait_for("a backup", || Ok(site.run("anabranch backup verify standby").ok()))?;
+    Authority::open(desk.path("new").as_ref())?.issue(&["localhost"])?;
+    let steps =
+        ["cat ca.pem >> $ANABRANCH_CERTS/ca.pem", "cp node.* $ANABRANCH_CERTS", "cp ca.pem $ANABRANCH_CERTS"];
+    for (step, renewals) in steps.into_iter().zip(1..) {
+        site.run(&format!("cd new/localhost; {step}"))?;
+        for log in
+            site.cluster.nodes.iter().map(|it| it.log.clone()).chain([desk.path("background.log").into()])
+        {
+            let count = || anyhow::Ok(fs::read_to_string(&log)?.matches("have been renewed").count());
+            wait_for("a renewal", || Ok((count()? >= renewals).then_some(())))?;
+        }
+    }
+    site.cluster.node(Role::Host, 0).restart()?;
+    site.run("anabranch stream create payments")?;
+    let has_it = "anabranch backup verify standby --json | jq -e '.streams == 1'";
+    wait_for("a later backup", || Ok(site.run(has_it).ok())).map(drop)
 }

@@ -97,6 +97,11 @@ impl State {
 impl Catalog {
     pub fn decode(BackupCut { cut, catalog }: &BackupCut) -> Result<Self> {
         let saved: OwnedSavedState = VERSIONS.decode(catalog)?;
+        if !saved.streams.are_references_sound() {
+            return Err(Error::Damaged(
+                "a backup's catalog refers to streams or segments that it lacks".into(),
+            ));
+        }
         let measured =
             cut.positions.iter().map(|it| (it.stream, Vec::from_iter(it.places.iter().map(|it| it.segment))));
         if !measured.eq(saved.streams.iter().map(|it| (it.id(), it.latest.segments.clone()))) {

@@ -158,6 +158,14 @@ impl Compacted {
 }
 
 impl Streams {
+    /// True also if it has none.
+    pub(super) fn has_whole_base(&self, stream: &Stream) -> bool {
+        stream.compacted.base.as_ref().is_none_or(|StoredBase { id, cut, parts, .. }| {
+            self.get(*id).is_ok_and(|it| cut.len() <= parts.len().min(it.latest.segments.len()))
+                && cut.is_sorted_by(|left, right| left.range.end() <= right.range.start())
+        })
+    }
+
     pub fn base(&self, Stream { compacted, .. }: &Stream, keys: KeyRange) -> Option<Base> {
         let id = compacted.base.as_ref()?.id;
         let segments = &self.get(id).expect("a base is deleted only with its stream").latest.segments;

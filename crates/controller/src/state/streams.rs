@@ -204,6 +204,19 @@ impl Streams {
         stream.sealed_bytes + growing_bytes
     }
 
+    /// For streams that come from outside the cluster. All else here takes this for granted.
+    pub(super) fn are_references_sound(&self) -> bool {
+        self.names.iter().all(|(name, id)| self.get_unless_base(*id).is_ok_and(|it| it.name == *name))
+            && self.streams.iter().all(|(id, stream)| {
+                stream.id() == *id
+                    && stream
+                        .segments
+                        .iter()
+                        .all(|it| self.segment(*it).is_some_and(|life| life.stream == *id))
+                    && self.has_whole_base(stream)
+            })
+    }
+
     pub(super) fn ids_with_bases(&self) -> Vec<StreamId> {
         self.streams.keys().copied().collect()
     }
