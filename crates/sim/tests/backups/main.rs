@@ -4,6 +4,7 @@ mod histories;
 mod location;
 mod outages;
 mod slow_links;
+mod spoilt_files;
 
 use std::ops::Range;
 use std::sync::Arc;
