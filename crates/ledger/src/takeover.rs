@@ -310,6 +310,9 @@ impl Takeover<'_> {
             let server = &target.member.server;
             (!has_all(server), failures.get(server).copied(), !is_member(server))
         });
+        if targets.len() < needed && !answers.keys().all(|server| self.client.is_staying(server)) {
+            return Err(self.lack_of_servers(&answers, domains));
+        }
 
         let copier = Copier {
             client: self.client,
@@ -378,14 +381,17 @@ impl Takeover<'_> {
             if let Some(chosen) = choose(self.client.candidates(&answers), domains) {
                 return (chosen.into_iter().map(|candidate| candidate.member).collect(), answers);
             }
-            let drained = answers.keys().filter(|server| !self.client.is_staying(server)).cloned().collect();
-            (self.waiting)(Wait::Servers {
-                needed,
-                in_two_zones: domains.limits_zones(),
-                answered: answers.len(),
-                drained,
-            });
+            (self.waiting)(self.lack_of_servers(&answers, domains));
             self.client.env.sleep(RETRY_AFTER).await;
+        }
+    }
+
+    fn lack_of_servers(&self, answers: &Answers, domains: FailureDomains) -> Wait {
+        Wait::Servers {
+            needed: domains.quorum(),
+            in_two_zones: domains.limits_zones(),
+            answered: answers.len(),
+            drained: answers.keys().filter(|server| !self.client.is_staying(server)).cloned().collect(),
         }
     }
 

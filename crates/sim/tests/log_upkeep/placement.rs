@@ -201,3 +201,25 @@ fn a_drain_does_not_wait_for_the_draining_servers_own_disk() {
         assert_eq!(site.other.census(Some(name)).await.unwrap(), [""; 0]);
     });
 }
+
+#[test]
+fn a_takeover_that_needs_a_drained_server_for_the_last_entries_says_so() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 4, 1).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        for name in [2, 3].map(|it| site.cluster.log_servers[it].name()) {
+            let record = site.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().value;
+            site.registry.put(&name, &LogServerRecord { draining: true, ..record }).await.unwrap();
+        }
+        site.world.sleep(10 * SECOND).await;
+        append(&log, 10).await;
+        site.cluster.log_servers[1].lose_for_good();
+        site.write_for(&log, SECOND).await;
+        drop(log);
+        let (sender, waits) = tokio::sync::watch::channel(String::new());
+        let waiting = |wait: Wait| drop(sender.send_replace(wait.to_string()));
+        let takeover = Log::take_over(&site.other, LOG, OwnerEpoch(9), IfMissing::Create, &waiting);
+        assert!(site.world.env().timeout(10 * SECOND, takeover).await.is_none());
+        assert!(waits.borrow().contains("undrain log-server log-2"), "{}", *waits.borrow());
+    });
+}

@@ -120,7 +120,12 @@ impl Play {
         let play = self.clone();
         async move {
             let mut rng = Rng::with_seed(env.random());
-            let client = play.connect(&env, &mut rng).await;
+            // Connecting may take a controller.
+            let client = tokio::select! {
+                biased;
+                client = play.connect(&env, &mut rng) => client,
+                never = play.undrain_directly_after_a_loss(number), if play.workload.has_administrators => match never {},
+            };
             let mut actor = |name| {
                 let (play, env, client) = (play.clone(), env.clone(), client.clone());
                 Actor { name, client_number: number, play, env, client, rng: rng.fork(), opened: Vec::new() }

@@ -10,15 +10,20 @@ use anabranch_registry::records::{HostRecord, LogServerRecord};
 
 use super::{Actor, LONGEST_WAIT};
 use crate::Chance;
+use crate::pipeline::actors::Play;
+
+/// No two clients choose the same node, and each keeps to its own.
+fn node_of(client_number: usize) -> (NodeRole, &'static str) {
+    match client_number {
+        0 => (NodeRole::Host, "host-0"),
+        1 => (NodeRole::LogServer, "log-0"),
+        _ => (NodeRole::LogServer, "log-1"),
+    }
+}
 
 impl Actor {
-    /// No two of these choose the same node, and each keeps to its own.
     pub(super) async fn drain_and_undrain(&mut self) -> Result<()> {
-        let (role, name) = match self.client_number {
-            0 => (NodeRole::Host, "host-0"),
-            1 => (NodeRole::LogServer, "log-0"),
-            _ => (NodeRole::LogServer, "log-1"),
-        };
+        let (role, name) = node_of(self.client_number);
         let folder = if role == NodeRole::Host { HostRecord::FOLDER } else { LogServerRecord::FOLDER };
         let rows = self.play.cluster().registry_store.open(&self.env).load().await?;
         let has_joined = rows.contains_key(&format!("{folder}{name}"));
@@ -47,15 +52,18 @@ impl Actor {
         tokio::select! {
             biased;
             answer = draining.set(false, self.client.undrain_node(role, name)) => answer?,
-            never = self.undrain_directly_after_a_loss(name), if role == NodeRole::LogServer => match never {},
+            never = self.play.undrain_directly_after_a_loss(self.client_number) => match never {},
         }
         self.wait().await;
         Ok(())
     }
+}
 
+impl Play {
     /// Once another server is lost for good, no controller may be able to lead without this one.
-    async fn undrain_directly_after_a_loss(&self, name: &str) -> Infallible {
-        let (cluster, server) = (self.play.cluster(), name.parse().expect("it is valid"));
+    pub(crate) async fn undrain_directly_after_a_loss(&self, client_number: usize) -> Infallible {
+        let (NodeRole::LogServer, name) = node_of(client_number) else { return std::future::pending().await };
+        let (cluster, server) = (self.cluster(), name.parse().expect("it is valid"));
         loop {
             if cluster.log_servers.iter().any(|server| server.is_lost()) {
                 // Only the controller's answer overrules a drain that was given up.
@@ -63,9 +71,9 @@ impl Actor {
                     _ = cluster.undrain_directly(&server).await;
                     Err::<(), _>(Error::Interrupted("the controller has yet to hear of it".into()))
                 };
-                _ = self.play.administration.draining.of(name).set(false, undrain).await;
+                _ = self.administration.draining.of(name).set(false, undrain).await;
             }
-            self.env.sleep(LONGEST_WAIT).await;
+            cluster.world.sleep(LONGEST_WAIT).await;
         }
     }
 }
