@@ -39,6 +39,7 @@ from .errors import (
     TruncatedError,
     UnfinishedBatchError,
     UnknownStreamError,
+    WaitTimeoutError,
 )
 from .positions import divide_position, join_positions
 from .state import State
@@ -80,6 +81,7 @@ __all__ = [
     "TruncatedError",
     "UnfinishedBatchError",
     "UnknownStreamError",
+    "WaitTimeoutError",
     "WriteCounts",
     "Writer",
     "connect",

@@ -7,9 +7,11 @@ import asyncio
 import itertools
 import os
 import weakref
-from typing import TypeVar
+from collections.abc import Coroutine, Generator
+from typing import Any, TypeVar
 
 from ._native import Bell, Call
+from .errors import WaitTimeoutError
 
 T = TypeVar("T")
 
@@ -53,7 +55,7 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
     try:
         while (result := call.poll(sleepers.bell, ticket)) is None:
             if expired:
-                raise TimeoutError
+                raise WaitTimeoutError
             if timeout is not None and timer is None:
                 timer = loop.call_later(timeout, expire)
             sleepers.alarms[ticket] = loop.create_future()
@@ -64,3 +66,32 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
         sleepers.alarms.pop(ticket, None)
         if timer is not None:
             timer.cancel()
+
+
+class Queued(Coroutine[Any, Any, None]):
+    """Waits for a call that has its place already, and that a later call would therefore run.
+
+    A plain coroutine runs none of its code if its task is cancelled before it starts. This cancels the call.
+    """
+
+    def __init__(self, call: Call[object]) -> None:
+        self._call = call
+        self._waiting = self._wait(call)
+
+    @staticmethod
+    async def _wait(call: Call[object]) -> None:
+        await wait(call)
+
+    def __await__(self) -> Generator[Any, None, None]:
+        return self._waiting.__await__()
+
+    def send(self, value: Any) -> Any:
+        return self._waiting.send(value)
+
+    def throw(self, *exception: Any) -> Any:
+        self._call.cancel()
+        return self._waiting.throw(*exception)
+
+    def close(self) -> None:
+        self._call.cancel()
+        self._waiting.close()

@@ -12,9 +12,9 @@ from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 from . import _log, _native
-from ._loop import wait
+from ._loop import Queued, wait
 from ._native import Event
-from .errors import AnabranchError, RefusedError, UnfinishedBatchError
+from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError
 from .state import State, _block
 from .values import (
     Autoscale,
@@ -80,15 +80,11 @@ def _seconds(given: _T | datetime) -> _T | float:
     return given.timestamp() if isinstance(given, datetime) else given
 
 
-async def _finish(call: _native.Call[object]) -> None:
-    await wait(call)
-
-
 def _is_trouble(error: BaseException) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
     causes = [error]
     for cause in causes:
-        if isinstance(cause, AnabranchError) and type(cause) is not RefusedError:
+        if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
             return True
         grouped = getattr(cause, "exceptions", ())
         inner = [cause.__cause__, *(grouped if isinstance(grouped, tuple) else ())]
@@ -508,27 +504,38 @@ class Transaction:
         time: float | None = None,
     ) -> Coroutine[Any, Any, None]:
         """Adds an event, ahead of every later call. Waits only if the store is behind."""
-        return _finish(self._native.write((stream, (key, data, headers, time))))
+        return Queued(self._native.write((stream, (key, data, headers, time))))
 
     async def renew(self, timeout: float) -> None:
         """Makes the transaction time out `timeout` from now."""
         await wait(self._native.renew(timeout))
 
-    async def hand_in(self) -> None:
+    def hand_in(self) -> Coroutine[Any, Any, None]:
         """Finishes this part, and leaves the commit to another process."""
-        await wait(self._native.hand_in())
-        self._ended = True
+        call = self._native.hand_in()
 
-    async def commit(self) -> int:
+        async def hand_in() -> None:
+            await wait(call)
+            self._ended = True
+
+        return hand_in()
+
+    def commit(self) -> Coroutine[Any, Any, int]:
         """Waits for all who have joined to hand in, and commits. Gives its place in the order of commits.
 
         It is then durable, and in every later cut. Readers may get it a little later.
 
         If this is interrupted, or its outcome is unknown, call it again: a transaction has one outcome.
+        It aborts instead if a write that it follows fails, or is cancelled, only after this call.
         """
-        number = await wait(self._native.commit())
-        self._ended = True
-        return number
+        call = self._native.commit()
+
+        async def commit() -> int:
+            number = await wait(call)
+            self._ended = True
+            return number
+
+        return commit()
 
     async def wait_until_readable(self) -> int:
         """Waits until the transaction has committed, and readers can get all of it at once."""
@@ -633,7 +640,7 @@ class Batch:
 
         Unless it succeeds, the batch is unfinished and cannot be committed, even if its exception is caught.
         """
-        return _finish(self._native.write(_block.get(), (stream, (key, data, headers, time))))
+        return Queued(self._native.write(_block.get(), (stream, (key, data, headers, time))))
 
     def _require_finished(self) -> None:
         if self._timers and not self._loops_begun:

@@ -12,7 +12,7 @@ from typing import Any, Literal, TypeVar
 
 from . import _log, _native
 from ._native import Call, Event
-from .errors import AnabranchError, RefusedError, UnfinishedBatchError
+from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError
 from .state import State, _block
 from .values import (
     Autoscale,
@@ -78,15 +78,11 @@ def _seconds(given: _T | datetime) -> _T | float:
     return given.timestamp() if isinstance(given, datetime) else given
 
 
-def _finish(call: _native.Call[object]) -> None:
-    Call.wait(call)
-
-
 def _is_trouble(error: BaseException) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
     causes = [error]
     for cause in causes:
-        if isinstance(cause, AnabranchError) and type(cause) is not RefusedError:
+        if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
             return True
         grouped = getattr(cause, "exceptions", ())
         inner = [cause.__cause__, *(grouped if isinstance(grouped, tuple) else ())]
@@ -500,7 +496,7 @@ class Transaction:
         time: float | None = None,
     ) -> None:
         """Adds an event, ahead of every later call. Waits only if the store is behind."""
-        return _finish(self._native.write((stream, (key, data, headers, time))))
+        Call.wait(self._native.write((stream, (key, data, headers, time))))
 
     def renew(self, timeout: float) -> None:
         """Makes the transaction time out `timeout` from now."""
@@ -508,8 +504,13 @@ class Transaction:
 
     def hand_in(self) -> None:
         """Finishes this part, and leaves the commit to another process."""
-        Call.wait(self._native.hand_in())
-        self._ended = True
+        call = self._native.hand_in()
+
+        def hand_in() -> None:
+            Call.wait(call)
+            self._ended = True
+
+        return hand_in()
 
     def commit(self) -> int:
         """Waits for all who have joined to hand in, and commits. Gives its place in the order of commits.
@@ -517,10 +518,16 @@ class Transaction:
         It is then durable, and in every later cut. Readers may get it a little later.
 
         If this is interrupted, or its outcome is unknown, call it again: a transaction has one outcome.
+        It aborts instead if a write that it follows fails, or is cancelled, only after this call.
         """
-        number = Call.wait(self._native.commit())
-        self._ended = True
-        return number
+        call = self._native.commit()
+
+        def commit() -> int:
+            number = Call.wait(call)
+            self._ended = True
+            return number
+
+        return commit()
 
     def wait_until_readable(self) -> int:
         """Waits until the transaction has committed, and readers can get all of it at once."""
@@ -625,7 +632,7 @@ class Batch:
 
         Unless it succeeds, the batch is unfinished and cannot be committed, even if its exception is caught.
         """
-        return _finish(self._native.write(_block.get(), (stream, (key, data, headers, time))))
+        Call.wait(self._native.write(_block.get(), (stream, (key, data, headers, time))))
 
     def _require_finished(self) -> None:
         if self._timers and not self._loops_begun:

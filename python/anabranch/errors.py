@@ -51,3 +51,7 @@ class UnfinishedBatchError(RefusedError):
 
 class UnknownStreamError(RefusedError):
     """No stream has that name."""
+
+
+class WaitTimeoutError(TimeoutError):
+    """A call's `timeout` has passed. Only the wait has ended, so this is of none of the three kinds."""

@@ -18,11 +18,11 @@ use std::time::Duration;
 use anabranch_client::Result;
 use futures::TryFutureExt;
 use pyo3::IntoPyObjectExt;
-use pyo3::exceptions::{PyRuntimeError, PyTimeoutError, PyValueError};
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
-use crate::error::exception;
+use crate::error::{WaitTimeoutError, exception};
 use crate::process::{Exclusive, Local, Process};
 
 /// Signals do not wake a parked thread, so it looks for them this often.
@@ -168,7 +168,7 @@ impl Call {
             UNPARK.with(|waker| call.help_interrupted(py, waker))?;
             let left = deadline.map_or(Duration::MAX, |deadline| deadline.duration_since(env.now()));
             if left.is_zero() {
-                return Err(PyTimeoutError::new_err(()));
+                return Err(WaitTimeoutError::new_err(()));
             }
             py.detach(|| thread::park_timeout(left.min(CHECK_SIGNALS_EVERY)));
             Self::run_handlers(this)?;

@@ -15,6 +15,7 @@ import_exception!(anabranch.errors, StreamExistsError);
 import_exception!(anabranch.errors, TruncatedError);
 import_exception!(anabranch.errors, UnfinishedBatchError);
 import_exception!(anabranch.errors, UnknownStreamError);
+import_exception!(anabranch.errors, WaitTimeoutError);
 
 pub fn exception(error: Error) -> PyErr {
     let message = error.to_string();

@@ -19,6 +19,7 @@ mod stream;
 mod transaction;
 mod turns;
 mod worker;
+mod write_outcomes;
 mod writer;
 
 /// The writing thread allocates what the runtime's thread frees, and with glibc they would share a lock for it.

@@ -4,22 +4,26 @@
 //! own, so one whose task has yet to start is not overtaken, and holds up no one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 pub struct Turns<T> {
-    queue: mpsc::UnboundedSender<Box<dyn Job<T>>>,
+    queue: mpsc::UnboundedSender<Numbered<T>>,
+    taken: AtomicU64,
     desk: Mutex<Desk<T>>,
 }
 
 struct Desk<T> {
     object: T,
     /// It stays here until it has ended, in case whoever is running it is cancelled.
-    first: Option<Box<dyn Job<T>>>,
-    rest: mpsc::UnboundedReceiver<Box<dyn Job<T>>>,
+    first: Option<Numbered<T>>,
+    rest: mpsc::UnboundedReceiver<Numbered<T>>,
 }
+
+type Numbered<T> = (u64, Box<dyn Job<T>>);
 
 trait Job<T>: Send {
     fn run<'a>(&'a mut self, object: &'a mut T) -> BoxFuture<'a, ()>;
@@ -48,7 +52,11 @@ impl<T: Send, R: Send, F: Fn(&mut T) -> BoxFuture<'_, R> + Send> Job<T> for Queu
 impl<T: Send + 'static> Turns<T> {
     pub fn new(object: T) -> Arc<Self> {
         let (queue, rest) = mpsc::unbounded_channel();
-        Arc::new(Self { queue, desk: Mutex::new(Desk { object, first: None, rest }) })
+        Arc::new(Self {
+            queue,
+            taken: AtomicU64::new(0),
+            desk: Mutex::new(Desk { object, first: None, rest }),
+        })
     }
 
     /// Queues a call. Dropping the future cancels it. The action may be dropped at any await, and begun again.
@@ -58,7 +66,8 @@ impl<T: Send + 'static> Turns<T> {
         F: Fn(&mut T) -> BoxFuture<'_, R> + Send + 'static,
     {
         let (turns, (caller, mut answer)) = (self.clone(), oneshot::channel());
-        _ = self.queue.send(Box::new(Queued { action, caller: Some(caller) }));
+        let own = self.taken.fetch_add(1, Relaxed);
+        _ = self.queue.send((own, Box::new(Queued { action, caller: Some(caller) })));
         async move {
             let mut desk = tokio::select! {
                 biased;
@@ -66,11 +75,18 @@ impl<T: Send + 'static> Turns<T> {
                 desk = turns.desk.lock() => desk,
             };
             let Desk { object, first, rest } = &mut *desk;
+            let mut has_yielded = false;
             loop {
                 if let Ok(result) = answer.try_recv() {
                     return result;
                 }
-                first.get_or_insert_with(|| rest.try_recv().expect("this call is queued")).run(object).await;
+                let (number, job) =
+                    first.get_or_insert_with(|| rest.try_recv().expect("this call is queued"));
+                // A task that has just been cancelled must run once more to cancel its call.
+                if *number != own && !std::mem::replace(&mut has_yielded, true) {
+                    tokio::task::yield_now().await;
+                }
+                job.run(object).await;
                 *first = None;
             }
         }

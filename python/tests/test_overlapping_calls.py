@@ -13,7 +13,7 @@ from cluster import Cluster
 from conftest import fill, new_stream, numbers
 
 import anabranch
-from anabranch import Client, Event, RefusedError, UnfinishedBatchError, aio
+from anabranch import AbortedError, Client, Event, RefusedError, UnfinishedBatchError, aio
 
 Work = Callable[[aio.Batch, Event], Awaitable[None]]
 OneEvent = Callable[[Work], None]
@@ -60,6 +60,80 @@ def test_a_commit_does_not_overtake_the_first_write_to_a_stream(
 
     asyncio.run(main())
     assert (numbers(client, stream), numbers(client, output)) == ([-5], [5])
+
+
+@pytest.mark.parametrize("turns_before, turns_after", [(0, 0), (0, 1), (1, 0)])
+def test_a_transactions_cancelled_write_is_not_run_by_the_next_call(
+    cluster: Cluster, client: Client, stream: str, output: str, turns_before: int, turns_after: int
+) -> None:
+    async def main() -> None:
+        async with await (await aio.connect(cluster.address)).transaction() as txn:
+            await txn.write(stream if turns_before else output, "key", "0")
+            task = asyncio.create_task(txn.write(output, "key", "1"))
+            for _ in range(turns_before):
+                await asyncio.sleep(0)
+            if task.cancel():
+                for _ in range(turns_after):
+                    await asyncio.sleep(0)
+                await txn.write(output, "key", "1")
+
+    asyncio.run(main())
+    assert sum(numbers(client, output)) == 1
+
+
+def test_a_write_that_is_cancelled_after_another_call_has_run_it_aborts_its_transaction(
+    cluster: Cluster, client: Client, output: str
+) -> None:
+    async def main() -> None:
+        async with await (await aio.connect(cluster.address)).transaction() as txn:
+            first = txn.write(output, "key", "1")
+            await txn.write(output, "key", "2")
+            first.close()
+
+    with pytest.raises(AbortedError):
+        asyncio.run(main())
+    assert numbers(client, output) == []
+
+
+@pytest.mark.parametrize("end", ["commit", "hand_in"])
+@pytest.mark.parametrize("is_missing", [True, False])
+def test_a_commit_aborts_if_a_write_ahead_of_it_fails_after_it_was_asked_for(
+    cluster: Cluster, client: Client, output: str, end: str, is_missing: bool
+) -> None:
+    async def main() -> None:
+        txn = await (await aio.connect(cluster.address)).transaction()
+        await txn.write(output, "key", "-5")
+        credit = txn.write("missing", "key", "5") if is_missing else txn.write(output, bytes(1 << 20), "5")
+        written, ended = await asyncio.gather(credit, getattr(txn, end)(), return_exceptions=True)
+        assert isinstance(written, RefusedError) and isinstance(ended, AbortedError)
+
+    asyncio.run(main())
+    assert numbers(client, output) == []
+
+
+def test_a_transaction_commits_without_a_write_whose_failure_was_caught(client: Client, output: str) -> None:
+    with client.transaction() as txn:
+        with pytest.raises(RefusedError):
+            txn.write("missing", "key", "1")
+        txn.write(output, "key", "2")
+    assert numbers(client, output) == [2]
+
+
+def test_a_wait_for_the_store_that_times_out_makes_no_dead_letter(
+    one_event: OneEvent, cluster: Cluster, client: Client, output: str
+) -> None:
+    async def waits(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            await (await (await aio.connect(cluster.address)).reader(output)).read(timeout=0.01)
+
+    async def blocks(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            client.reader(output).read(timeout=0.01)
+
+    for work in waits, blocks:
+        with pytest.raises(TimeoutError):
+            one_event(work)
+    assert numbers(client, output) == []
 
 
 @pytest.mark.parametrize("call", ["write", "put", "get"])

@@ -9,9 +9,10 @@ PACKAGE = Path(__file__).parent.parent / "anabranch"
 RULES = {
     r'\A""".*': '"""The client, blocking. Do not edit: `tools/blocking.py` makes this file from `aio.py`."""',
     r".*asyncio.*\n": "",
-    r"from \._loop import wait\n": "",
+    r"from \._loop import Queued, wait\n": "",
     r"import Event\n": "import Call, Event\n",
-    r"Coroutine\[Any, Any, None\]": "None",
+    r"Coroutine\[Any, Any, (\w+)\]": r"\1",
+    r"return Queued\(": "Call.wait(",
     r"asynccontextmanager": "contextmanager",
     r"await wait\(": "Call.wait(",
     r"\(await (self\._open\(\w+\))\)": r"\1",

@@ -219,7 +219,8 @@ impl Transaction {
     }
 
     /// From now on it cannot commit. Its next call tells the store so.
-    pub(crate) fn withhold_receipt(&mut self) {
+    #[doc(hidden)]
+    pub fn withhold_receipt(&mut self) {
         if let Phase::Writing = self.phase {
             self.phase = Phase::GivenUp(AbortReason::Requested);
             self.stop();
