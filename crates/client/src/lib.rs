@@ -45,6 +45,7 @@ mod testing;
 mod time_text;
 mod transaction;
 mod transport;
+mod trouble;
 mod tuning;
 mod worker;
 mod writer;

@@ -241,6 +241,8 @@ pub const FULL_WINDOW_WAITS_BEFORE_TICK: u32 = 4;
 /// How often in a row a worker does incomplete work again before it tells its stage. One bad event would make it do so
 /// for ever, while a write that is cancelled now and then needs no error.
 pub const MAX_SILENT_REDOS: u32 = 10;
+/// What a stage writes without input while its worker is busy waits in memory, up to this. It is thousands of heartbeats.
+pub const MAX_HELD_BYTES: usize = 1 << 20;
 /// A transaction that a commit has begun is kept for the worker's next write for this long at most, and for this part of
 /// its timeout. So an idle worker soon holds none, and a hung one loses its transaction hardly later than it would have.
 pub const LONGEST_SHELF_LIFE: Duration = Duration::from_secs(1);

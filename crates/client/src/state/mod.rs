@@ -193,6 +193,10 @@ impl StateStore {
         self.layers.changes().len() > 0
     }
 
+    pub fn has_changes_in(&self, keys: &[KeyRange]) -> bool {
+        keys.iter().any(|&range| self.layers.changes().any(|(key, _)| hashes(range).contains(&key.number)))
+    }
+
     /// Whether its changes take so much memory that they should be committed before any more are made.
     pub fn is_full(&self) -> bool {
         self.layers.is_full()
@@ -228,6 +232,11 @@ impl StateStore {
     pub fn roll_back(&mut self) {
         self.condition =
             if self.layers.undecided().is_some() { Condition::Unsettled } else { Condition::Usable };
+        self.drop_changes();
+    }
+
+    /// Takes back the changes that no transaction has.
+    pub fn drop_changes(&mut self) {
         // A failure is remembered, and the next use is told of it.
         _ = self.on_layers(Layers::drop_changes);
     }
@@ -270,7 +279,7 @@ impl StateStore {
     /// Call it before the controller is asked to take these keys.
     pub fn release(&mut self, keys: &[KeyRange]) -> Result<()> {
         assert!(
-            self.layers.undecided().is_none() && !self.has_changes(),
+            self.layers.undecided().is_none() && !self.has_changes_in(keys),
             "a change could commit after the release"
         );
         for &range in keys {

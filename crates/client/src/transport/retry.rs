@@ -7,6 +7,7 @@ use anabranch_platform::Env;
 use futures::TryFutureExt;
 
 use crate::doubt::Doubt;
+use crate::trouble;
 
 /// Decides when a request is tried again.
 pub trait RetryPolicy {
@@ -42,7 +43,7 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
                 .unwrap_or_else(|| Error::Unavailable(format!("there was no answer within {deadline:?}"))))
         }),
     };
-    result.map_err(|error| doubt.qualify(error))
+    result.map_err(|error| doubt.qualify(error)).inspect_err(trouble::note)
 }
 
 /// As [`retry`], for a request that changes nothing, and whose outcome is therefore never in doubt.

@@ -80,6 +80,7 @@ impl Worker {
                 self.note_committed(txn, input, was_throttled);
                 self.slow_start.on_flushed(flushed_at.expect("it has committed"), was_throttled);
                 self.move_on(was_full);
+                self.postpone_local_work();
                 Ok(Some(commit))
             }
             Err(error) => {
@@ -87,7 +88,7 @@ impl Worker {
                     self.owed.add(&error, input.clone());
                 }
                 self.take_less_after(&error);
-                self.work.iter_mut().for_each(|later| later.is_given_up = true);
+                self.work.iter_mut().for_each(|later| later.is_stray = true);
                 self.rewind(input.is_some());
                 Err(Failure { error, input, was_complete: is_complete })
             }
@@ -216,7 +217,7 @@ impl Worker {
         if let Some(Committing { in_flight, handle, .. }) = self.committing.take() {
             had_input = in_flight.input.is_some();
             self.aborting = Some(handle);
-            self.work.iter_mut().for_each(|next| next.is_given_up = true);
+            self.work.iter_mut().for_each(|next| next.is_stray = true);
         } else if let Some(Work { tick, transaction, mut beginning, .. }) = self.work.take() {
             had_input = tick.events > 0;
             self.aborting = transaction.or(self.aborting.take());

@@ -9,7 +9,7 @@ use anabranch_model::{Error, Event, NewEvent, Result};
 
 use super::Worker;
 use crate::tuning::DEAD_LETTER_REASON_BYTES;
-use crate::{StoredEvent, Stream};
+use crate::{StoredEvent, Stream, trouble};
 
 pub(super) struct Savepoint {
     pub writes: Vec<(Stream, Event)>,
@@ -33,6 +33,9 @@ impl Worker {
     /// The copy keeps the event's key, payload, time and headers. It gains the headers `dead-letter-group`,
     /// `dead-letter-id` and `dead-letter-reason`, if there is room for them. If this call fails or is cancelled, all
     /// input since the last commit comes again.
+    ///
+    /// An outage or a missing stream is no fault of the event's. If `process` fails after one of its requests to the store
+    /// has failed in such a way, there is no letter, and this call fails with that request's error.
     pub fn or_dead_letter<T, E: Display>(
         &mut self,
         event: &StoredEvent,
@@ -42,9 +45,11 @@ impl Worker {
         let block = self.begin_savepoint().map(|()| Block(self));
         async move {
             let Block(worker) = &mut block?;
-            match process(worker).await.map_err(|error| format!("{error:#}")) {
-                Ok(done) => worker.keep_savepoint().await.map(|()| Some(done)),
-                Err(reason) => worker.dead_letter(event, dead_letters, &reason).await.map(|()| None),
+            let processed = async { process(worker).await.map_err(|error| format!("{error:#}")) };
+            match trouble::during(processed).await {
+                (Ok(done), _) => worker.keep_savepoint().await.map(|()| Some(done)),
+                (Err(_), Some(trouble)) => Err(trouble),
+                (Err(reason), None) => worker.dead_letter(event, dead_letters, &reason).await.map(|()| None),
             }
         }
     }

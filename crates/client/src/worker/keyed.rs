@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Result, Timestamp};
+use anabranch_model::{Error, Result, Timestamp};
 
 use super::Worker;
 use crate::state::{StateStore, not_ready};
@@ -137,7 +137,14 @@ impl<'a> State<'a> {
     fn change(&mut self, change: impl FnOnce(&mut StateStore) -> Result<()>) -> Result<()> {
         let Holder::Worker(worker) = &mut self.0 else { return change(self.store()) };
         worker.begin_call()?;
+        let was_about_to_release = worker.is_about_to_release();
         change(&mut worker.state)?;
+        if was_about_to_release && !worker.is_about_to_release() {
+            worker.work().is_stray = true;
+            return Err(Error::Invalid(
+                "this key is going to another worker, so its state cannot be changed here".into(),
+            ));
+        }
         worker.finish_call();
         Ok(())
     }

@@ -9,6 +9,7 @@ mod batch_size;
 mod commit;
 mod cut_off;
 mod dead_letters;
+mod held;
 mod idle_time;
 mod inputs;
 mod keyed;
@@ -43,6 +44,7 @@ use batch_size::BatchSize;
 use commit::Committing;
 use cut_off::CutOff;
 use dead_letters::Savepoint;
+use held::Held;
 use idle_time::IdleTime;
 use inputs::{Inputs, Positions};
 pub use keyed::{LentState, State};
@@ -143,13 +145,17 @@ struct Work {
     unfinished: u64,
     /// It rests on a commit, a membership or a copy of state that has been lost.
     is_given_up: bool,
+    /// It has followed work that was lost, and is lost with it. The worker has gone back already.
+    is_stray: bool,
+    has_output: bool,
+    held: Held,
     savepoint: Option<Savepoint>,
 }
 
 impl Work {
     /// Whether all its input is known to have all its output. Nothing else is committed.
     fn is_complete(&self) -> bool {
-        self.unfinished == 0 && !self.is_given_up
+        self.unfinished == 0 && !self.is_given_up && !self.is_stray
     }
 }
 
@@ -229,9 +235,7 @@ impl Worker {
     /// to cancel.
     pub async fn step(&mut self) -> Result<Step> {
         let step = self.next_step().await?;
-        if matches!(step, Step::Tick(_))
-            && (matches!(self.scope, Scope::Waiting) || self.work.as_ref().is_some_and(Work::is_complete))
-        {
+        if let (Step::Tick(_), Scope::Waiting) = (&step, &self.scope) {
             self.scope = Scope::Free;
         }
         Ok(step)
@@ -247,6 +251,7 @@ impl Worker {
         if let Some(Committing { tick, .. }) = self.committing {
             return Ok(Step::Tick(tick));
         }
+        self.drop_stray_work();
         self.state.fold_committed()?;
         // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
         if self.busy > self.batch_size.usual_limit / 2 {
@@ -382,6 +387,9 @@ impl Worker {
             self.work().is_given_up = true;
         }
         let is_complete = self.work.as_ref()?.is_complete();
+        if is_complete && self.is_changing_keys() && !self.work_needs_keys() {
+            return None;
+        }
         let Work { tick, transaction, .. } = self.work.as_mut()?;
         let is_done = !self.wanted.is_empty() || self.slow_start.wants_commit() || self.state.is_full();
         if (is_done && self.options.mode != CommitMode::Stage)
@@ -396,7 +404,7 @@ impl Worker {
     /// Takes one step towards reading exactly the keys that the controller wants read. Tells whether it took one.
     async fn follow_share(&mut self) -> Result<bool> {
         let must_ask =
-            self.is_stale || self.committed.is_none() || (!self.wanted.is_empty() && self.work.is_none());
+            self.is_stale || self.committed.is_none() || (!self.wanted.is_empty() && !self.work_needs_keys());
         if must_ask && self.in_flight.is_some() {
             return self.settle_in_flight().await.map(|()| true);
         }
@@ -427,7 +435,7 @@ impl Worker {
             (self.version, self.wanted) = (share.version, share.wanted);
             return Ok(true);
         }
-        if self.wanted.is_empty() || self.work.is_some() {
+        if self.wanted.is_empty() || self.work_needs_keys() {
             return Ok(false);
         }
         self.source.hosts().env.count("worker_released_keys");
@@ -480,26 +488,34 @@ impl Worker {
     }
 
     fn work(&mut self) -> &mut Work {
+        if self.work.is_none() {
+            self.work = Some(self.new_work());
+        }
+        self.work.as_mut().expect("it has just been made")
+    }
+
+    fn new_work(&mut self) -> Work {
         let hosts = self.source.hosts();
-        self.work.get_or_insert_with(|| {
-            let (round, wait) = self.options.clock().next_tick(hosts.env.wall_clock());
-            let tick = Tick { due: hosts.env.now() + wait, events: 0 };
-            Work {
-                round,
-                tick,
-                cut_off: CutOff::new(tick.due, self.options.commit_every),
-                idle: IdleTime::new(hosts.env.now()),
-                alarm: (self.options.commit_every <= LONGEST_EXACT_INTERVAL)
-                    .then(|| hosts.env.spawn(hosts.env.sleep_exactly_until(tick.due))),
-                attempt: self.member.next_attempt(),
-                transaction: None,
-                renewal: None,
-                savepoint: None,
-                beginning: Resumable::default(),
-                timers: Vec::new(),
-                unfinished: 0,
-                is_given_up: false,
-            }
-        })
+        let (round, wait) = self.options.clock().next_tick(hosts.env.wall_clock());
+        let tick = Tick { due: hosts.env.now() + wait, events: 0 };
+        Work {
+            round,
+            tick,
+            cut_off: CutOff::new(tick.due, self.options.commit_every),
+            idle: IdleTime::new(hosts.env.now()),
+            alarm: (self.options.commit_every <= LONGEST_EXACT_INTERVAL)
+                .then(|| hosts.env.spawn(hosts.env.sleep_exactly_until(tick.due))),
+            attempt: self.member.next_attempt(),
+            transaction: None,
+            renewal: None,
+            savepoint: None,
+            beginning: Resumable::default(),
+            timers: Vec::new(),
+            unfinished: 0,
+            is_given_up: false,
+            is_stray: false,
+            has_output: false,
+            held: Held::default(),
+        }
     }
 }

@@ -43,9 +43,10 @@ impl Worker {
         async move {
             let event = begun.and(event)?;
             stream.name().require_not_changelog("write to")?;
+            self.work().has_output = true;
             if let Some(savepoint) = &mut self.work().savepoint {
                 savepoint.writes.push((stream.clone(), event.borrow().clone()));
-            } else {
+            } else if !self.hold(stream, event.borrow()) {
                 self.renew_if_late().await;
                 let (transaction, renewal) = self.open().await?;
                 unless_aborted(renewal.during(transaction.write_event(stream, event.borrow())).await)?;
@@ -57,6 +58,9 @@ impl Worker {
 
     /// Waits until the store holds all that has been written. If the transaction has been aborted, the commit tells.
     pub async fn flush(&mut self) -> Result<()> {
+        if self.work.as_ref().is_some_and(|work| !work.held.writes.is_empty() && !work.is_stray) {
+            self.open().await?;
+        }
         match &mut self.work {
             Some(Work { transaction: Some(transaction), renewal: Some(renewal), .. }) => {
                 unless_aborted(renewal.during(transaction.flush()).await)
@@ -95,8 +99,15 @@ impl Worker {
             let (renewal, work) = (Renewal::new(hosts, enlisted.txn, &self.options), self.work());
             (work.transaction, work.renewal) = (Some(transaction), Some(renewal));
         }
-        let Work { transaction, renewal, .. } = self.work();
-        Ok(transaction.as_mut().zip(renewal.as_mut()).expect("it has just been begun"))
+        let Work { transaction, renewal, held, is_given_up, .. } = self.work();
+        let (transaction, renewal) =
+            transaction.as_mut().zip(renewal.as_mut()).expect("it has just been begun");
+        while let Some((stream, event)) = held.writes.front().filter(|_| !*is_given_up) {
+            unless_aborted(renewal.during(Box::pin(transaction.write_event(stream, event))).await)
+                .inspect_err(|_| *is_given_up = true)?;
+            held.writes.pop_front();
+        }
+        Ok((transaction, renewal))
     }
 
     async fn begin(&mut self) -> Result<Enlisted> {
@@ -114,9 +125,10 @@ impl Worker {
     }
 
     async fn try_to_begin(&mut self) -> Result<Enlisted> {
-        let &mut Work { round, tick, attempt, .. } = self.work();
+        let &mut Work { round, tick, attempt, has_output, is_given_up, is_stray, .. } = self.work();
         // A worker that is only moving its position, or whose work will be aborted, must not end the round for the others.
-        let shared = self.options.mode == CommitMode::Stage && tick.events > 0 && !self.is_stale;
+        let takes_part = tick.events > 0 || (has_output && !is_given_up && !is_stray);
+        let shared = self.options.mode == CommitMode::Stage && takes_part && !self.is_stale;
         let (timeout, member) = (self.options.transaction_timeout, Some(self.member.membership.clone()));
         let request = Begin { attempt, timeout, member, round: shared.then_some(round) };
         let probe = if self.options.mode == CommitMode::Worker { Probe::Controller } else { Probe::Gateway };

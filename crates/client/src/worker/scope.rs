@@ -66,7 +66,7 @@ impl Worker {
             Scope::Batch(given) => given.progress.has_looked_finished(),
             Scope::Waiting => true,
             Scope::Rewound => {
-                self.work().is_given_up = true;
+                self.work().is_stray = true;
                 false
             }
         };

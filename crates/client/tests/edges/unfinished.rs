@@ -1,6 +1,6 @@
 //! Work that a stage has not finished, or has lost, must never pass for done.
 
-use anabranch_client::{CommitMode, Error, KeyRange, Settings, Stream, Worker, WorkerOptions};
+use anabranch_client::{CommitMode, Error, KeyRange, Settings, Step, Stream, Worker, WorkerOptions};
 use futures::FutureExt;
 
 use crate::cluster::{Cluster, run_with};
@@ -154,4 +154,58 @@ fn a_worker_that_times_out_again_while_it_rejoins_tries_once_more() {
         cluster.world.sleep(5 * SECOND).await;
         require_all_copied(&cluster, &input, &output).await;
     });
+}
+
+/// The lost input's key goes to another worker, so the next tick comes before any batch.
+#[test]
+fn a_tick_without_input_does_not_let_output_for_lost_input_commit() {
+    for (ttl, idle_commit_every) in [(10 * SECOND, 1000 * SECOND), (1000 * SECOND, 5 * SECOND)] {
+        run_with(false, 3, 1, async |cluster| {
+            let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+            let options = WorkerOptions { idle_commit_every, ..every_second() };
+            let (mut worker, out) = join(&cluster, Settings::default(), options).await;
+            write(&input, 0..KEYS).await;
+            let mut done = 0;
+            while done < KEYS {
+                for event in worker.next_batch().await.unwrap() {
+                    worker.state().put_with_ttl(event.key(), "", ttl).unwrap();
+                    done += 1;
+                }
+            }
+            worker.commit().await.unwrap();
+            let last = (0..KEYS).max_by_key(|&number| anabranch_model::KeyHash::of(&key(number))).unwrap();
+            write(&input, last..last + 1).await;
+            let lost = Vec::from_iter(worker.next_batch().await.unwrap());
+            let _heir = join(&cluster, Settings::default(), every_second()).await;
+            cluster.world.sleep(3 * SECOND).await;
+            worker.abort().await.unwrap();
+            assert!(matches!(worker.step().await, Ok(Step::Tick(_))), "it has {:?}", worker.keys());
+            worker.write_event(&out, &lost[0]).await.unwrap();
+            assert!(matches!(worker.commit().await, Err(Error::Aborted { .. })));
+            assert!(read(&output).await.is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_missing_stream_or_an_outage_makes_no_dead_letter_however_its_error_is_wrapped() {
+    for name in ["missing", "out"] {
+        run_with(false, 3, 1, async |cluster| {
+            let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+            write(&input, 0..1).await;
+            let (mut worker, out) = join(&cluster, Settings::default(), every_second()).await;
+            let client = cluster.client("worker").await;
+            if name == "out" {
+                client.disconnect_for(20 * SECOND);
+            }
+            for event in worker.next_batch().await.unwrap() {
+                let look_up =
+                    async |_: &mut Worker| client.stream(name).await.map(drop).map_err(|_| "no stream");
+                let error = worker.or_dead_letter(&event, &out, look_up).await.unwrap_err();
+                assert_eq!(error.is_refusal(), name == "missing");
+            }
+            assert!(matches!(worker.commit().await, Err(Error::Aborted { .. })));
+            assert!(read(&output).await.is_empty());
+        });
+    }
 }

@@ -1,0 +1,71 @@
+//! What a stage writes without input, such as a heartbeat, while its worker is committing or its keys are changing.
+//!
+//! If that began a transaction, the worker would have to end it before going on. The next heartbeat would come meanwhile,
+//! and so on for ever. So such writes are *held* in memory until their work needs a transaction.
+
+use std::collections::VecDeque;
+
+use anabranch_model::Event;
+
+use super::{Work, Worker};
+use crate::Stream;
+use crate::tuning::MAX_HELD_BYTES;
+
+#[derive(Default)]
+pub(super) struct Held {
+    pub writes: VecDeque<(Stream, Event)>,
+    bytes: usize,
+}
+
+impl Work {
+    /// Whether it has no input, and the store knows nothing of it.
+    fn is_local(&self) -> bool {
+        self.tick.events == 0 && self.transaction.is_none() && !self.beginning.is_pending()
+    }
+}
+
+impl Worker {
+    /// Tells whether it has taken the write.
+    pub(super) fn hold(&mut self, stream: &Stream, event: &Event) -> bool {
+        let is_busy = self.committing.is_some() || self.is_changing_keys();
+        let work = self.work();
+        let holds = (is_busy || work.is_stray) && work.is_local() && work.held.bytes < MAX_HELD_BYTES;
+        if holds {
+            work.held.bytes += event.encoded().len();
+            work.held.writes.push_back((stream.clone(), event.clone()));
+        }
+        holds
+    }
+
+    pub(super) fn is_changing_keys(&self) -> bool {
+        self.committed.is_none() || !self.wanted.is_empty()
+    }
+
+    /// Whether the open work must end before the keys that are wanted can be released.
+    pub(super) fn work_needs_keys(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| {
+            !work.is_local() || self.state.has_changes_in(&self.wanted) || !self.advances().is_empty()
+        })
+    }
+
+    /// Whether only a commit that is under way keeps the worker from releasing keys.
+    pub(super) fn is_about_to_release(&self) -> bool {
+        (self.committing.is_some() || self.in_flight.is_some())
+            && !self.wanted.is_empty()
+            && self.work.as_ref().is_none_or(Work::is_local)
+            && !self.state.has_changes_in(&self.wanted)
+    }
+
+    pub(super) fn drop_stray_work(&mut self) {
+        if self.work.take_if(|work| work.is_stray && !work.is_given_up && work.is_local()).is_some() {
+            self.state.drop_changes();
+        }
+    }
+
+    /// Work that began during a commit waits for the first tick after it, so that the worker reads in between.
+    pub(super) fn postpone_local_work(&mut self) {
+        let Some(old) = self.work.take_if(|work| work.is_local()) else { return };
+        let Work { round, tick, cut_off, idle, alarm, attempt, .. } = self.new_work();
+        self.work = Some(Work { round, tick, cut_off, idle, alarm, attempt, ..old });
+    }
+}

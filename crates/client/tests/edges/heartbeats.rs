@@ -1,0 +1,123 @@
+//! Stages that also write without input, from another branch of a `select!`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anabranch_client::{CommitMode, Settings, Worker, WorkerOptions};
+use anabranch_platform::Task;
+
+use crate::cluster::{Cluster, run_with};
+use crate::events::{KEYS, key, read, require_exactly, write};
+use crate::workers::{EVENTS, every_second, join};
+use crate::{MILLISECOND, SECOND};
+
+/// Shorter than any call to the store.
+const OFTEN: Duration = Duration::from_micros(200);
+
+/// A worker that copies its input. Whenever it has waited for `interval`, it writes a heartbeat and calls `also`.
+async fn start(
+    cluster: &Cluster,
+    options: &WorkerOptions,
+    interval: Duration,
+    mut also: impl FnMut(&mut Worker) + Send + 'static,
+) -> Task {
+    let options = WorkerOptions { explicit_finish: true, ..options.clone() };
+    let (mut worker, out) = join(cluster, Settings::default(), options).await;
+    let env = cluster.world.node("worker").env();
+    let beats = cluster.client("worker").await.stream("beats").await.unwrap();
+    env.clone().spawn(async move {
+        loop {
+            if let Some(batch) = env.timeout(interval, worker.next_batch()).await {
+                for event in batch.unwrap() {
+                    worker.write_event(&out, &event).await.unwrap();
+                }
+                worker.finish_batch();
+            } else {
+                worker.write(&beats, "beat", "").await.unwrap();
+                also(&mut worker);
+            }
+        }
+    })
+}
+
+fn copies_all_after(
+    options: WorkerOptions,
+    also: fn(&mut Worker),
+    trouble: impl AsyncFn(&Cluster, &WorkerOptions),
+) {
+    run_with(false, 3, 1, async |cluster| {
+        let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+        cluster.stream("beats", 1).await;
+        let _first = start(&cluster, &options, OFTEN, also).await;
+        cluster.world.sleep(SECOND / 2).await;
+        trouble(&cluster, &options).await;
+        cluster.world.sleep(2 * SECOND).await;
+        write(&input, 0..EVENTS).await;
+        cluster.world.sleep(3 * SECOND).await;
+        require_exactly(&read(&output).await, 0..EVENTS);
+    });
+}
+
+fn each_way_to_commit() -> impl Iterator<Item = WorkerOptions> {
+    [CommitMode::Worker, CommitMode::Stage].into_iter().flat_map(|mode| {
+        [SECOND, MILLISECOND].map(|commit_every| WorkerOptions {
+            mode,
+            commit_every,
+            member_timeout: 2 * SECOND,
+            ..every_second()
+        })
+    })
+}
+
+async fn add_a_worker(cluster: &Cluster, options: &WorkerOptions) {
+    start(cluster, options, SECOND, |_| {}).await.detach();
+}
+
+#[test]
+fn heartbeats_do_not_stop_a_hand_over() {
+    each_way_to_commit().for_each(|options| copies_all_after(options, |_| {}, add_a_worker));
+}
+
+#[test]
+fn heartbeats_that_change_state_do_not_stop_a_hand_over() {
+    let change = |worker: &mut Worker| {
+        for key in (0..KEYS).map(key) {
+            _ = worker.state().get(key).and_then(|_| worker.state().put(key, "seen"));
+        }
+    };
+    copies_all_after(every_second(), change, add_a_worker);
+}
+
+#[test]
+fn heartbeats_do_not_stop_a_worker_whose_commit_was_lost() {
+    for options in each_way_to_commit() {
+        copies_all_after(
+            options,
+            |_| {},
+            async |cluster, _| {
+                cluster.world.node("worker").pause();
+                cluster.world.sleep(5 * SECOND).await;
+                cluster.world.node("worker").resume();
+            },
+        );
+    }
+}
+
+#[test]
+fn a_heartbeat_before_the_first_input_of_a_round_does_not_split_its_transaction() {
+    run_with(false, 3, 1, async |cluster| {
+        let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+        cluster.stream("beats", 1).await;
+        let origin = Some(cluster.world.node("worker").env().wall_clock());
+        let options = WorkerOptions { mode: CommitMode::Stage, origin, ..WorkerOptions::default() };
+        for _ in 0..2 {
+            add_a_worker(&cluster, &options).await;
+        }
+        cluster.world.sleep(25 * SECOND).await;
+        write(&input, 0..EVENTS).await;
+        cluster.world.sleep(10 * SECOND).await;
+        let copies = read(&output).await;
+        require_exactly(&copies, 0..EVENTS);
+        assert_eq!(BTreeSet::from_iter(copies.iter().map(|event| event.commit)).len(), 1);
+    });
+}
