@@ -14,7 +14,7 @@ The client notes such a failure where a request ends, in a task-local variable. 
 
 ## Tests
 
-`a_missing_stream_or_an_outage_makes_no_dead_letter_however_its_error_is_wrapped`.
+`a_missing_stream_or_an_outage_makes_no_dead_letter_however_its_error_is_wrapped`. The program that first showed it now stops with `UnknownStream`, before it counts the letters.
 
 ## Cost
 
