@@ -21,6 +21,7 @@ A host that refuses takes its boot off the list again, or a supervisor's second 
 
 The first case alone was tried first, and missed the reported fault, in which the copy had fewer hosts.
 Refusing writes in a copy until it is claimed was rejected. It does nothing once the copy is claimed, and it would stop a cluster whose log disks have only been moved.
+The second case at first took the address of a node that was only starting for one that had been left. In seed 118 of `redelivery`, one delayed probe then stopped a sound host. An address now counts as left only if its name has started elsewhere later.
 
 ## Tests and cost
 

@@ -8,7 +8,7 @@
 //! registry again. A node that cannot read the list cannot tell any other caller from a copy's. It refuses that caller,
 //! unless a node that has seen it there vouches for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -98,11 +98,13 @@ impl Registry {
         in_use.extend(controllers.entries.into_iter().map(|(_, it)| it.value.address));
         in_use.extend(log_servers.entries.into_iter().map(|(_, it)| it.value.address));
         let starts = boots.entries.iter().filter_map(|(key, it)| Some((key.split_once('@')?, it.revision)));
-        let started = BTreeSet::from_iter(
-            starts.clone().filter(|(_, at)| Some(*at) > since).map(|((name, _), _)| name),
-        );
-        let addresses =
-            starts.filter(|((name, _), _)| started.contains(name)).filter_map(|((_, at), _)| at.parse().ok());
+        let mut latest = BTreeMap::<_, Revision>::new();
+        for ((name, _), started) in starts.clone().filter(|(_, started)| Some(*started) > since) {
+            latest.entry(name).and_modify(|it| *it = started.max(*it)).or_insert(started);
+        }
+        // A node that is only starting has no record yet, and has not left.
+        let left = starts.filter(|((name, _), started)| latest.get(name) > Some(started));
+        let addresses = left.filter_map(|((_, at), _)| at.parse().ok());
         Ok(addresses.filter(|it| !in_use.contains(it)).collect())
     }
 }
