@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
-use anabranch_client::{Client, Compactor, ReadOptions, Start, Stream};
+use anabranch_client::{Client, Compactor, Position, ReadOptions, Start, Stream};
 use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret, Sequence, WriterGeneration};
 use anabranch_registry::{Restoration, RestoreNonce, Tokens};
 use anabranch_sim::pipeline::{Deployment, Tuning};
@@ -673,4 +673,24 @@ async fn pay(stream: &Stream, day: &str) -> WriterGeneration {
     let mut till = stream.named_writer("till").await.unwrap();
     till.write(Sequence(1), day, "event").await.unwrap().await.unwrap();
     till.generation()
+}
+
+#[test]
+#[should_panic(expected = "of different streams or clusters")] // Known bug 707
+fn shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        write(&stream, "before").await;
+        let mut shares = stream.tail().await.unwrap().divide(2).unwrap();
+        let backup = back_up(&old, &client).await;
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        let keys = shares[0].places[0].range;
+        let options = ReadOptions { from: Start::At(shares[0].clone()), keys, ..ReadOptions::default() };
+        shares[0] = stream.reader(options).await.unwrap().position();
+        write(&stream, "after").await;
+        let joined = Position::join(shares).unwrap();
+        assert_eq!(keys_from(&stream, Start::At(joined)).await.unwrap(), [b"after"]);
+    });
 }

@@ -1,6 +1,8 @@
 //! A reader from a time learns of every deletion since then, or is refused.
 
-use anabranch_client::{Error, Event, ReadOptions, Result, SinkOptions, Start, Timestamp, WorkerOptions};
+use anabranch_client::{
+    Compaction, Error, Event, ReadOptions, Result, SinkOptions, Start, Timestamp, WorkerOptions,
+};
 use anabranch_world::World;
 
 use crate::rig::{Rig, SECOND};
@@ -129,5 +131,42 @@ fn a_sink_whose_rows_are_emptied_gets_the_whole_table_though_a_tombstone_has_gon
         assert!(fill().await.contains(&"a".into()));
         await_keys(&rig, "b").await;
         assert_eq!(fill().await, ["b"]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a deletion was missed in silence")] // Known bug 631
+fn a_reader_from_a_time_misses_no_deletion_by_a_writer_whose_clock_is_ahead() {
+    World::run(1, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        let before = world.env().wall_clock().0;
+        world.sleep(60 * SECOND).await;
+        let now = world.env().wall_clock().0;
+        let in_a_minute = now + (now - before);
+        write(&rig, "a", Some("1"), in_a_minute).await;
+        write(&rig, "b", Some("1"), in_a_minute + 1).await;
+        write(&rig, "a", None, in_a_minute + 2).await;
+        await_keys(&rig, "b").await;
+        match keys(&rig, Start::Time(Timestamp(in_a_minute + 1))).await {
+            Ok(found) => panic!("a deletion was missed in silence: the reader got only {found}"),
+            Err(error) => assert!(matches!(error, Error::Truncated { .. }), "{error}"),
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "it has missed no tombstone: Truncated")] // Known bug 633
+fn a_reader_that_has_had_the_only_tombstone_goes_on_after_that_has_gone() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, hasty(), 1).await;
+        write(&rig, "a", Some("1"), 10).await;
+        write(&rig, "a", None, 20).await;
+        let (_, saved) = read(&rig.stream, Default::default()).await.unwrap();
+        write(&rig, "b", Some("1"), 30).await;
+        rig.stream.set_compaction(Some(Compaction { keep_tombstones: SECOND })).await.unwrap();
+        add_compactors(&rig, "compactor", 1000);
+        await_keys(&rig, "b").await;
+        world.sleep(5 * SECOND).await;
+        assert_eq!(keys(&rig, Start::At(saved)).await.expect("it has missed no tombstone"), "b");
     });
 }

@@ -108,3 +108,40 @@ fn no_group_can_read_a_base_as_a_stream() {
         assert!(matches!(joined, Err(Error::NotFound(_))), "{joined:?}");
     });
 }
+
+async fn require_lag_to_age(rig: &Rig) {
+    rig.world.sleep(60 * SECOND).await;
+    let group = rig.client.group("group").await.unwrap();
+    assert!(group.lag_bytes > 0);
+    assert!(group.lag_seconds >= 20, "the lag is {} s after a minute", group.lag_seconds);
+}
+
+#[test]
+#[should_panic(expected = "the lag is 0 s")] // Known bug 635
+fn the_lag_in_seconds_grows_for_a_group_that_is_stuck_at_the_head_of_a_base() {
+    World::run(1, async |world| {
+        let rig = start(&world, Default::default(), AGES).await;
+        write(&rig, "a", "1").await;
+        await_pass(&rig).await;
+        join(&rig).await.leave().await.unwrap();
+        require_lag_to_age(&rig).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the lag is 0 s")] // Known bug 635
+fn the_lag_in_seconds_grows_under_a_new_leader_for_a_group_that_is_stuck_in_a_sealed_segment() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, Default::default(), 1).await;
+        join(&rig).await.leave().await.unwrap();
+        write(&rig, "a", "1").await;
+        world.sleep(20 * SECOND).await;
+        assert!(rig.client.group("group").await.unwrap().lag_seconds > 0);
+        rig.scale(2).await;
+        world.sleep(20 * SECOND).await;
+        let leader = rig.leader().await;
+        leader.crash();
+        leader.start();
+        require_lag_to_age(&rig).await;
+    });
+}

@@ -4,6 +4,7 @@ mod deletions;
 mod groups;
 mod in_use;
 mod keyless;
+mod losses;
 mod readers;
 #[expect(dead_code, reason = "it is shared with the pipeline's tests")]
 #[path = "../pipeline/rig.rs"]

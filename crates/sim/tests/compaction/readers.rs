@@ -249,3 +249,51 @@ fn a_stream_has_either_retention_or_compaction() {
         assert_eq!(pairs(&rig, Default::default()).await.unwrap(), "a=1 a=2");
     });
 }
+
+async fn compact(rig: &Rig) {
+    rig.stream.set_compaction(Some(Compaction::default())).await.unwrap();
+    add_compactors(rig, "compactor", 1000);
+}
+
+#[test]
+#[should_panic(expected = "the same cuts gave other events")] // Known bug 632
+fn a_read_between_two_cuts_gives_a_whole_transaction_or_is_refused_after_a_pass() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, hasty(), 1).await;
+        let first = rig.stream.tail().await.unwrap();
+        let mut transfer = rig.client.begin(AGES).await.unwrap();
+        transfer.write(&rig.stream, "card", "debit").await.unwrap();
+        transfer.write(&rig.stream, "shop", "credit").await.unwrap();
+        transfer.commit().await.unwrap();
+        put(&rig, [("card", "later")]).await;
+        let between = ReadOptions { until: Some(rig.stream.tail().await.unwrap()), ..from(&first) };
+        let before = pairs(&rig, between.clone()).await.unwrap();
+        assert_eq!(before, "card=debit card=later shop=credit");
+        compact(&rig).await;
+        await_pass(&rig).await;
+        match pairs(&rig, between).await {
+            Err(Error::Truncated { .. }) => {}
+            after => assert_eq!(after.unwrap(), before, "the same cuts gave other events"),
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "an event is cut short")] // Known bug 634
+fn a_read_up_to_a_position_in_a_new_base_reports_no_damage() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, Default::default(), 1).await;
+        let first = rig.stream.tail().await.unwrap();
+        put(&rig, (0..5000).map(|key| (key, format!("{key:01000}")))).await;
+        compact(&rig).await;
+        // The stream's own segment keeps its events for a few seconds more.
+        let has_base = async || rig.stream.compacted_until().await.unwrap().ok_or("there is none".into());
+        rig.deployment.require("a base", has_base).await;
+        let mut reader = rig.stream.reader(Default::default()).await.unwrap();
+        let batch = reader.next_batch().await.unwrap().unwrap();
+        match read(&rig.stream, ReadOptions { until: Some(reader.position()), ..from(&first) }).await {
+            Err(Error::Truncated { .. }) => {}
+            found => assert_eq!(found.unwrap().0.len(), batch.len()),
+        }
+    });
+}

@@ -249,3 +249,25 @@ fn a_late_copy_of_a_request_to_give_up_does_nothing() {
         assert_eq!(rig.audit().await, KEYS as usize);
     });
 }
+
+#[test]
+#[should_panic(expected = "no reader gets the sound commit")] // Known bug 704
+fn a_commit_that_waited_behind_a_piece_can_be_read_once_that_is_given_up() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let (txn, _) = commit_damaged(&rig).await;
+        let since = world.env().wall_clock();
+        rig.deployment.finish("a sound commit", rig.commit(&mut rig.begin_filled(AGES, KEYS).await)).await;
+        // No cut after the loss can be earlier than one that was waiting for it.
+        let (cut, ()) = futures::join!(rig.deployment.finish("a cut", rig.stream.tail()), async {
+            world.sleep(SECOND).await;
+            rig.deployment.finish("giving up", rig.client.give_up_pieces(txn)).await;
+        });
+        let mut found = Vec::new();
+        for from in [Start::Head, Start::Time(since), Start::At(cut)] {
+            found.push(read(&rig, from, KeyRange::ALL).await);
+        }
+        assert!(found.iter().all(|it| matches!(it, Ok(_) | Err(Error::EventsLost { .. }))), "{found:?}");
+        assert!(found.contains(&Ok(KEYS as usize)), "no reader gets the sound commit: {found:?}");
+    });
+}

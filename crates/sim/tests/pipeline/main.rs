@@ -2,7 +2,9 @@
 
 mod balancing;
 mod bypass;
+mod bystanders;
 mod collection;
+mod counted_parts;
 mod crash_points;
 mod crowded_container;
 mod distance;
@@ -21,6 +23,7 @@ mod log_pages;
 mod long_pulls;
 mod lost_pieces;
 mod lull;
+mod many_openings;
 mod moving_bytes;
 mod old_numbers;
 mod opening;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_client::ReadOptions;
+use anabranch_client::{ReadOptions, Retention, StreamSettings};
 use anabranch_platform::Task;
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
@@ -344,4 +344,42 @@ fn a_hundred_new_owners_of_a_full_log_let_no_data_into_the_reserve() {
         assert_eq!(load.backlog_bytes().await, before_bytes);
         load.require_recovery().await;
     });
+}
+
+/// Storage takes no puts, as when it is full. A stream is then deleted, unless its events expire at this `age`.
+fn require_objects_to_go_though_the_reserve_is_used_up(age: Option<Duration>) {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        let Rig { client, deployment, .. } = &*load.rig;
+        let settings = StreamSettings { retention: Retention { age, bytes: None }, autoscale: None };
+        let old = client.create_stream("old", 1, settings).await.unwrap();
+        old.writer().write("key", "event").await.unwrap().await.unwrap();
+        let folder = format!("/stream-{}/", old.map().await.unwrap().stream);
+        let is_stored = async |wanted: bool| {
+            let found = deployment.objects().keys().any(|name| name.contains(&folder));
+            (found == wanted).then_some(()).ok_or(format!("it has objects: {found}"))
+        };
+        deployment.require("an object", async || is_stored(true).await).await;
+        load.stop_storage().await;
+        load.require_full_log().await;
+        load.use_up_the_reserve().await;
+        is_stored(true).await.unwrap();
+        match age {
+            Some(age) => world.sleep(age).await,
+            None => deployment.finish("a deletion", old.delete()).await,
+        }
+        deployment.require("the objects' deletion", async || is_stored(false).await).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "no progress towards the objects' deletion")] // Known bug 637
+fn a_deletion_frees_storage_though_the_reserve_is_used_up() {
+    require_objects_to_go_though_the_reserve_is_used_up(None);
+}
+
+#[test]
+#[should_panic(expected = "no progress towards the objects' deletion")] // Known bug 637
+fn retention_frees_storage_though_the_reserve_is_used_up() {
+    require_objects_to_go_though_the_reserve_is_used_up(Some(200 * SECOND));
 }

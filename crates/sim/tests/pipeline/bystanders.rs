@@ -1,0 +1,90 @@
+//! One stream's lasting fault, or its age, costs the others nothing.
+
+use anabranch_model::Epoch;
+use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::control::GetSegments;
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::World;
+use futures::FutureExt;
+use futures::future::{pending, ready};
+
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
+
+#[test]
+#[should_panic(expected = "no progress towards tiering")] // Known bug 636
+fn tiering_goes_on_after_a_takeover_though_the_newest_object_cannot_be_read() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        rig.write(30, 10).await.unwrap();
+        rig.await_tiering().await;
+        let mut unreadable = rig.deployment.objects();
+        unreadable.retain(|name, _| name.contains("/stream-"));
+        assert!(!unreadable.is_empty());
+        rig.deployment.backend.spoil_reads(move |read| {
+            let hangs = unreadable.values().any(|object| object.starts_with(&read));
+            if hangs { pending().boxed() } else { ready(read).boxed() }
+        });
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        rig.deployment.finish("a write", rig.write(30, 10)).await;
+        rig.await_tiering().await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "no progress with beginning")] // Known bug 638
+fn commits_that_cannot_be_merged_leave_room_for_other_streams_transactions() {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        tuning.controller.limits.transaction_bytes = 32 << 10;
+        let rig = Rig::start(&world, tuning, 1).await;
+        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+        rig.commit_behind_a_stuck_pull(50).await;
+        let commit_one = async || {
+            let mut transaction = rig.client.begin(AGES).await.unwrap();
+            rig.fill(&mut transaction, 1).await.unwrap();
+            rig.commit(&mut transaction).await.unwrap();
+        };
+        let mut commits = 0;
+        let held_back = loop {
+            let mut commit = Box::pin(commit_one());
+            commits += 1;
+            if world.env().timeout(10 * SECOND, &mut commit).await.is_none() {
+                break commit;
+            }
+        };
+        assert!(commits > 20, "only {commits} commits were let in");
+
+        let mut transaction = rig.deployment.finish("beginning", rig.client.begin(AGES)).await;
+        transaction.write(&other, "key", "event").await.unwrap();
+        rig.deployment.finish("another stream's commit", transaction.commit()).await;
+
+        rig.deployment.set_storage(Default::default()).await;
+        rig.deployment.finish("the commit that waited", held_back.map(Ok)).await;
+        assert_eq!(rig.audit().await, 50 + commits);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the answer has grown")] // Known bug 639
+fn what_a_named_writer_asks_about_does_not_grow_with_the_streams_history() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 2).await;
+        let settings = PeerSettings { cluster: None, rpc_timeout: AGES };
+        let leader = Peer::new(&world.env(), rig.leader().await.node.address(7400), settings);
+        let (mut all, stream) = (rig.segments().await, rig.stream.map().await.unwrap().stream);
+        for (count, epoch) in [16, 2].into_iter().cycle().zip(1..=60) {
+            rig.scale(count).await;
+            let current = rig.segments().await;
+            all.extend(&current);
+            let given = leader.call(&GetSegments { stream, through: Epoch(epoch) }).await.unwrap().segments;
+            let anchors =
+                all.iter().filter_map(|it| all.iter().find(|first| first.container == it.container));
+            assert!(anchors.chain(&all[..2]).chain(&current).all(|it| given.contains(it)));
+            assert!(given.is_sorted_by_key(|it| it.id));
+            assert!(given.len() <= 34, "the answer has grown to {} segments", given.len());
+        }
+        let first = leader.call(&GetSegments { stream, through: Epoch(0) }).await.unwrap();
+        assert_eq!(first.segments, all[..2]);
+    });
+}

@@ -1,0 +1,58 @@
+//! A name that is opened many times, on a stream of several segments.
+
+use anabranch_client::{NamedWriter, Result, Sequence, WriteCounts};
+use anabranch_world::World;
+use futures::future::try_join_all;
+
+use crate::rig::{Rig, SECOND};
+
+/// Waits until all are saved, but does not flush.
+async fn write(writer: &mut NamedWriter, numbers: impl Iterator<Item = u64>) -> Result<()> {
+    let mut acks = Vec::new();
+    for number in numbers {
+        acks.push(writer.write(Sequence(number), number.to_string(), "").await?);
+    }
+    try_join_all(acks).await.map(drop)
+}
+
+#[test]
+#[should_panic(expected = "this writer has too many events above")] // Known bug 709
+fn a_name_takes_batches_after_openings_that_wrote_bursts_of_irregular_numbers_without_a_flush() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Default::default(), 2).await;
+        let mut squares = (1..).map(|it: u64| it * it);
+        for _ in 0..8 {
+            let mut writer = rig.stream.named_writer("till").await.unwrap();
+            write(&mut writer, squares.by_ref().take(20)).await.unwrap();
+            rig.deployment.hosts().iter().for_each(|host| host.node.pause());
+            let (burst, ()) = futures::join!(write(&mut writer, squares.by_ref().take(16_000)), async {
+                world.sleep(SECOND / 5).await;
+                rig.deployment.hosts().iter().for_each(|host| host.node.resume());
+            });
+            burst.unwrap();
+        }
+        world.sleep(60 * SECOND).await;
+        let mut writer = rig.stream.named_writer("till").await.unwrap();
+        write(&mut writer, squares.take(16_000)).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "events are uncounted though no answer was lost")] // Known bug 711
+fn a_replay_after_many_other_openings_is_counted_exactly_if_nothing_fails() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Default::default(), 4).await;
+        let mut first = rig.stream.named_writer("till").await.unwrap();
+        write(&mut first, 1..=50).await.unwrap();
+        first.flush().await.unwrap();
+        for opening in 1..=11 {
+            let mut other = rig.stream.named_writer("till").await.unwrap();
+            write(&mut other, (50 * opening + 1..).take(50)).await.unwrap();
+            other.flush().await.unwrap();
+        }
+        write(&mut first, 51..=100).await.unwrap();
+        first.flush().await.unwrap();
+        assert_eq!(first.uncounted(), 0, "events are uncounted though no answer was lost");
+        assert_eq!(first.counts(), WriteCounts { stored: 50, skipped: 50 });
+    });
+}
