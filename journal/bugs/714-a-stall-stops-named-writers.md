@@ -12,4 +12,5 @@ One stall stopped 7 to 9 of 60 named writers for good.
 
 ## Test
 
-There is none yet.
+`a_short_stall_stops_no_named_writer_in_a_container_that_has_room_for_their_names`, in `sim/tests/pipeline/many_openings.rs`, is expected to fail.
+It lowers the container's limit, so that ten writers are enough.

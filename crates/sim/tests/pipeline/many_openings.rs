@@ -1,6 +1,7 @@
-//! A name that is opened many times, on a stream of several segments.
+//! Many openings of named writers, on a stream of several segments.
 
 use anabranch_client::{NamedWriter, Result, Sequence, WriteCounts};
+use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use futures::future::try_join_all;
 
@@ -54,5 +55,31 @@ fn a_replay_after_many_other_openings_is_counted_exactly_if_nothing_fails() {
         first.flush().await.unwrap();
         assert_eq!(first.uncounted(), 0, "events are uncounted though no answer was lost");
         assert_eq!(first.counts(), WriteCounts { stored: 50, skipped: 50 });
+    });
+}
+
+#[test]
+#[should_panic(expected = "a container has 100 named-writers already")] // Known bug 714
+fn a_short_stall_stops_no_named_writer_in_a_container_that_has_room_for_their_names() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.max_writers = 100;
+        let (rig, mut writers) = (Rig::start(&world, tuning, 2).await, Vec::new());
+        let squares = || (1..).map(|it: u64| it * it);
+        for till in 0..10 {
+            let mut writer = rig.stream.named_writer(&format!("till-{till}")).await.unwrap();
+            // There is room for such bursts, unless a stall brings them together.
+            write(&mut writer, squares().take(1000)).await.map_err(|it| it.kind()).unwrap();
+            writer.flush().await.map_err(|it| it.kind()).unwrap();
+            writers.push(writer);
+        }
+        let host = &rig.deployment.hosts()[0];
+        host.node.pause();
+        let bursts = try_join_all(writers.iter_mut().map(|it| write(it, squares().skip(1000).take(1000))));
+        let (bursts, ()) = futures::join!(bursts, async {
+            world.sleep(SECOND / 5).await;
+            host.node.resume();
+        });
+        bursts.unwrap();
     });
 }
