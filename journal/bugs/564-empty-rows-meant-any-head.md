@@ -26,3 +26,5 @@ The case that first showed the stale head expects a refill without one, so it an
 ## Cost
 
 One or two more queries when a worker starts. Refilling a database from a truncated stream needs a reset, which sets the start only once the upgrade to 0.3.0 is finalised.
+
+An independent check agreed that no right fix can refill emptied rows from the present head. Its own test, which requires a refusal and then the right balance after a reset, passes on real processes.
