@@ -24,6 +24,6 @@ Until an upgrade is finalised, each catalog and index is converted as it is writ
 
 ## A real upgrade
 
-A script outside `make test` took eleven nodes on etcd, without security, from the real 0.2.0 to this build, back, and forward again, and finalised. A named writer, a stateful stage and a standby ran throughout, and both releases' commands were used at six points. All 60,606 events were stored once and in order. This build restored the standby's location from each point, and 0.2.0 did from the four before the finalising.
+One run, which is not part of `make test`, took eleven nodes on etcd, without security, from the real 0.2.0 to this build, back, and forward again, and finalised. A named writer, a stateful stage and a standby ran throughout, and both releases' commands were used at six points. All 60,606 events were stored once and in order. This build restored the standby's location from each point, and 0.2.0 did from the four before the finalising.
 
 An earlier run found that 0.2.0's standby stopped after the finalising, at the first new stream. `Stream::last_shared_commit` is now dispensable.

@@ -1,6 +1,6 @@
 # Bug 542: one failed read ends a log early
 
-An independent test of log disks found it, on real processes. It was first listed as 700.
+An independent test of log disks found it, on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 547: one failed read hides a sound copy
 
-An independent test of log disks found it, on real processes. It was first listed as 701.
+An independent test of log disks found it, on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 548: a slow disk holds up its own drain
 
-An independent test of log disks found it, on real processes. It was first listed as 703.
+An independent test of log disks found it, on real processes.
 
 ## How it showed
 

@@ -8,4 +8,4 @@
 | `audit/src/load/contracts.rs` and `retention.rs` | force the deletion of their own scratch streams | Those may have a group with unread events |
 | `audit/src/scenario/identity.rs` | tells a copy to delete the stages' input by force | The scenario needs the copy to try the deletion |
 
-An independent check, by reading, found no assertion weakened. It noted that `contracts.rs` forces all seven deletions, and that the audit checks none of the refusals.
+An independent check, by reading, judged these as strict. Those steps of the audit and the fuzzer do not exercise the new guards.
