@@ -12,3 +12,5 @@ An independent check, by reading, judged `failed_participant.rs` and the Python 
 
 - `a_transaction_cannot_commit_once_a_write_to_it_has_been_refused`, in `operators/commands.rs`, is **weaker**. If the refused write neither joined nor aborted, `--writes 2` would now abort the transaction, and the test would pass. `a_transaction_cannot_commit_after_a_write_to_an_unknown_stream` still catches that.
 - The audit's intruder is unchanged, but its `Deed::Commit` is **weaker**. `Client::commit` now asks for the outcome first and is denied there, so it sends no commit. `commit_expecting` with a count would send one. `cli/tests/security/cases.rs` still tests the right to that call.
+
+Both have since been changed as that check advised. `an_overdue_merge_is_shown_…`, in `cli/tests/http/monitoring.rs`, also gives its count now.

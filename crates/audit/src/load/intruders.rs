@@ -136,7 +136,7 @@ async fn attempt_with(life: &Life, client: &Client, id: EventId, deed: Deed) -> 
             stream().await?.worker(&group, WorkerOptions::default()).await.map(drop)
         }
         Deed::JoinTransaction => client.join_transaction(txn()?).await.map(drop),
-        Deed::Commit => client.commit(txn()?).await.map(drop),
+        Deed::Commit => client.commit_expecting(txn()?, Some(1)).await.map(drop),
         Deed::Abort => client.abort(txn()?).await,
         Deed::AskOutcome => client.outcome(txn()?).await.map(drop),
         Deed::Scale => stream().await?.scale(ScalePlan::To(13)).await.map(drop),
