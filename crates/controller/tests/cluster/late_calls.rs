@@ -303,7 +303,10 @@ fn a_late_begin_does_not_enlist_a_silent_participant_in_a_round() {
     with_gateway(async |cluster, gateway, stream| {
         let options = WorkerOptions { mode: CommitMode::Stage, ..named("ann") };
         let mut worker = stream.worker("scoring", options).await.unwrap();
-        let begin = async |worker: &mut anabranch_client::Worker| worker.write(&stream, "key", "score").await;
+        let begin = async |worker: &mut anabranch_client::Worker| {
+            worker.write(&stream, "key", "score").await?;
+            worker.flush().await
+        };
         let (first, _) = gateway.copy::<Begin, _>(Fate::Abandoned, begin(&mut worker)).await;
         worker.abort().await.unwrap();
         let (second, _) = gateway.copy::<Begin, _>(Fate::Abandoned, begin(&mut worker)).await;
