@@ -13,7 +13,7 @@ A group without a stored start could mean the head or an unknown start, and each
 
 ## Fix
 
-A sink's group stores its start as a position, and a reset replaces that. A worker looks it up whenever it is about to fill empty rows. If retention has passed it, or 0.1.0 did not record it, `advance` fails and the rows stay empty.
+A sink's group stores its start as a position, and a reset to the head [replaces one that is lost](570-undone-reset-moved-a-sinks-start.md). A worker looks it up whenever it is about to fill empty rows. If retention has passed it, or 0.1.0 did not record it, `advance` fails and the rows stay empty.
 In a compacted stream the head is as good as the beginning.
 
 Taking the present head under retention was rejected. Rows that were emptied on purpose look just like those of a database that has lost its events, so someone must say where to start, by a reset.

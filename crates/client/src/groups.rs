@@ -3,7 +3,7 @@
 use anabranch_model::{Cut, Error, Result, Timestamp, Token};
 use anabranch_wire::calls::control::{GroupDescription, RequestId, ResetGroup, StateReset};
 
-use crate::{Client, Stream, Worker, WorkerOptions, group_start, parse_time, position};
+use crate::{Client, Stream, Worker, WorkerOptions, expired, group_start, parse_time, position};
 
 #[derive(Clone, Debug, Default)]
 pub enum ResetTo {
@@ -66,6 +66,11 @@ impl Client {
             options.state,
             options.dry_run,
         );
+        if matches!(options.to, ResetTo::Time(_)) {
+            for (source, position) in sources.iter().zip(&to) {
+                Box::pin(expired::require_none_since(source, position)).await?;
+            }
+        }
         let request = |request_id| ResetGroup {
             request_id,
             group: group.name.clone(),

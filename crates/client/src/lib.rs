@@ -30,6 +30,7 @@ mod client;
 mod clients;
 mod compactor;
 mod doubt;
+mod expired;
 mod group_start;
 mod groups;
 mod nodes;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anabranch_client::{
     Compaction, Error, Force, ResetOptions, ResetTo, Result, Retention, ScalePlan, SinkOptions, Start,
-    StateReset, Stream, StreamSettings, WorkerOptions,
+    StateReset, Stream, StreamSettings, Timestamp, WorkerOptions,
 };
 
 use crate::SECOND;
 use crate::cluster::{Cluster, run};
 use crate::events::{KEYS, write};
 use crate::keyed_state::{Counter, named, streams};
+use crate::whole_starts::truncate;
 
 const CHANGELOG: &str = "state~counts~in";
 
@@ -181,5 +182,38 @@ fn a_sinks_group_goes_back_with_its_database_and_guards_what_that_lacks() {
             assert_eq!(client.group("ledger").await.unwrap().lag_bytes > 0, is_restored);
         }
         assert_refused(input.configure(keeping_for(SECOND)).await, "group ledger has yet to read");
+    });
+}
+
+#[test]
+fn state_is_not_cleared_for_a_time_that_retention_has_passed() {
+    run(1, async |cluster| {
+        let ((input, _), client) = (streams(&cluster).await, cluster.client("admin").await);
+        let long_ago = || ResetTo::Time(Timestamp(1));
+        count_and_stop(&cluster, &["in"]).await;
+        client.reset_group("counts", clearing(long_ago(), true)).await.unwrap();
+        truncate(&cluster, &input).await;
+        write(&input, KEYS..2 * KEYS).await;
+        for dry_run in [true, false] {
+            assert_refused(
+                client.reset_group("counts", clearing(long_ago(), dry_run)).await,
+                "retention may have removed",
+            );
+        }
+        assert!(client.group("counts").await.unwrap().changelog.is_some());
+        client.reset_group("counts", clearing(ResetTo::Time(Timestamp(u64::MAX / 2)), false)).await.unwrap();
+    });
+}
+
+#[test]
+fn state_is_not_cleared_under_a_stopped_reader_of_the_changelog_that_has_caught_up() {
+    run(1, async |cluster| {
+        let (_, client) = (streams(&cluster).await, cluster.client("admin").await);
+        count_and_stop(&cluster, &["in"]).await;
+        stop_at_the_tail(&client.stream(CHANGELOG).await.unwrap()).await;
+        for dry_run in [true, false] {
+            let reset = client.reset_group("counts", clearing(ResetTo::Tail, dry_run)).await;
+            assert_refused(reset, "group ledger would be deleted");
+        }
     });
 }

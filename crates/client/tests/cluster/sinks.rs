@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use anabranch_client::{Client, Error, Result, ScalePlan, Sink, SinkOptions, Start, StoredEvent};
+use anabranch_client::{
+    Client, Error, Force, ResetOptions, ResetTo, Result, Retention, ScalePlan, Sink, SinkOptions, Start,
+    StoredEvent, StreamSettings,
+};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
@@ -183,6 +186,58 @@ fn empty_rows_are_filled_if_retention_has_passed_no_event() {
         input.scale(ScalePlan::To(3)).await.unwrap();
         truncate(&cluster, &input).await;
         write(&input, 0..50).await;
+        require_exactly(&fill(&cluster, &mut sink, &empty_rows()).await.unwrap(), 0..50);
+    });
+}
+
+#[test]
+fn a_reset_that_is_undone_leaves_a_sinks_start_as_it_was() {
+    run(1, async |cluster| {
+        let (input, admin) = (cluster.stream("in", 2).await, cluster.client("admin").await);
+        let refill = async || {
+            let mut sink =
+                input.sink("ledger", SinkOptions { start: Start::Tail, ..options() }).await.unwrap();
+            let events = fill(&cluster, &mut sink, &empty_rows()).await;
+            sink.leave().await.unwrap();
+            events
+        };
+        let reset_and_undo = async |to| {
+            for to in [to, ResetTo::Cut(admin.cut(&[&input]).await.unwrap())] {
+                admin.reset_group("ledger", ResetOptions { to, ..Default::default() }).await.unwrap();
+            }
+        };
+        write(&input, 0..10).await;
+        refill().await.unwrap();
+        write(&input, 10..50).await;
+        reset_and_undo(ResetTo::Head).await;
+        require_exactly(&refill().await.unwrap(), 10..50);
+
+        truncate(&cluster, &input).await;
+        write(&input, 50..60).await;
+        reset_and_undo(ResetTo::Tail).await;
+        assert!(matches!(refill().await, Err(Error::Truncated { .. })));
+        reset_and_undo(ResetTo::Head).await;
+        require_exactly(&refill().await.unwrap(), 50..60);
+    });
+}
+
+#[test]
+fn empty_rows_are_filled_from_expired_events_that_are_held_for_the_group() {
+    run(1, async |cluster| {
+        let input = cluster.stream("in", 2).await;
+        input.sink("ledger", options()).await.unwrap().leave().await.unwrap();
+        let keep_for = async |age| {
+            let settings = StreamSettings { retention: Retention { age, bytes: None }, autoscale: None };
+            input.configure_with(settings, Force::Yes).await.unwrap();
+        };
+        write(&input, 0..50).await;
+        let beginning = input.head().await.unwrap();
+        keep_for(Some(SECOND)).await;
+        while input.head().await.unwrap() == beginning {
+            cluster.world.sleep(SECOND).await;
+        }
+        keep_for(None).await;
+        let mut sink = input.sink("ledger", options()).await.unwrap();
         require_exactly(&fill(&cluster, &mut sink, &empty_rows()).await.unwrap(), 0..50);
     });
 }

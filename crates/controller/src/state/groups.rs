@@ -67,7 +67,8 @@ pub(super) struct Group {
     pub other_sources: BTreeMap<StreamId, Spots>,
     /// `None` if no former member may rejoin.
     rejoins: Option<Rejoins>,
-    /// Where in `stream` it was made or last reset, unless it was left to start at the head. A sink's empty rows stand for this.
+    /// Where in `stream` it was made, unless it was left to start at the head. A sink's empty rows stand for this. A reset
+    /// to the head replaces one that is lost.
     pub start: Option<Position>,
 }
 

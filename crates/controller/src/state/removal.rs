@@ -25,7 +25,7 @@ pub struct Removal {
 
 impl State {
     pub(super) fn removal(&self, record: &Record) -> Removal {
-        let named = match record {
+        let roots = match record {
             Record::DeleteStream(id) => vec![Removed::Stream(*id)],
             Record::DeleteGroup(name) => vec![Removed::Group(name.clone())],
             Record::ResetGroup { group, clears_state: true, .. } => {
@@ -37,7 +37,7 @@ impl State {
             _ => return Removal::default(),
         };
         let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
-        let mut unvisited = Vec::from_iter(named.iter().rev().cloned());
+        let mut unvisited = Vec::from_iter(roots.iter().rev().cloned());
         while let Some(next) = unvisited.pop() {
             if !seen.insert(next.clone()) {
                 continue;
@@ -50,6 +50,8 @@ impl State {
             }
             all.push(next);
         }
+        // Whoever clears state has named no stream, and may not know of the changelog's readers.
+        let named = if matches!(record, Record::ResetGroup { .. }) { Vec::new() } else { roots };
         Removal { named, all }
     }
 

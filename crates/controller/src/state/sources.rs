@@ -82,7 +82,7 @@ impl State {
         to_spots(spots_of(&start.unwrap_or_else(head)))
     }
 
-    pub fn admit_reset(&self, request: &ResetGroup, sets_start: bool, bounds: &Bounds) -> Result<Record> {
+    pub fn admit_reset(&self, request: &ResetGroup, may_set_start: bool, bounds: &Bounds) -> Result<Record> {
         let ResetGroup { group: name, to, state, .. } = request;
         let group = self.groups.groups.get(name).ok_or_else(|| Error::NotFound(format!("group {name}")))?;
         group.require_stopped(name)?;
@@ -96,6 +96,7 @@ impl State {
         let to: Vec<_> =
             to.iter().map(|it| self.admit_start(name, it.stream, it, bounds)).collect::<Result<_>>()?;
         to.iter().try_for_each(|position| self.streams.require_kept(position))?;
+        let sets_start = may_set_start && to.iter().any(|it| self.replaces_start(group, it));
         let copies = |it: &Position| 1 + usize::from(sets_start && it.stream == group.stream);
         let held =
             group.places() + group.start.as_ref().filter(|_| sets_start).map_or(0, |it| it.places.len());
@@ -108,6 +109,18 @@ impl State {
             clears_state: *state == Some(StateReset::Clear),
             sets_start,
         })
+    }
+
+    /// Only the head replaces a start, and only one that is lost or was not recorded. So no reset, nor the one that undoes
+    /// it, makes a sink with empty rows pass over events that are kept.
+    fn replaces_start(&self, group: &Group, to: &Position) -> bool {
+        let stream = self.streams.get(group.stream).expect("a stream outlives its groups");
+        let is_lost = |start| {
+            self.streams.renewed(stream, start).and_then(|it| self.streams.require_kept(&it)).is_err()
+        };
+        to.stream == group.stream
+            && to_spots(spots_of(to)).iter().eq(self.starting_spots(group.stream, None).iter())
+            && group.start.as_ref().is_none_or(is_lost)
     }
 
     /// Takes each key back to the given place, unless it is no further on than that.

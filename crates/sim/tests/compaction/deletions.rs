@@ -170,3 +170,32 @@ fn a_reader_that_has_had_the_only_tombstone_goes_on_after_that_has_gone() {
         assert_eq!(keys(&rig, Start::At(saved)).await.expect("it has missed no tombstone"), "b");
     });
 }
+
+#[test]
+fn a_sinks_rows_stay_empty_until_a_reset_if_a_tombstone_since_its_start_has_gone() {
+    World::run(1, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        let options = || SinkOptions { slots: 1, start: Start::Tail, ..Default::default() };
+        write(&rig, "a", Some("1"), 10).await;
+        let mut sink = rig.stream.sink("copy", options()).await.unwrap();
+        write(&rig, "a", None, 20).await;
+        write(&rig, "b", Some("1"), 30).await;
+        let (mut rows, end) = (vec![String::new()], world.env().now() + 15 * SECOND);
+        while world.env().now() < end {
+            sink.ready().await.unwrap();
+            rows = sink.advance(&rows).unwrap().positions;
+        }
+        await_keys(&rig, "b").await;
+        sink.leave().await.unwrap();
+        let fill = async || {
+            let mut sink = rig.stream.sink("copy", options()).await.unwrap();
+            sink.ready().await.unwrap();
+            let filled = sink.advance(&[""]).map(drop);
+            sink.leave().await.unwrap();
+            filled
+        };
+        assert!(matches!(fill().await, Err(Error::Truncated { .. })));
+        rig.client.reset_group("copy", Default::default()).await.unwrap();
+        fill().await.unwrap();
+    });
+}

@@ -244,16 +244,18 @@ fn group_that_recorded_no_start_has_none_until_it_is_reset() {
     assert!(matches!(join_at_the_tail(&mut story, stream), Err(Error::Invalid(_))));
 
     story.apply(Record::LeaveGroup(ann.clone()));
-    let (group, to) = (ann.group.clone(), at(stream, &[(story.segments(stream)[0], 5)]));
-    let reset = ResetGroup {
-        request_id: story.request_id(),
-        group,
-        to: vec![to.clone()],
-        state: None,
-        is_dry_run: false,
-    };
-    story.apply(story.state.admit_reset(&reset, true, &story.bounds()).unwrap());
-    assert_eq!(start(&story), to);
+    for (offset, is_head) in [(5, false), (0, true)] {
+        let (group, to) = (ann.group.clone(), at(stream, &[(story.segments(stream)[0], offset)]));
+        let reset = ResetGroup {
+            request_id: story.request_id(),
+            group,
+            to: vec![to.clone()],
+            state: None,
+            is_dry_run: false,
+        };
+        story.apply(story.state.admit_reset(&reset, true, &story.bounds()).unwrap());
+        assert_eq!(start(&story), if is_head { to } else { at(stream, &[]) });
+    }
 }
 
 #[test]

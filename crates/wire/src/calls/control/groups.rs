@@ -104,7 +104,7 @@ pub struct GroupDescription {
     pub name: GroupName,
     pub stream: StreamName,
     pub position: Position,
-    /// Where in `stream` it was made, or to where it was last reset. `None` is the head as it then was. It has no keys if that
+    /// Where in `stream` it was made, or the head that replaced that. `None` is the head as it then was. It has no keys if that
     /// is not known, as for a group from release 0.1.0.
     pub start: Option<Position>,
     pub other_sources: Vec<SourceDescription>,
