@@ -96,7 +96,7 @@ def test_a_killed_cluster_is_whole_and_is_backed_up_before_and_after_finalising(
         go_on(client, 110)
         assert back_up("backup") == {1}, "until it is finalised, the release must be able to read it"
     with running("cluster", "--finalise") as client:
-        client.commit(told("transaction"))
+        client.commit(told("transaction"), participants=1)
         client.wait_until_readable(told("transaction"))
         assert [it.data for it in client.reader("pending", until="tail")] == [b"undecided"]
         go_on(client, 120)
