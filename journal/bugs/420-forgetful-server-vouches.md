@@ -31,7 +31,8 @@ Some faults now need the missing server back, or `anabranch node declare-lost`, 
 - one machine of three is down, and another restarts together with its member of etcd;
 - a log server is down, and all of a ledger's members restart at once, as in a power cut.
 
-The first of these includes a machine that returns just as another goes down, if etcd then holds an election. The machine that kept running sees the same as if it had been cut off,
+The first of these includes a machine that returns just as another goes down. That can wait with no election too, as when a process was using the member of etcd that went down.
+The machine that kept running sees the same as if it had been cut off,
 the other two had taken writes, and one of them had been put back to a snapshot. Only a clock could tell the two apart.
 The test that found this bug takes that very step while it sets its scene. So it now gives no verdict in the runs in which the cluster waits there.
 
@@ -39,4 +40,4 @@ The protocol has one more field, which release 0.2.0 goes without.
 
 ## What is left
 
-A declaration is believed even if the registry has lost the server's later return. If that server then made a quorum with the one whose disk is lost, and is away again, the takeover goes on. This is from reading.
+A declaration is believed even if the registry has lost the server's later return. If that server then made a quorum with the one whose disk is lost, and is away again, the takeover goes on. That is [bug 431](431-lapsed-declaration-comes-back.md).
