@@ -16,6 +16,8 @@ One unbroken connection to any member was taken as proof that etcd had not gone 
 etcd is known to have forgotten nothing only if one connection has seen no new term, or if connections to most members have lasted (`is_vouched_for_by` in `registry/etcd/members.rs`).
 One of those members then has each write. Members are counted by their ids in etcd's own list, which is read again after each election.
 
+An unchanged term later proved to be no proof: see [bug 430](430-suspended-leader-vouches-for-etcd.md).
+
 Ending the proof at every election was rejected, since the loss of the leader's zone would then need an operator.
 
 ## Tests

@@ -24,7 +24,7 @@ const QUORUM: usize = 2;
 /// The rules that can be taken out, one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// After an election, most members of the registry must have kept running. One is not enough.
+    /// Most members of the registry must have kept running. One is not enough, since others can forget an election.
     MostMembersLast,
     /// Without a witness, a server may be silent only if no other has restarted…
     RestartedServersAreDoubted,
@@ -58,7 +58,6 @@ pub struct State {
 struct SinceWord {
     restarted_servers: Set,
     restarted_members: Set,
-    has_elected: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -107,8 +106,8 @@ impl StaleRegistry {
 
     /// Whether a takeover takes the open ledger for the last, if these `servers` and members of the `registry` answer.
     fn goes_on(&self, state: &State, servers: Set, registry: Set) -> bool {
-        let SinceWord { restarted_servers, restarted_members, has_elected } = state.since_word;
-        let needed = if has_elected && self.has(Rule::MostMembersLast) { QUORUM } else { 1 };
+        let SinceWord { restarted_servers, restarted_members } = state.since_word;
+        let needed = if self.has(Rule::MostMembersLast) { QUORUM } else { 1 };
         let has_word = servers.without(restarted_servers).iter().any(|it| it < self.members);
         let has_witness = has_word && registry.without(restarted_members).len() >= needed;
         let all_remember = match self.without {
@@ -183,7 +182,6 @@ impl Model for StaleRegistry {
             Action::Elect { leader, voter } => {
                 require(state.recorded_by.contains(leader) || !state.recorded_by.contains(voter))?;
                 state.leader = Some((leader, state.recorded_by.contains(leader)));
-                state.since_word.has_elected = true;
             }
         }
         Some(state)

@@ -26,26 +26,30 @@ async fn await_still_in(deployment: &Deployment, registry: &Registry, incarnatio
     }
 }
 
-async fn a_restart_ends_every_incarnation(deployment: &mut Deployment) {
+async fn a_restart_ends_every_incarnation(deployment: &mut Deployment, members: usize) {
     let registry = Registry::new(&deployment.env, deployment.connect());
-    let before = learn(deployment, &registry, 1).await;
+    let before = learn(deployment, &registry, members).await;
     await_still_in(deployment, &registry, &before).await;
     deployment.for_each_process(Process::kill);
     assert!(!registry.is_still_in_any(&before).await);
     deployment.for_each_process(Process::restart);
-    let after = learn(deployment, &registry, 1).await;
+    let after = learn(deployment, &registry, members).await;
     await_still_in(deployment, &registry, &after).await;
     assert!(!registry.is_still_in_any(&before).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restart_ends_the_incarnation_of_the_embedded_registry() {
-    Deployment::embedded().within_reason(a_restart_ends_every_incarnation).await;
+    let test = async |it: &mut Deployment| a_restart_ends_every_incarnation(it, 1).await;
+    Deployment::embedded().within_reason(test).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restart_of_all_members_ends_every_incarnation_of_etcd() {
-    Deployment::etcd().within_reason(a_restart_ends_every_incarnation).await;
+    let test = async |it: &mut Deployment| {
+        a_restart_ends_every_incarnation(it, anabranch_processes::Etcd::MEMBERS).await
+    };
+    Deployment::etcd().within_reason(test).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -65,7 +69,7 @@ async fn an_incarnation_of_etcd_outlasts_its_leader() {
 async fn one_member_of_etcd_does_not_vouch_for_a_leader_and_a_follower_that_have_restarted() {
     let test = async |deployment: &mut Deployment| {
         let registry = Registry::new(&deployment.env, deployment.connect());
-        let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS + 1).await;
+        let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
         let leader = deployment.cluster().leader().unwrap();
         for member in [leader, (leader + 1) % anabranch_processes::Etcd::MEMBERS] {
             deployment.cluster().member(member).kill().unwrap();
@@ -74,6 +78,32 @@ async fn one_member_of_etcd_does_not_vouch_for_a_leader_and_a_follower_that_have
         deployment.cluster().wait_until_healthy().unwrap();
         while !registry.is_still_in_any(&learn(deployment, &registry, 1).await).await {}
         assert!(!registry.is_still_in_any(&before).await);
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+/// The leader sees the same as if it had been suspended, and they had gone on without it and returned with old disks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_of_etcd_does_not_vouch_for_followers_that_have_restarted_in_its_term() {
+    let test = async |deployment: &mut Deployment| {
+        // Each picks its member at random, and some should pick the leader.
+        let mut clients = Vec::new();
+        for _ in 0..16 {
+            let registry = Registry::new(&deployment.env, deployment.connect());
+            let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
+            await_still_in(deployment, &registry, &before).await;
+            clients.push((registry, before));
+        }
+        let leader = deployment.cluster().leader().unwrap();
+        for follower in (0..anabranch_processes::Etcd::MEMBERS).filter(|it| *it != leader) {
+            deployment.cluster().member(follower).kill().unwrap();
+            deployment.cluster().member(follower).restart().unwrap();
+            deployment.cluster().wait_until_healthy().unwrap();
+        }
+        for (registry, before) in &clients {
+            while !registry.is_still_in_any(&learn(deployment, registry, 1).await).await {}
+            assert!(!registry.is_still_in_any(before).await);
+        }
     };
     Deployment::etcd().within_reason(test).await;
 }

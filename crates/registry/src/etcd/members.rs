@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use super::faults::{Handling, classify, handling, unreachable};
 use super::messages::{Event, Range, Txn, TxnReply, Watch};
-use super::routing::{Route, Router, term_on};
+use super::routing::{Route, Router};
 use crate::tuning::{REFUSAL_PAUSE, REQUEST_TIMEOUT, RESEND_FACTOR};
 use crate::{Incarnation, Membership, RegistryFault, RegistryFaultKind, RegistryHealth, Session};
 
@@ -189,31 +189,24 @@ impl Members {
     }
 
     pub fn begun_incarnations(&self) -> Vec<Incarnation> {
-        let connections = self.router.connections();
-        connections
-            .iter()
-            .map(|connection| connection.incarnation)
-            .chain(self.router.serving_term())
-            .collect()
+        self.router.connections().iter().map(|connection| connection.incarnation).collect()
     }
 
-    /// A member that returns with an old or empty disk still votes, and can elect one that has missed writes. So etcd is
-    /// known to have forgotten nothing only if it has had no election, or if most members have kept running. One of those
-    /// then has each write.
+    /// A member that returns with an old or empty disk still votes, and can follow one that has missed writes. So etcd is
+    /// known to have forgotten nothing only if most members have kept running. One of those then has each write.
+    /// An unchanged term proves nothing, since an old disk forgets elections too.
     pub fn is_vouched_for_by(&self, lasting: &[Incarnation]) -> bool {
-        self.router.serving_term().is_some_and(|it| lasting.contains(&it))
-            || self.router.are_most_members(lasting)
+        self.router.are_most_members(lasting)
     }
 
-    /// Names the present term, and then each connection whose member is in touch with a quorum. The one in use comes first,
-    /// and the others are asked only if the caller wants more.
+    /// Names each connection whose member is in touch with a quorum. The one in use comes first, and the others are asked
+    /// only if the caller wants more.
     pub fn incarnations(&self) -> BoxStream<'_, Incarnation> {
         let router = &*self.router;
-        let with_others = move |(reply, first): (TxnReply, Incarnation)| {
+        let with_others = move |(_, first): (TxnReply, Incarnation)| {
             let others = router.connections().into_iter().filter(|it| it.incarnation != first);
             let answers = others.map(|it| async move { it.run(&router.probe).await.map(|_| it.incarnation) });
-            let term = term_on(first, reply.header.raft_term);
-            stream::iter([term, first]).chain(FuturesUnordered::from_iter(answers).flat_map(stream::iter))
+            stream::iter([first]).chain(FuturesUnordered::from_iter(answers).flat_map(stream::iter))
         };
         let all = stream::once(self.run_on_any(&router.probe)).flat_map(stream::iter).flat_map(with_others);
         all.take_until(router.env.sleep(REQUEST_TIMEOUT)).boxed()

@@ -46,11 +46,6 @@ pub struct Route {
     member: usize,
 }
 
-/// Names one leader's term as one connection saw it. A term's number alone comes again after a restore.
-pub fn term_on(connection: Incarnation, term: u64) -> Incarnation {
-    Incarnation(connection.0.wrapping_add((term + 1).reverse_bits()))
-}
-
 struct State {
     members: Vec<Member>,
     /// The id of the first etcd cluster that has served this process.
@@ -125,11 +120,6 @@ impl Router {
 
     pub fn serving_incarnation(&self) -> Option<Incarnation> {
         self.state.borrow().route.as_ref().map(|route| route.connection.incarnation)
-    }
-
-    /// The latest term that the member in use has told of.
-    pub fn serving_term(&self) -> Option<Incarnation> {
-        self.state.borrow().route.as_ref().map(|route| term_on(route.connection.incarnation, route.term))
     }
 
     /// Whether these connections are still open, and lead to most of etcd's members.
@@ -308,7 +298,7 @@ impl Router {
         }
     }
 
-    /// How many members are most matters only across an election, and some may have been added or removed before it.
+    /// Members may have been added or removed before an election, which changes how many are most.
     async fn recount_after_elections(&self, index: usize, connection: &Connection) -> Infallible {
         let term = |state: &State| state.route.as_ref().map(|route| route.term);
         let mut counted_in = self.wait_for(term).await;
