@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anabranch_model::{Error, LogId, NodeName, Result};
 use anabranch_platform::Env;
+use anabranch_registry::Registry;
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LogServerRecord, LostDisk, Member};
-use anabranch_registry::{Registry, Swap};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, Identity};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 
@@ -44,10 +44,9 @@ pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> 
             "log server {server} answers, and no takeover doubts its disk; nothing has been changed"
         )));
     }
-    let (declaration, mut expected) = (LostDisk { mark, ledgers }, None);
-    while let Swap::Conflict(found) = registry.swap(server, expected, &declaration).await? {
-        expected = found.map(|found| found.revision);
-    }
+    let declaration = LostDisk { mark, ledgers };
+    // An equal one is written again, because its revision says which restarts it came after.
+    registry.put(server, &declaration).await?;
     Ok(declaration.ledgers.into_iter().map(|(log, _)| log).collect())
 }
 
@@ -81,6 +80,24 @@ pub(crate) async fn not_declared_lost(
     let lost = LostDisk::servers(registry).await?;
     servers.retain(|server| !lost.contains(server));
     Ok(servers)
+}
+
+/// The servers whose declarations were made before the last start of one that is `forgetful`.
+///
+/// Such a server may have returned and made a quorum with that one, in a time that both that one and the registry have lost.
+pub(crate) async fn declared_before_a_start(
+    registry: &Registry,
+    forgetful: &[NodeName],
+) -> Result<BTreeSet<NodeName>> {
+    let (declarations, servers) = futures::try_join!(
+        registry.list_patiently::<LostDisk>(),
+        registry.list_patiently::<LogServerRecord>()
+    )?;
+    let records = servers.entries.into_iter().filter(|(_, it)| forgetful.contains(&it.value.name));
+    // Each start writes the server's record.
+    let last_start = records.map(|(_, it)| it.revision).max();
+    let earlier = declarations.entries.into_iter().filter(|(_, it)| Some(it.revision) < last_start);
+    earlier.map(|(name, _)| name.parse()).collect()
 }
 
 /// Gives `None` if the server does not answer.

@@ -31,7 +31,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use crate::client::Roster;
-use crate::lost_disk::not_declared_lost;
+use crate::lost_disk::{declared_before_a_start, not_declared_lost};
 use crate::mark_check::MarkCheck;
 use crate::settings::{LEAST_QUORUM, quorum};
 use crate::survey::Answers;
@@ -238,6 +238,13 @@ fn all_remember(heard: &Answers, roster: &Roster, earlier: &Roster, open: Option
         || heard.values().flat_map(|it| &it.recency.still_open).any(names_roster)
 }
 
+/// The members of the `open` ledger that are known to have lost their disks since it began.
+fn members_with_other_disks(open: Option<&Ledger>, heard: &Answers) -> Vec<NodeName> {
+    let has_other_disk =
+        |it: &&Member| heard.get(&it.server).is_some_and(|now| now.identity.lineage != it.identity.lineage);
+    open.iter().flat_map(|open| &open.members).filter(has_other_disk).map(|it| it.server.clone()).collect()
+}
+
 /// Returns once one of any quorum has been heard that would remember a later ledger, or all the silent servers are declared
 /// lost. A server that knows the registry to be stale does not start, and so stays among them. Gives all that it has `heard`.
 ///
@@ -280,9 +287,15 @@ async fn await_enough_servers(
         }
         if std::mem::replace(&mut has_asked_all, true) {
             let lacks_only_one = silent.len() == 1 && has_enough_members(&silent, &heard);
-            let awaited = not_declared_lost(registry, silent).await?;
+            let mut awaited = not_declared_lost(registry, silent.clone()).await?;
             // A server that is declared lost may have made a quorum with any that is not. One that has not joined did not.
             joining.retain(|it| awaited.contains(it));
+            let replaced = members_with_other_disks(ledger, &heard);
+            if !replaced.is_empty() && awaited.len() < silent.len() {
+                let doubted = declared_before_a_start(registry, &replaced).await?;
+                let is_doubted = |it: &NodeName| doubted.contains(it) && roster.contains_key(it);
+                awaited = silent.into_iter().filter(|it| awaited.contains(it) || is_doubted(it)).collect();
+            }
             // A cluster that can only be read is known to have a stale registry.
             if (awaited.is_empty() && !heard.is_empty()) || client.find_salvage().await?.is_some() {
                 return Ok(heard);

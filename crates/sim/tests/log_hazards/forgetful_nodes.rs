@@ -107,6 +107,50 @@ fn nothing_is_lost_in_storms_that_take_a_disk_and_the_registrys_last_writes() {
     }
 }
 
+/// The registry goes back to a time when the keeper was declared lost, and had yet to return.
+fn forget_a_return(disk: Disk) {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (cluster, registry) = (&scene.cluster, scene.cluster.processes().remove(0));
+        let [keeper, forgetful, other] = [0, 1, 2].map(|it| &cluster.log_servers[it]);
+        keeper.crash();
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "first").await;
+        cluster.declare_lost(keeper).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        let (backup, old_disk) = (cluster.registry_store.copy(), forgetful.node.disk().copy());
+        other.crash();
+        keeper.start();
+        append(&log, "second").await;
+        world.sleep(3 * SECOND).await;
+        drop(log);
+
+        [&registry, keeper, forgetful].iter().for_each(|it| it.lose_power());
+        world.env().count("fault_registry_restored");
+        cluster.registry_store.restore(&backup);
+        match disk {
+            Disk::Old => forgetful.node.disk().restore(&old_disk),
+            _ => forgetful.node.disk().wipe(),
+        }
+        [&registry, forgetful, other].iter().for_each(|it| it.start());
+        match scene.take_over(&scene.client("successor").await, 2, 20 * SECOND).await {
+            Ok(log) => panic!("it went on with {:?}", contents(&log).await),
+            Err(why) => assert!(why.contains(keeper.name().as_str()), "{why}"),
+        }
+    });
+}
+
+#[test]
+fn a_declaration_that_has_lapsed_does_not_come_back_beside_an_empty_disk() {
+    forget_a_return(Disk::Empty);
+}
+
+#[test]
+#[should_panic(expected = "it went on with [\"first\"]")] // Known bug 431
+fn a_declaration_that_has_lapsed_does_not_come_back_beside_an_old_disk() {
+    forget_a_return(Disk::Old);
+}
+
 /// There is no witness, since the registry has restarted.
 #[test]
 fn a_takeover_does_without_one_server_if_no_other_has_restarted() {
