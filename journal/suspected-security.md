@@ -45,4 +45,4 @@ An independent review listed what it had only read of, what the documents admitt
 - **A million shadows in one container.** A client's quota allows that many, if the host has 2 GB and the log servers 4 GB. Each snapshot then encodes some 50 MB, and each sweep goes through them all, on the thread that serves.
   The pause has not been measured, and may get the host replaced. A lower quota of `shadows` bounds it.
 - **TLS connections that stall.** That is [bug 105](bugs/105-stalled-tls-connections.md). What they keep is now counted.
-- **Dependencies** have not been checked against a database of advisories.
+- **Dependencies** were [checked against a database of advisories](advisories.md) only later.
