@@ -114,7 +114,13 @@ fn formats_have_not_changed_without_their_versions() {
 #[test]
 fn the_example_of_a_next_release_still_applies() {
     let mut patch = std::process::Command::new("patch");
-    patch.args(["--dry-run", "--force", "--strip=1", "--input=formats/example/next-release.patch"]);
+    patch.args([
+        "--dry-run",
+        "--force",
+        "--fuzz=0",
+        "--strip=1",
+        "--input=formats/example/next-release.patch",
+    ]);
     let output = patch.current_dir(records_folder().join("..")).output().expect("`patch` is installed");
     let said = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "Update formats/example/next-release.patch:\n{said}");
