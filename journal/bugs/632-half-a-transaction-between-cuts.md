@@ -1,15 +1,25 @@
 # Bug 632: the same two cuts give a transfer, and later only its credit
 
-It is open. An independent test of suspected bugs found it in release 0.2.0, on real processes.
+An independent test of suspected bugs found it in release 0.2.0, on real processes.
 
 ## How it showed
 
 A transfer and a later event of the debit's key lay between two cuts. After a pass, a read between those left out the debit, with no error.
 
-## Cause, by reading
+## Cause
 
-`client/src/reader/base.rs` refuses a read up to a cut only if a key could be lacking.
+A reader whose start had been compacted went into the base, whatever it had been asked for. It was refused only if a key could be lacking.
+
+## Fix
+
+Each part of a base records the id from which no pass has removed anything. A read from a position up to a named cut is refused as truncated if it starts before that, and otherwise gets every event.
+Its places in the base carry a mark, so the rule holds for later pages and saved positions too. Reads from the head or a time, and reads up to the present, still get each key's latest event.
+
+Refusing every start that a pass has overtaken needed no new field, but would have refused reads of which nothing was missing.
+
+The cost is that a program which brings a copy of a table from a position to a named cut is now refused once it has fallen behind a pass. A position does not say whether it is a cut, so it cannot be told from a replay.
+A base that was written before the upgrade was finalised has no record, so every such read that starts in it is refused.
 
 ## Test
 
-`a_read_between_two_cuts_gives_a_whole_transaction_or_is_refused_after_a_pass`, in `sim/tests/compaction/readers.rs`, is expected to fail.
+`a_read_between_two_cuts_gives_a_whole_transaction_or_is_refused_after_a_pass` and `a_read_between_two_cuts_goes_on_in_pages_until_a_pass_removes_one_of_its_events`

@@ -88,6 +88,11 @@ pub struct EventId {
 
 /// Both parts have a fixed width, so that ids sort as text just as they do here.
 impl EventId {
+    /// The least id that is higher. It is no event's.
+    pub fn successor(self) -> Self {
+        Self { offset: self.offset + 1, ..self }
+    }
+
     /// Its text: the segment and the offset, in 16 hexadecimal digits each. Formatting would pad them a digit at a time.
     pub fn to_ascii(self) -> [u8; 33] {
         let mut text = [b'-'; 33];

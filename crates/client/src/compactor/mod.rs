@@ -17,7 +17,7 @@ use anabranch_model::{
 };
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::control::{
-    FinishPart, GetCompactionWork, PartContents, PartWork, PassFailure, PassWork,
+    Base, BasePart, FinishPart, GetCompactionWork, PartContents, PartWork, PassFailure, PassWork,
 };
 use bytes::BytesMut;
 use futures::FutureExt;
@@ -31,7 +31,7 @@ use crate::reader::cursor::Leg;
 use crate::reader::subscription::LegReader;
 use crate::tuning::compaction::*;
 use crate::writer::Buffer;
-use crate::{Client, Settings, Stream};
+use crate::{Client, Settings, StoredEvent, Stream};
 
 /// For a host's process. Applications have no use for it.
 pub struct Compactor {
@@ -166,17 +166,25 @@ impl Job {
         let (mut contents, mut digest, mut indexed) = (PartContents::default(), 0, Offset(0));
         let (mut transaction, mut renewed) = (client.begin(TRANSACTION_TIMEOUT).await?, self.env().now());
         let base = Stream::new(&client.hosts, &Buffer::new(0), self.name.clone(), (*self.new_base).clone());
-        let horizon = self.work.old_base.as_ref().map_or(&[][..], |base| &base.horizon.cut);
+        let (old_base, now) = (self.work.old_base.as_ref(), self.env().wall_clock());
+        let is_within_horizon = |event: &StoredEvent| {
+            old_base.is_some_and(|Base { horizon, .. }| {
+                event.is_before(&horizon.cut) && Some(event.time()) <= horizon.latest
+            })
+        };
+        let old_parts = old_base.into_iter().flat_map(|base| &base.parts);
+        contents.intact_from = Some(old_parts.map(BasePart::intact_from).max().unwrap_or_default());
         let (mut input, mut number) = (self.input(), 0);
         let (mut buffer, mut scratch) = (BytesMut::new(), Vec::new());
         while let Some(events) = input.next().await? {
             for event in events {
                 number += 1;
                 let is_outdated =
-                    !survivors.contains(number - 1) || (event.is_tombstone() && event.is_before(horizon));
+                    !survivors.contains(number - 1) || (event.is_tombstone() && is_within_horizon(&event));
                 // Events without a key are not versions of one thing. A stage's state under the empty key is.
                 let has_key = !event.key().is_empty() || self.name.as_changelog().is_some();
                 if is_outdated && has_key {
+                    contents.intact_from = contents.intact_from.max(Some(event.id().successor()));
                     continue;
                 }
                 // So the index, and what a reader has to skip, both grow with the square root of the part.
@@ -187,10 +195,14 @@ impl Job {
                 if buffer.capacity() < event.encoded().len() + 32 {
                     buffer = BytesMut::with_capacity(BUFFER_BYTES);
                 }
-                let event = with_origin(&event, &mut buffer, &mut scratch);
+                let (id, event) = (event.id(), with_origin(&event, &mut buffer, &mut scratch));
                 contents.length += event.encoded().len() as u64;
                 if event.is_tombstone() && has_key {
-                    contents.latest_tombstone = contents.latest_tombstone.max(Some(event.time()));
+                    let end = contents.tombstones_end.get_or_insert_default();
+                    if event.time() <= now {
+                        *end = id.successor();
+                        contents.latest_tombstone = contents.latest_tombstone.max(Some(event.time()));
+                    }
                 }
                 digest = xxh3_64_with_seed(event.encoded(), digest);
                 transaction.write_event(&base, &event).await?;

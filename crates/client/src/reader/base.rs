@@ -3,7 +3,7 @@
 //! Events keep their ids in a base, and lie in that order. So a place means the same in every base, and a reader whose
 //! base is replaced only looks for the same id in the next. It gets no event twice, and misses only superseded ones.
 
-use anabranch_model::{CommitNumber, Error, Event, EventId, Offset, Place, Result, codec};
+use anabranch_model::{CommitNumber, Error, Event, EventId, Place, Result, codec};
 use anabranch_wire::calls::control::{Base, BasePart};
 use bytes::BytesMut;
 use tokio::sync::mpsc;
@@ -51,6 +51,12 @@ pub fn places_in(base: &Base, place: &Place) -> Option<Vec<Place>> {
         .collect()
 }
 
+/// Refuses a place after which a pass has removed an event.
+pub fn require_intact_from(base: &Base, place: &Place) -> Result<()> {
+    let thinned = parts_for(base, place).find(|(part, place)| !part.is_intact_from(place));
+    thinned.map_or(Ok(()), |(part, _)| Err(part.truncated()))
+}
+
 /// Takes one place through one part.
 pub struct BaseLeg {
     pub events: LegReader,
@@ -71,7 +77,6 @@ impl BaseLeg {
     }
 
     async fn deliver(&mut self) -> Result<()> {
-        let (Place { range, .. }, pass) = (self.from, self.from.began_after_pass());
         let mut next = self.from.next_id();
         while let Some(mut verified) = self.events.next().await? {
             let events = &mut verified.events;
@@ -81,11 +86,11 @@ impl BaseLeg {
             let is_overtaken = wanted < events.len();
             events.truncate(wanted);
             if let Some(last) = events.back() {
-                next = EventId { segment: last.segment, offset: Offset(last.offset.0 + 1) };
+                next = last.id().successor();
             }
             verified.ends_leg &= !is_overtaken;
             verified.place_after =
-                Some(if verified.ends_leg { self.end } else { Place::compacted(range, next, pass) });
+                Some(if verified.ends_leg { self.end } else { self.from.moved_in_base(next) });
             self.deliveries.send((self.tag, Ok(verified))).await.ok();
             if is_overtaken {
                 return Err(self.overtaken.clone());

@@ -28,6 +28,8 @@ pub async fn find_last<T>(
                 (options.until, options.until_or_later) = (Some(stream.tail().await?), true);
             }
             let (mut reader, mut last) = (Reader::open(stream, options, allowance.clone()).await?, None);
+            // An event that has been replaced is not the last.
+            reader.is_replaying = false;
             while let Some(mut batch) = reader.next_batch().await? {
                 last = batch.pop().map(&keep).transpose()?;
             }

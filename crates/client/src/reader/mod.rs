@@ -48,6 +48,8 @@ pub struct Reader {
     keys: KeyRange,
     key: Option<Vec<u8>>,
     until_or_later: bool,
+    /// It reads between two given positions, and so must get every event that was written there.
+    is_replaying: bool,
     /// The legs that have found their events gone from where they looked, each with its error. They wait for `base_lookup`.
     displaced: BTreeMap<KeyRange, Error>,
     /// It was begun after every place had got to where it is, and nothing is read until it has ended.
@@ -130,6 +132,7 @@ impl Reader {
         let mut reader = Self {
             stream: stream.clone(),
             keys: options.key_range(),
+            is_replaying: options.is_replay(),
             cursor: Cursor::new(position.clone(), options.until),
             key: options.key,
             until_or_later: options.until_or_later,
@@ -200,6 +203,7 @@ impl Reader {
     pub(crate) fn seek(&mut self, position: &Position) {
         let places = position::within(&position.places, self.keys).collect();
         self.cursor.seek(Position { cluster: None, stream: position.stream, places });
+        self.cursor.follow_limits_into_base(self.is_replaying);
         self.displaced.clear();
         self.base_lookup = None;
         self.plan();
@@ -323,11 +327,11 @@ impl Reader {
                 if let Some(limit) = limit {
                     base.horizon.require_no_missed_deletion(&limit)?;
                 }
-                position.places.push(Place::compacted(
-                    place.range,
-                    place.next_id(),
-                    place.began_after_pass(),
-                ));
+                let place = place.into_base(self.is_replaying);
+                if place.can_replay() && limit.is_some_and(|limit| place.next_id() < limit.next_id()) {
+                    base::require_intact_from(base, &place)?;
+                }
+                position.places.push(place);
             }
         }
         self.stream.hosts().env.count("client_entered_base");
@@ -428,6 +432,8 @@ impl Reader {
         let (hosts, tag) = (self.stream.hosts(), Tag { range: from.range, serial: self.serial });
         let [(_, limit)] = self.cursor.split_by_limit(from)[..] else { return None };
         let limit = limit.filter(|limit| limit.next_id() < part.cut.next_id());
+        // Another reader's place says what that one has seen, and not this.
+        let limit = limit.map(|it| if it.is_compacted() { from.moved_in_base(it.next_id()) } else { it });
         let base_leg = BaseLeg {
             events: LegReader::new(
                 hosts,
@@ -438,7 +444,7 @@ impl Reader {
             ),
             from,
             end: limit.unwrap_or(Place { range: from.range, ..part.cut }),
-            overtaken: Error::Truncated { segment: part.cut.segment.id, head: part.cut.offset },
+            overtaken: part.truncated(),
             tag,
             deliveries: self.sender.clone(),
         };

@@ -38,6 +38,7 @@ pub struct ReadOptions {
     pub until: Option<Position>,
     /// Once compaction has passed `until`, a key's event from before that may have been replaced by one from after it. With
     /// this, the reader then goes on to a later cut, so it misses no key. Without it, it fails with [`Error::Truncated`](crate::Error::Truncated).
+    /// Without it, a read from [`Start::At`] also fails if compaction has removed an event that lay after its start.
     // It is off because the answer is then no longer as of the cut that was asked for. Turn it on when `until` only
     // stands for the present (journal/compaction.md).
     pub until_or_later: bool,
@@ -67,6 +68,10 @@ impl Default for ReadOptions {
 }
 
 impl ReadOptions {
+    pub(super) fn is_replay(&self) -> bool {
+        matches!(self.from, Start::At(_)) && self.until.is_some() && !self.until_or_later
+    }
+
     pub(super) fn key_range(&self) -> KeyRange {
         self.key.as_deref().map_or(self.keys, KeyRange::of_key)
     }

@@ -203,7 +203,11 @@ impl Leader {
         self.journal.answer(call.responder, Ok(work));
     }
 
-    pub(super) fn finish_part(&mut self, Inbound { request, responder, .. }: Inbound<FinishPart>) {
+    pub(super) fn finish_part(&mut self, Inbound { mut request, responder, .. }: Inbound<FinishPart>) {
+        // The log would leave these out, and the next leader would come to another state.
+        if !self.context.env.level().is_finalised() {
+            (request.contents.tombstones_end, request.contents.intact_from) = (None, None);
+        }
         self.propose_any(self.state().streams.admit_finish_part(request));
         self.journal.answer(responder, Ok(()));
     }

@@ -7,8 +7,8 @@
 //! A group's position means a place in the base as soon as there is one. So a pass's parts are given out only once every
 //! group has passed its cut, or has had its time to.
 //!
-//! A tombstone is in at least one base, without its key's values. It goes in a later pass, once it is old enough and every
-//! group has passed it.
+//! A tombstone is in at least one base, without its key's values. It goes in a later pass, once it is old enough, its own
+//! time has come, and every group has passed it.
 //!
 //! A pass that cannot be finished is given up, which deletes its hidden stream. So a stream has two bases at most.
 
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::bytes_of;
 use super::position::{Spot, spots_within};
 use super::retention::Milestone;
-use super::{Change, CutId, Record, State, Stream, Streams, Uptime};
+use super::{Change, CutId, Record, State, Stream, Streams, Uptime, horizon};
 use crate::{CompactionPace, Limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -355,13 +355,10 @@ impl State {
         let compacted = &mut self.streams.stream_mut(id).compacted;
         (compacted.passes, compacted.since) = (compacted.passes + 1, now);
         compacted.unfinished_since = None;
-        if compacted.next_horizon.is_none()
-            && let Some(latest) = parts.iter().filter_map(|part| part.latest_tombstone).max()
-        {
-            // One writer whose clock is years ahead must not end all reads from a time.
-            let latest = compacted.horizon.latest.max(Some(latest.min(self.clock.wall)));
+        if compacted.next_horizon.is_none() {
+            let pass = (compacted.passes, self.clock.wall);
             compacted.next_horizon =
-                Some((now, TombstoneHorizon { pass: compacted.passes, cut: cut.places.clone(), latest }));
+                horizon::after(&compacted.horizon, pass, &cut.places, &parts).map(|it| (now, it));
         }
         if let Some(old) = compacted.base.replace(StoredBase { id: new_base, cut: cut.places, parts }) {
             self.delete_base(old.id);

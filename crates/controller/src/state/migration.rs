@@ -27,6 +27,10 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Stream", "last_shared_commit")
         // So the release's standby outlasts the finalising. Its backups then have the stream as untracked.
         .dispensable("Stream", "last_shared_commit")
+        .added("PartContents", "tombstones_end")
+        .dispensable("PartContents", "tombstones_end")
+        .added("PartContents", "intact_from")
+        .dispensable("PartContents", "intact_from")
         .added("Record::ResetGroup", "sets_start")
         .added("Group", "is_freed")
         .added("Transaction", "parts")

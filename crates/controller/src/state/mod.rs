@@ -16,6 +16,7 @@ mod compaction;
 mod cuts;
 mod forgetting;
 mod groups;
+mod horizon;
 mod id_map;
 mod in_use;
 mod inheritance;

@@ -61,10 +61,14 @@ fn a_tombstone_from_the_far_future_does_not_end_reads_from_a_time() {
     World::run(2, async |world| {
         let rig = start(&world, hasty(), SECOND).await;
         write(&rig, "a", None, u64::MAX - 1).await;
-        await_keys(&rig, "").await;
+        write(&rig, "c", None, 20).await;
+        await_keys(&rig, "a").await;
+        world.sleep(10 * SECOND).await;
         let now = world.env().wall_clock();
         write(&rig, "b", Some("1"), now.0).await;
-        assert_eq!(keys(&rig, Start::Time(now)).await.unwrap(), "b");
+        for time in [Timestamp(21), now] {
+            assert_eq!(keys(&rig, Start::Time(time)).await.unwrap(), "ab");
+        }
     });
 }
 
@@ -135,7 +139,6 @@ fn a_sink_whose_rows_are_emptied_gets_the_whole_table_though_a_tombstone_has_gon
 }
 
 #[test]
-#[should_panic(expected = "a deletion was missed in silence")] // Known bug 631
 fn a_reader_from_a_time_misses_no_deletion_by_a_writer_whose_clock_is_ahead() {
     World::run(1, async |world| {
         let rig = start(&world, hasty(), SECOND).await;
@@ -155,7 +158,6 @@ fn a_reader_from_a_time_misses_no_deletion_by_a_writer_whose_clock_is_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "it has missed no tombstone: Truncated")] // Known bug 633
 fn a_reader_that_has_had_the_only_tombstone_goes_on_after_that_has_gone() {
     World::run(1, async |world| {
         let rig = Rig::start(&world, hasty(), 1).await;
@@ -197,5 +199,27 @@ fn a_sinks_rows_stay_empty_until_a_reset_if_a_tombstone_since_its_start_has_gone
         assert!(matches!(fill().await, Err(Error::Truncated { .. })));
         rig.client.reset_group("copy", Default::default()).await.unwrap();
         fill().await.unwrap();
+    });
+}
+
+#[test]
+fn a_tombstone_that_has_gone_is_remembered_through_scales_and_other_keys_tombstones() {
+    World::run(1, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        let mut saved = Vec::new();
+        for (key, segments) in [("a", 7), ("b", 2), ("c", 9), ("d", 1)] {
+            write(&rig, key, Some("1"), 10).await;
+            saved.push((key, rig.stream.tail().await.unwrap()));
+            write(&rig, key, None, 20).await;
+            let after = Start::At(rig.stream.tail().await.unwrap());
+            rig.scale(segments).await;
+            await_keys(&rig, "").await;
+            assert_eq!(keys(&rig, after).await.unwrap(), "");
+            for (key, before) in saved.clone() {
+                let (from, key) = (Start::At(before), Some(key.into()));
+                let found = read(&rig.stream, ReadOptions { from, key, ..Default::default() }).await;
+                assert!(matches!(found, Err(Error::Truncated { .. })), "{found:?}");
+            }
+        }
     });
 }

@@ -256,7 +256,6 @@ async fn compact(rig: &Rig) {
 }
 
 #[test]
-#[should_panic(expected = "the same cuts gave other events")] // Known bug 632
 fn a_read_between_two_cuts_gives_a_whole_transaction_or_is_refused_after_a_pass() {
     World::run(1, async |world| {
         let rig = Rig::start(&world, hasty(), 1).await;
@@ -279,7 +278,6 @@ fn a_read_between_two_cuts_gives_a_whole_transaction_or_is_refused_after_a_pass(
 }
 
 #[test]
-#[should_panic(expected = "an event is cut short")] // Known bug 634
 fn a_read_up_to_a_position_in_a_new_base_reports_no_damage() {
     World::run(1, async |world| {
         let rig = Rig::start(&world, Default::default(), 1).await;
@@ -295,5 +293,46 @@ fn a_read_up_to_a_position_in_a_new_base_reports_no_damage() {
             Err(Error::Truncated { .. }) => {}
             found => assert_eq!(found.unwrap().0.len(), batch.len()),
         }
+    });
+}
+
+#[test]
+fn a_read_between_two_cuts_goes_on_in_pages_until_a_pass_removes_one_of_its_events() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, hasty(), 1).await;
+        put(&rig, [("a", "0")]).await;
+        let first = rig.stream.tail().await.unwrap();
+        put(&rig, [("a", "1"), ("b", "1"), ("c", "1")]).await;
+        compact(&rig).await;
+        await_pass(&rig).await;
+        rig.stream.set_compaction(None).await.unwrap();
+        rig.scale(3).await;
+        put(&rig, [("b", "2")]).await;
+        let until = Some(rig.stream.tail().await.unwrap());
+        let up_to_cut = |from| ReadOptions { from, until: until.clone(), ..Default::default() };
+        let after_one = async |from| {
+            let mut reader = rig.stream.reader(up_to_cut(from)).await.unwrap();
+            assert_eq!(reader.next_event().await.unwrap().unwrap().key(), b"a");
+            up_to_cut(Start::At(reader.position()))
+        };
+        let replay = after_one(Start::At(first)).await;
+        let tables = [
+            after_one(Start::Head).await,
+            after_one(Start::Time(Timestamp(0))).await,
+            ReadOptions { until_or_later: true, ..replay.clone() },
+        ];
+        assert_eq!(pairs(&rig, replay.clone()).await.unwrap(), "b=1 b=2 c=1");
+
+        rig.stream.set_compaction(Some(Compaction::default())).await.unwrap();
+        await_pass(&rig).await;
+        assert!(matches!(pairs(&rig, replay.clone()).await, Err(Error::Truncated { .. })));
+        for options in tables {
+            assert_eq!(pairs(&rig, options).await.unwrap(), "b=2 c=1");
+        }
+        // A later pass, which removes nothing, must not forget that.
+        put(&rig, [("d", "1")]).await;
+        await_pass(&rig).await;
+        let of_one_key = ReadOptions { key: Some("b".into()), ..replay };
+        assert!(matches!(pairs(&rig, of_one_key).await, Err(Error::Truncated { .. })));
     });
 }

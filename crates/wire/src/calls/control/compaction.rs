@@ -52,10 +52,30 @@ pub struct BasePart {
 pub struct PartContents {
     /// The segment is longer if the part was written twice, and the rest is then ignored.
     pub length: Offset,
-    /// The latest time of any of its tombstones.
+    /// The latest time of any of its tombstones, leaving out those whose times have yet to come.
     pub latest_tombstone: Option<Timestamp>,
     /// Some of its events' ids, in order, each with its offset in the part.
     pub index: Vec<(EventId, Offset)>,
+    /// Those same tombstones all have lower ids. It is `None` if the part has no tombstone at all, or this is not known.
+    pub tombstones_end: Option<EventId>,
+    /// No pass has removed an event of its keys with this id or a higher one. It is `None` if that is not known.
+    pub intact_from: Option<EventId>,
+}
+
+impl BasePart {
+    /// Whether it has all that was ever written between the place and its cut.
+    pub fn is_intact_from(&self, place: &Place) -> bool {
+        place.next_id() >= self.intact_from()
+    }
+
+    pub fn intact_from(&self) -> EventId {
+        self.contents.intact_from.unwrap_or(self.cut.next_id())
+    }
+
+    /// For a reader that needs an event which it may lack.
+    pub fn truncated(&self) -> Error {
+        Error::Truncated { segment: self.cut.segment.id, head: self.cut.offset }
+    }
 }
 
 impl PartContents {
@@ -66,12 +86,13 @@ impl PartContents {
     }
 }
 
-/// The tombstones before the cut of one pass may be gone. By default none is.
+/// A tombstone may be gone if it lies before `cut`, and is dated no later than `latest`. By default none is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TombstoneHorizon {
+    /// This pass, or an earlier one, removed the values that they deleted.
     pub pass: u32,
+    /// In key order. It need not have every key.
     pub cut: Vec<Place>,
-    /// The latest time of any of them. One that was dated after its pass counts as of that pass.
     pub latest: Option<Timestamp>,
 }
 
