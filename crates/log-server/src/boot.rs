@@ -54,7 +54,7 @@ pub async fn boot(
     settings: &Settings,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<Booted> {
-    let mut found = FoundManifests::read(&*disk).await?;
+    let mut found = FoundManifests::read(env, &*disk).await?;
     let mut manifest = match found.newest.take() {
         Some(manifest) => manifest,
         None => Manifest::empty(
@@ -75,7 +75,7 @@ pub async fn boot(
     let (mark, incarnations) =
         futures::join!(registry.get_patiently::<JournalMark>(&settings.name), registry.incarnations());
     let mark = mark?;
-    let mut stored = MarkFile::read(&*disk).await;
+    let mut stored = MarkFile::read(env, &*disk).await.map_err(disk_failed)?;
     let found_mark = mark.as_ref().map(|mark| mark.value);
     let (marks, mut history) =
         futures::try_join!(Marks::read(registry), MarkHistory::read(registry, &settings.name))?;
@@ -266,6 +266,10 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
     while journal.files.take_free().is_some() {}
     for slot in slots {
         if journal.manifest.files.iter().any(|listed| listed.slot == slot) {
+            // Only now, since its length may have been the one sign of the damage.
+            if folder.file(slot).bytes() < journal.geometry().file_bytes {
+                folder.allocate(slot, journal.geometry().file_bytes).await?;
+            }
             continue;
         }
         if journal.files.count() < max_files && folder.file(slot).bytes() == journal.geometry().file_bytes {

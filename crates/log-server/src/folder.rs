@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::journal::{Manifest, Slot};
-use crate::tuning::FILE_CHECK_INTERVAL;
+use crate::tuning::{FILE_CHECK_INTERVAL, READ_RETRY_PAUSES};
 
 pub const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
 const JOURNAL_PREFIX: &str = "journal-";
@@ -18,6 +19,28 @@ const JOURNAL_PREFIX: &str = "journal-";
 /// After a failed write nobody knows what the disk holds, so the only way on is to start again.
 pub fn disk_failed(error: io::Error) -> Error {
     Error::Interrupted(format!("the disk failed ({error}), so the log server has stopped"))
+}
+
+/// For a start. An error says nothing of the bytes, so they may be taken neither for absent nor for damaged.
+pub async fn read_patiently(
+    env: &Env,
+    file: &dyn DiskFile,
+    name: &str,
+    offset: u64,
+    bytes: usize,
+) -> io::Result<Bytes> {
+    for pause in READ_RETRY_PAUSES {
+        match file.read(offset, bytes).await {
+            Ok(read) => return Ok(read),
+            Err(error) => tracing::warn!(name, offset, %error, "cannot read a file yet"),
+        }
+        env.sleep(pause).await;
+    }
+    file.read(offset, bytes).await.map_err(|error| {
+        io::Error::other(format!(
+            "cannot read {name} from byte {offset}: {error}; see \"A disk that cannot be read\" in the runbook"
+        ))
+    })
 }
 
 /// The journal's files, kept open.
@@ -93,8 +116,9 @@ pub struct FoundManifests {
 }
 
 impl FoundManifests {
-    /// Changes nothing on the disk.
-    pub async fn read(disk: &dyn Disk) -> Result<Self> {
+    /// Changes nothing on the disk. Either copy is enough, since nothing rests on an edition until both have it.
+    pub async fn read(env: &Env, disk: &dyn Disk) -> Result<Self> {
+        let mut failure = None;
         let mut found = Self { newest: None, bytes: 0, stale_first: MANIFEST_NAMES };
         for [name, other] in [MANIFEST_NAMES, [MANIFEST_NAMES[1], MANIFEST_NAMES[0]]] {
             let file = match disk.open(name).await {
@@ -103,13 +127,19 @@ impl FoundManifests {
             };
             file.settle().await.map_err(disk_failed)?;
             found.bytes = found.bytes.max(file.bytes());
-            let copy = Manifest::decode(&file.read(0, file.bytes() as usize).await.unwrap_or_default())?;
+            let copy = match read_patiently(env, &*file, name, 0, file.bytes() as usize).await {
+                Ok(bytes) => Manifest::decode(&bytes)?,
+                Err(error) => {
+                    failure = Some(disk_failed(error));
+                    continue;
+                }
+            };
             let edition = |manifest: &Option<Manifest>| manifest.as_ref().map(|manifest| manifest.edition);
             if edition(&copy) > edition(&found.newest) {
                 (found.newest, found.stale_first) = (copy, [other, name]);
             }
         }
-        Ok(found)
+        failure.filter(|_| found.newest.is_none()).map_or(Ok(found), Err)
     }
 
     pub async fn allocate(&self, disk: &dyn Disk, bytes: u64) -> io::Result<Manifests> {

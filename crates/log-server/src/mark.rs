@@ -5,12 +5,13 @@ use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{BootId, Checksum, Error, NodeName, Result};
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
 use anabranch_registry::records::JournalMark;
 use anabranch_registry::{Registry, Revision, Swap};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
 use bytes::Buf;
 
+use crate::folder::read_patiently;
 use crate::journal::{Manifest, Position};
 
 pub const FILE_NAME: &str = "mark";
@@ -78,10 +79,14 @@ impl StoredMark {
 pub struct MarkFile(Arc<dyn DiskFile>, usize);
 
 impl MarkFile {
-    /// A file that is missing, torn or damaged proves nothing against the registry.
-    pub async fn read(disk: &dyn Disk) -> StoredMark {
-        let bytes = async { disk.open(FILE_NAME).await?.read(0, StoredMark::BYTES).await }.await;
-        StoredMark::decode(&bytes.unwrap_or_default()).unwrap_or_default()
+    /// A file that is missing, torn or damaged proves nothing against the registry. One that cannot be read might.
+    pub async fn read(env: &Env, disk: &dyn Disk) -> io::Result<StoredMark> {
+        let file = match disk.open(FILE_NAME).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(StoredMark::default()),
+            opened => opened?,
+        };
+        let bytes = read_patiently(env, &*file, FILE_NAME, 0, StoredMark::BYTES).await?;
+        Ok(StoredMark::decode(&bytes).unwrap_or_default())
     }
 
     pub async fn allocate(disk: &dyn Disk) -> io::Result<Self> {

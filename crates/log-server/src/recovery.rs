@@ -2,6 +2,7 @@
 //!
 //! | what is found | what it is |
 //! | --- | --- |
+//! | a read that keeps failing | unknown; the start fails, so that nothing is written over bytes that may be sound |
 //! | a listed file that is missing or short | damage |
 //! | a summary that does not match | damage; the file's batches are read instead |
 //! | a gap or a bad batch, with a header after it | damage, since a batch is written only when the last is durable |
@@ -17,12 +18,11 @@ use anabranch_model::{Checksum, codec};
 use anabranch_platform::{DiskFile, Env};
 use futures::{StreamExt, stream};
 
-use crate::folder::Folder;
+use crate::folder::{Folder, file_name, read_patiently};
 use crate::index::Index;
 use crate::journal::{Files, Found, Geometry, Journal, Listed, Manifest, Position, Record, Summary};
 
 const FILES_AT_ONCE: usize = 8;
-/// How much an unreadable sector takes with it.
 const CHUNK_BYTES: u64 = 1 << 20;
 
 /// For a file that is missing or short. A start leaves neither for the next to find.
@@ -96,20 +96,24 @@ async fn read_file(
     marked: Position,
 ) -> io::Result<Option<Contents>> {
     let Some(file) = folder.find(listed.slot) else { return Ok(None) };
+    let name = file_name(listed.slot);
     let mut contents = match listed.summary {
-        Some(summary) => match read_summary(&*file, summary).await {
-            Some(records) => Contents { records, ..Contents::default() },
-            None => {
-                env.count("journal_summary_damaged");
-                let (bytes, _) = read_all(&*file, summary.offset).await;
-                let mut contents = Contents::of(scan(&bytes, listed, geometry), listed, geometry);
-                contents.note_damage(geometry.position(listed.turn, summary.offset + 1));
-                contents
+        Some(summary) => {
+            let bytes = read_patiently(env, &*file, &name, summary.offset, summary.bytes as usize).await?;
+            match decode_summary(&bytes, summary) {
+                Some(records) => Contents { records, ..Contents::default() },
+                None => {
+                    env.count("journal_summary_damaged");
+                    let bytes = read_all(env, &*file, &name, summary.offset).await?;
+                    let mut contents = Contents::of(scan(&bytes, listed, geometry), listed, geometry);
+                    contents.note_damage(geometry.position(listed.turn, summary.offset + 1));
+                    contents
+                }
             }
-        },
+        }
         None => {
             file.settle().await?;
-            let (bytes, unreadable_end) = read_all(&*file, geometry.file_bytes).await;
+            let bytes = read_all(env, &*file, &name, geometry.file_bytes).await?;
             let mut batches = scan(&bytes, listed, geometry);
             let torn = batches.pop_if(|last| !last.is_intact() && last.start >= marked);
             let mut contents = Contents::of(batches, listed, geometry);
@@ -120,14 +124,10 @@ async fn read_file(
                 }
                 (_, contents.end_offset) = geometry.turn_and_offset(torn.start);
             }
-            if let Some(offset) = unreadable_end {
-                contents.note_damage(geometry.position(listed.turn, offset));
-            }
             contents
         }
     };
     if file.bytes() < geometry.file_bytes {
-        folder.allocate(listed.slot, geometry.file_bytes).await?;
         contents.note_damage(ANYWHERE);
     }
     Ok(Some(contents))
@@ -154,23 +154,19 @@ impl Contents {
     }
 }
 
-async fn read_summary(file: &dyn DiskFile, summary: Summary) -> Option<Vec<Record>> {
-    let bytes = file.read(summary.offset, summary.bytes as usize).await.ok()?;
-    (Checksum::of(&bytes) == summary.checksum).then(|| codec::decode(&bytes).ok())?
+fn decode_summary(bytes: &[u8], summary: Summary) -> Option<Vec<Record>> {
+    (Checksum::of(bytes) == summary.checksum).then(|| codec::decode(bytes).ok())?
 }
 
-/// Puts zeros for what cannot be read, and gives where the last of that ends.
-async fn read_all(file: &dyn DiskFile, bytes: u64) -> (Vec<u8>, Option<u64>) {
-    let (mut all, mut unreadable_end) = (Vec::with_capacity(bytes as usize), None);
+/// Puts zeros for what a short file lacks.
+async fn read_all(env: &Env, file: &dyn DiskFile, name: &str, bytes: u64) -> io::Result<Vec<u8>> {
+    let mut all = Vec::with_capacity(bytes as usize);
     for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
         let end = bytes.min(offset + CHUNK_BYTES);
-        match file.read(offset, (end - offset) as usize).await {
-            Ok(chunk) => all.extend_from_slice(&chunk),
-            Err(_) => unreadable_end = Some(end),
-        }
+        all.extend_from_slice(&read_patiently(env, file, name, offset, (end - offset) as usize).await?);
         all.resize(end as usize, 0);
     }
-    (all, unreadable_end)
+    Ok(all)
 }
 
 /// Every batch that has a header, looking at each block in turn where there is none.

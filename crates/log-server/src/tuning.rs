@@ -1,4 +1,4 @@
-//! The timers of a log server's dealings with the registry, each with its reason.
+//! The timers of a log server's dealings with the registry and its disk, each with its reason.
 
 use std::time::Duration;
 
@@ -20,3 +20,7 @@ pub const PUBLISHER_SPACING: Duration = Duration::from_millis(20);
 
 /// For so long a server whose files have been deleted may go on acknowledging entries. Each check is one `stat` for each file.
 pub const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Between a start's tries to read the same bytes. Whatever restarts the server rides out a longer fault.
+pub const READ_RETRY_PAUSES: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(4)];

@@ -78,7 +78,7 @@ impl Plan {
         let certs = self.secure.then(|| self.make_certs()).transpose()?;
         let mut ports = Vec::new();
         let mut places = Vec::new();
-        for (role, count) in self.counts() {
+        for (role, count) in self.counts()? {
             for index in 0..count {
                 let given = self.first_hosts.get(index).filter(|_| role == Role::Host).cloned();
                 places.push((role, index, given.unwrap_or(Port::reserve_among(&mut ports)?)));
@@ -133,17 +133,19 @@ impl Plan {
     }
 
     /// In the order in which they start, so that each finds what it needs.
-    fn counts(&self) -> [(Role, usize); 5] {
+    fn counts(&self) -> Result<[(Role, usize); 5]> {
         // A log server from an earlier, larger run may hold events that no other does.
-        let has_data = |index| self.folder.join(Role::LogServer.node_name(index)).exists();
-        let log_servers = (self.hosts.max(MIN_LOG_SERVERS)..).find(|&index| !has_data(index));
-        [
+        let mut log_servers = self.hosts.max(MIN_LOG_SERVERS);
+        while self.folder.join(Role::LogServer.node_name(log_servers)).try_exists()? {
+            log_servers += 1;
+        }
+        Ok([
             (Role::Registry, usize::from(!self.etcd)),
             (Role::FileStore, self.file_stores),
-            (Role::LogServer, log_servers.expect("there are not that many folders")),
+            (Role::LogServer, log_servers),
             (Role::Host, self.hosts),
             (Role::Controller, CONTROLLERS),
-        ]
+        ])
     }
 }
 

@@ -29,7 +29,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let (key_path, ca_path) = (folder.join(CA_KEY_FILE), folder.join(CA_FILE));
-        if !ca_path.exists() {
+        if !ca_path.try_exists().map_err(unusable(&ca_path))? {
             fs::create_dir_all(folder).map_err(unusable(folder))?;
             let key = new_key().map_err(unusable(&key_path))?;
             write_private(&key_path, &key.serialize_pem())?;

@@ -37,7 +37,8 @@ pub(crate) struct DiskState {
     stalled: bool,
     is_steady: bool,
     fail_next_sync: bool,
-    fails_reads: bool,
+    /// Which reads fail, counted from the next.
+    failing_reads: std::ops::Range<u64>,
 }
 
 impl DiskState {
@@ -51,6 +52,11 @@ impl DiskState {
 
     fn file(&mut self, name: &str) -> io::Result<&mut FileState> {
         self.files.get_mut(name).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn fails_this_read(&mut self) -> bool {
+        let later = self.failing_reads.start.saturating_sub(1)..self.failing_reads.end.saturating_sub(1);
+        std::mem::replace(&mut self.failing_reads, later).contains(&0)
     }
 
     fn sync(&mut self, name: &str, rng: &mut Rng) -> io::Result<()> {
@@ -93,7 +99,12 @@ impl SimulatedDisk {
     }
 
     pub fn fail_reads(&self, fails: bool) {
-        self.with(|disk, _| disk.fails_reads = fails);
+        self.fail_coming_reads(if fails { 0..u64::MAX } else { 0..0 });
+    }
+
+    /// The next read is number 0.
+    pub fn fail_coming_reads(&self, numbers: std::ops::Range<u64>) {
+        self.with(|disk, _| disk.failing_reads = numbers);
     }
 
     pub fn fail_next_sync(&self) {
@@ -243,7 +254,7 @@ impl DiskFile for OpenFile {
 
     async fn read(&self, offset: u64, bytes: usize) -> io::Result<Bytes> {
         self.disk.take_time().await;
-        if self.disk.with(|disk, _| disk.fails_reads) {
+        if self.disk.with(|disk, _| disk.fails_this_read()) {
             return Err(io::Error::other("the simulated disk failed to read"));
         }
         self.disk.with(|disk, _| Ok(disk.file(&self.name)?.read(offset as usize, bytes).into()))

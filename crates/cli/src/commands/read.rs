@@ -167,7 +167,8 @@ impl Settings {
     }
 
     fn noted_position(&self) -> Result<Option<Token>> {
-        let Some(path) = self.position_file.as_ref().filter(|path| path.exists()) else { return Ok(None) };
+        let may_exist = |path: &&PathBuf| !matches!(path.try_exists(), Ok(false));
+        let Some(path) = self.position_file.as_ref().filter(may_exist) else { return Ok(None) };
         let token = text::read_file(path).map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?));
         token.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
     }

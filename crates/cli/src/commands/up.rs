@@ -230,7 +230,7 @@ async fn wait_until_ready(env: Env, hosts: &[Address], credentials: Option<Crede
 
 /// Makes one unless the file is there already, and tells a shell how to use it.
 async fn provide_admin_token(client: &Client, certs: &Path, file: &Path) -> Result<String> {
-    if !file.exists() {
+    if !file.try_exists().with_context(|| format!("cannot look for {}", file.display()))? {
         let grants = vec![Grant { right: Right::Admin, prefix: String::new() }];
         let token = client.create_token(Principal { client: "admin".parse()?, grants }).await?;
         write_private(file, &format!("{}\n", token.reveal()))?;

@@ -1,5 +1,7 @@
 //! Damage is told apart from a torn write, reported, and served around.
 
+use std::time::Duration;
+
 use anabranch_model::Lsn;
 use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_wire::calls::log_server::{Entry, Stored};
@@ -124,6 +126,40 @@ fn a_file_with_a_damaged_summary_loses_no_entry() {
         rig.disk.flip_bit(&name, summary_offset + 5);
         assert!(!rig.power_cycle().await);
         assert_eq!(rig.world.count("journal_summary_damaged"), 1);
+        assert!(rig.power_cycle().await);
+        assert_eq!(rig.read(PEN, 0..30).await, PEN.entries(0..30));
+    });
+}
+
+#[test]
+fn a_read_that_fails_once_at_a_start_costs_nothing() {
+    with_server(6, async |rig| {
+        rig.store(PEN, 0..30).await;
+        for read in 0..12 {
+            rig.disk.fail_coming_reads(read..read + 1);
+            assert!(rig.power_cycle().await, "read {read} cost the lineage");
+            rig.disk.fail_reads(false);
+            assert_eq!(account(rig).await, (false, vec![(0, 30)], 30), "read {read}");
+        }
+    });
+}
+
+#[test]
+fn a_server_that_cannot_read_its_files_does_not_start_and_changes_none() {
+    with_server(6, async |rig| {
+        rig.store(PEN, 0..30).await;
+        rig.idle().await;
+        rig.node.lose_power();
+        let before = rig.disk.copy();
+        // Two manifests, the mark, and at least four journal files.
+        for first in 0..7 {
+            rig.disk.fail_coming_reads(first..u64::MAX);
+            let refusal = rig.world.env().timeout(Duration::from_secs(60), rig.launch()).await;
+            let refusal = refusal.expect("it ends").unwrap().expect_err("it does not start").to_string();
+            assert!(refusal.contains("cannot read"), "{refusal}");
+            assert!(rig.disk.copy() == before);
+        }
+        rig.disk.fail_reads(false);
         assert!(rig.power_cycle().await);
         assert_eq!(rig.read(PEN, 0..30).await, PEN.entries(0..30));
     });
