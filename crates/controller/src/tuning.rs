@@ -129,6 +129,9 @@ pub const UNPACED_ENTRIES: u64 = 2;
 /// How many of a segment's past lengths are kept, to tell a group's lag in seconds. They take 1 KiB.
 pub const LAG_SAMPLES: usize = 64;
 
+/// A merge that has taken so long may never end. Until then, no commit is aborted because too many wait behind it.
+pub const STUCK_MERGE_DELAY: Duration = Duration::from_secs(10);
+
 // Backups.
 
 /// Each backup's cut that waits keeps its catalog in memory. Beyond so many, the oldest caller is dropped.

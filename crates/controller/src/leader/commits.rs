@@ -14,10 +14,13 @@ use super::Leader;
 use super::backlog::{Account, Job};
 use super::quarantine::Suspect;
 use crate::state::{Obstacle, Record};
+use crate::tuning::STUCK_MERGE_DELAY;
 
 #[derive(Default)]
 pub struct Commits {
     blocked: BTreeMap<Obstacle, BTreeSet<TxnId>>,
+    /// The undecided ones that have been let in to wait. They keep that place.
+    have_waited: BTreeSet<TxnId>,
     /// Each with the time at which it asked.
     callers: BTreeMap<TxnId, Vec<(Caller, Instant)>>,
     pub askers: BTreeMap<TxnId, Vec<Responder<GetOutcome>>>,
@@ -59,7 +62,8 @@ impl Commits {
     }
 
     pub fn drop_callers(&mut self) {
-        *self = Self { blocked: std::mem::take(&mut self.blocked), ..Self::default() };
+        let Self { blocked, have_waited, .. } = std::mem::take(self);
+        *self = Self { blocked, have_waited, ..Self::default() };
     }
 
     pub fn drop_callers_of(&mut self, account: &Account) {
@@ -83,9 +87,12 @@ impl Leader {
     }
 
     pub(super) fn unblock_commits_if_room(&mut self, container: ContainerId) {
-        let (queues, limits) = (&self.state().queues, &self.context.settings.limits);
-        let has_room = |obstacle: &Obstacle| matches!(*obstacle, Obstacle::Container(it, stream) if it == container && queues.takes_merges(it, stream, limits));
-        for obstacle in Vec::from_iter(self.commits.blocked.keys().copied().filter(has_room)) {
+        let with_room = self.commits.blocked.iter().filter_map(|(&obstacle, blocked)| {
+            let Obstacle::Container(it, stream) = obstacle else { return None };
+            (it == container && self.state().takes_merges(*blocked.first()?, stream, &self.bounds())(it))
+                .then_some(obstacle)
+        });
+        for obstacle in Vec::from_iter(with_room) {
             self.unblock_commits(obstacle);
         }
     }
@@ -105,7 +112,8 @@ impl Leader {
         {
             return;
         }
-        match self.state().decide(txn, &self.bounds()) {
+        let decision = self.state().decide(txn, &self.bounds());
+        match decision.or_else(|obstacle| self.turn_away(txn, obstacle).ok_or(obstacle)) {
             Ok(record) => {
                 if let Record::Abort(_, AbortReason::PositionConflict) = record {
                     self.context.env.count("position_conflict");
@@ -120,13 +128,29 @@ impl Leader {
                     Obstacle::Stream(_) => "commit_awaited_seals",
                 });
                 self.commits.blocked.entry(obstacle).or_default().insert(txn);
+                self.commits.have_waited.insert(txn);
             }
         }
         self.context.quarantine.end();
     }
 
+    /// Gives an abort if too many commits wait for a stream, and the wait may be endless.
+    fn turn_away(&self, txn: TxnId, obstacle: Obstacle) -> Option<Record> {
+        if self.commits.have_waited.contains(&txn) {
+            return None;
+        }
+        let of_stream = self.commits.blocked.iter().filter(|(it, _)| it.stream() == obstacle.stream());
+        let waiting = of_stream.map(|(_, blocked)| blocked.len() as u64).sum();
+        let abort = self.state().admit_turning_away(txn, waiting, &self.bounds())?;
+        let is_stuck = |(container, delay)| {
+            delay > STUCK_MERGE_DELAY && self.state().queues.has_merges(container, obstacle.stream())
+        };
+        self.state().merge_delays(self.uptime).any(is_stuck).then_some(abort)
+    }
+
     /// A merge proves that the decision is durable, so an answer that follows from one does not wait for the log.
     pub(super) fn announce_outcome(&mut self, txn: TxnId, is_certain: bool) {
+        self.commits.have_waited.remove(&txn);
         for asker in self.commits.askers.remove(&txn).into_iter().flatten() {
             self.journal.answer(asker, self.state().transactions.status(txn));
         }

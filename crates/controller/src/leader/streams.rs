@@ -235,12 +235,9 @@ impl Leader {
 
     pub(super) fn get_segments(&mut self, Inbound { request, responder, .. }: Inbound<GetSegments>) {
         let streams = &self.state().streams;
-        let segments = streams.get(request.stream).map(|stream| {
-            let lives = streams.history(stream).take_while(|life| life.created <= request.through);
-            History {
-                segments: lives.map(|life| life.segment).collect(),
-                forgotten_keys: stream.expired.forgotten_keys().collect(),
-            }
+        let segments = streams.get(request.stream).map(|stream| History {
+            segments: streams.segments_for_writers(stream, request.through),
+            forgotten_keys: stream.expired.forgotten_keys().collect(),
         });
         self.journal.answer_freshly(responder, segments);
     }

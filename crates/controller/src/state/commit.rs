@@ -5,7 +5,7 @@
 
 use std::slice;
 
-use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
+use anabranch_model::Resource::{MetadataBytes, OpenTransactions, TransactionBytes};
 use anabranch_model::{
     AbortReason, CommitNumber, ContainerId, Error, KeyRange, Offset, Result, Segment, ShadowId, ShadowPart,
     StreamId, TxnId,
@@ -29,6 +29,13 @@ pub enum Obstacle {
     Container(ContainerId, StreamId),
     /// It is about to be sealed, or a position in it cannot be compared until it has been.
     Stream(StreamId),
+}
+
+impl Obstacle {
+    pub fn stream(self) -> StreamId {
+        let (Self::Container(_, stream) | Self::Stream(stream)) = self;
+        stream
+    }
 }
 
 /// A shadow that a receipt names.
@@ -181,8 +188,11 @@ impl State {
             Err(Conflict::Certain(reason)) => return abort(reason),
             Err(Conflict::UntilPublished(stream)) => return Err(Obstacle::Stream(stream)),
         }
-        if let Some(obstacle) = named.iter().find_map(|it| self.obstacle_to(it, bounds)) {
-            return Err(obstacle);
+        for of_stream in named.chunk_by(|a, b| a.stream.id() == b.stream.id()) {
+            let takes_merges = self.takes_merges(txn, of_stream[0].stream.id(), bounds);
+            if let Some(obstacle) = of_stream.iter().find_map(|it| obstacle_to(it, &takes_merges)) {
+                return Err(obstacle);
+            }
         }
         // Like any refusal of a commit, these must be logged, or a late copy of the request could still succeed.
         if self.require_room_to_advance(advances(), &self.transactions.bill(txn).owner, bounds).is_err() {
@@ -195,16 +205,16 @@ impl State {
         }
     }
 
-    fn obstacle_to(&self, named: &Named, bounds: &Bounds) -> Option<Obstacle> {
-        let targets = named.targets;
-        // An open stream's seals wait for its pulls, and would wait for ever if more kept coming.
-        if named.stream.is_open && named.stream.has_created_plan() && !named.piece(&targets[0]).is_in_place()
-        {
-            return Some(Obstacle::Stream(named.stream.id()));
-        }
-        let stream = named.stream.id();
-        let full = targets.iter().find(|it| !self.queues.takes_merges(it.container, stream, &bounds.limits));
-        full.map(|target| Obstacle::Container(target.container, stream))
+    /// A commit that waits has no timeout, and stays though its caller has given up. So this one is aborted if the
+    /// `waiting` others of its stream, were they like it, would take more than is left for new transactions.
+    pub fn admit_turning_away(&self, txn: TxnId, waiting: u64, bounds: &Bounds) -> Option<Record> {
+        let bill = self.transactions.bill(txn);
+        let is_short = |&resource: &_| {
+            let held = (resource, waiting * bill.get(resource));
+            self.accounts.require(&bill.owner, held, Purpose::Start, bounds).is_err()
+        };
+        let resource = [OpenTransactions, TransactionBytes].into_iter().find(is_short)?;
+        Some(Record::Abort(txn, AbortReason::OverQuota(resource)))
     }
 
     pub(super) fn hand_in(&mut self, txn: TxnId, receipt: Receipt) {
@@ -252,6 +262,16 @@ impl State {
             self.streams.stream_mut(id).last_shared_commit.iter_mut().for_each(|last| *last = commit);
         }
     }
+}
+
+fn obstacle_to(named: &Named, takes_merges: impl Fn(ContainerId) -> bool) -> Option<Obstacle> {
+    let targets = named.targets;
+    // An open stream's seals wait for its pulls, and would wait for ever if more kept coming.
+    if named.stream.is_open && named.stream.has_created_plan() && !named.piece(&targets[0]).is_in_place() {
+        return Some(Obstacle::Stream(named.stream.id()));
+    }
+    let full = targets.iter().find(|it| !takes_merges(it.container));
+    full.map(|target| Obstacle::Container(target.container, named.stream.id()))
 }
 
 fn receipt_bytes(receipt: &Receipt) -> u64 {

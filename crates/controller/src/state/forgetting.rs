@@ -23,6 +23,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Purpose, bytes_of};
+use super::anchors::Anchors;
 use super::position::{Spot, Spots, is_in_order, key_range, span, spots_within};
 use super::{Bounds, Record, State, Stream, Streams, Uptime};
 
@@ -48,6 +49,8 @@ pub struct Expired {
     emptied: VecDeque<(Uptime, Epoch)>,
     /// Of all the above but `emptied`, which is charged with the epochs.
     pub(super) encoded_bytes: u64,
+    #[serde(skip)]
+    pub(super) anchors: Anchors,
 }
 
 /// How long segments are kept once they are empty.

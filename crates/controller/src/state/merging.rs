@@ -52,6 +52,7 @@ impl State {
 
     /// Counts a merge order that is about to be queued.
     pub(super) fn expect_merge(&mut self, id: StreamId, pieces: &[Piece]) {
+        self.add_unmerged(id, pieces);
         let txn = pieces[0].shadow.txn;
         let stream = self.streams.get(id).expect("a commit's streams exist");
         let is_new = |piece: &Piece| {
@@ -77,6 +78,7 @@ impl State {
             }
         }
         let txn = pieces[0].shadow.txn;
+        self.remove_unmerged(id, pieces);
         self.refund_transaction(txn, PIECE_BYTES * pieces.len() as u64);
         self.note_step(id, txn);
     }

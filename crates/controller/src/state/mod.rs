@@ -5,6 +5,7 @@
 
 mod accounts;
 mod advances;
+mod anchors;
 mod backup_folders;
 mod begun;
 pub mod catalog;
@@ -39,6 +40,7 @@ mod streams;
 #[cfg(test)]
 pub mod tests;
 mod transactions;
+mod unmerged;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -196,6 +198,8 @@ pub struct State {
     pub accounts: accounts::Accounts,
     pub ancestry: catalog::Ancestry,
     pub backup_folders: backup_folders::BackupFolders,
+    #[serde(skip)]
+    unmerged: unmerged::Unmerged,
     /// Made by the latest record.
     #[serde(skip)]
     pub changes: Vec<Change>,

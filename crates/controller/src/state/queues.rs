@@ -9,7 +9,7 @@ use std::slice;
 use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, StreamId, TxnId};
-use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied};
+use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied, Piece};
 use serde::{Deserialize, Serialize};
 
 use super::Streams;
@@ -165,6 +165,18 @@ impl Queues {
                 || queue.is_full_for(Some(stream), |it| it.bytes, limits.unmerged_bytes)
         };
         !self.0.get(&container).is_some_and(is_full)
+    }
+
+    pub fn has_merges(&self, container: ContainerId, stream: StreamId) -> bool {
+        self.get(container).is_some_and(|queue| queue.by_stream.contains_key(&Some(stream)))
+    }
+
+    /// All that are not complete.
+    pub(super) fn merges(&self) -> impl Iterator<Item = (StreamId, &[Piece])> {
+        self.0.values().flat_map(|queue| queue.orders.values()).filter_map(|(order, _)| match order {
+            Order::Merge { stream, pieces, .. } => Some((*stream, &pieces[..])),
+            _ => None,
+        })
     }
 
     /// For orders other than merges. `stream` is `None` if it is yet to be created.

@@ -389,7 +389,7 @@ impl State {
     pub(super) fn begin_merging(&mut self, txn: TxnId, commit: CommitNumber) {
         let Transaction { began, attempts, is_chained, .. } = self.take_decided(txn);
         let bill = self.transactions.bill_mut(txn);
-        let bytes = UNFINISHED_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64;
+        let bytes = merging_bytes(&bill.owner, attempts.len());
         self.accounts.set(bill, TransactionBytes, bytes);
         let (decided, open_streams) = (self.clock.uptime, BTreeSet::new());
         let merging =
@@ -453,6 +453,11 @@ fn round_of(request: &Begin, owner: &Owner) -> Option<Round> {
 
 fn transaction_bytes(owner: &Owner, round: &Option<Round>) -> u64 {
     UNFINISHED_BYTES + bytes_of(owner) + 2 * bytes_of(round)
+}
+
+/// Of a transaction that has been committed, beside its orders.
+pub(super) fn merging_bytes(owner: &Owner, participants: usize) -> u64 {
+    UNFINISHED_BYTES + bytes_of(owner) + PARTICIPANT_BYTES * participants as u64
 }
 
 fn participant_bytes(member: &Option<Membership>) -> u64 {

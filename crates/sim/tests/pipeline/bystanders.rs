@@ -1,6 +1,7 @@
 //! One stream's lasting fault, or its age, costs the others nothing.
 
-use anabranch_model::Epoch;
+use anabranch_controller::Limits;
+use anabranch_model::{AbortReason, Autoscale, Epoch, Error, StreamSettings};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::GetSegments;
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -32,7 +33,6 @@ fn tiering_goes_on_after_a_takeover_though_the_newest_object_cannot_be_read() {
 }
 
 #[test]
-#[should_panic(expected = "no progress with beginning")] // Known bug 638
 fn commits_that_cannot_be_merged_leave_room_for_other_streams_transactions() {
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
@@ -65,8 +65,40 @@ fn commits_that_cannot_be_merged_leave_room_for_other_streams_transactions() {
     });
 }
 
+/// Each caller gives up after a second, and its transaction stays behind.
 #[test]
-#[should_panic(expected = "the answer has grown")] // Known bug 639
+fn commits_that_pile_up_before_a_stuck_merge_leave_room_for_other_streams_transactions() {
+    for (transaction_bytes, open_transactions) in [(32 << 10, 100_000), (1 << 20, 30)] {
+        World::run(0, async |world| {
+            let mut tuning = tiering_soon();
+            tuning.controller.limits =
+                Limits { transaction_bytes, open_transactions, unmerged_bytes: 1, ..Limits::default() };
+            let rig = Rig::start(&world, tuning, 1).await;
+            let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+            rig.commit_behind_a_stuck_pull(50).await;
+            let mut waiting = Vec::new();
+            for _ in 0..200 {
+                let mut transaction = rig.begin_filled(AGES, 1).await;
+                match world.env().timeout(SECOND, rig.commit(&mut transaction)).await {
+                    Some(Err(Error::Aborted { reason: AbortReason::OverQuota(_), .. })) => {}
+                    Some(other) => panic!("{other:?}"),
+                    None => waiting.push(transaction),
+                }
+            }
+            let mut transaction = rig.deployment.finish("beginning", rig.client.begin(AGES)).await;
+            transaction.write(&other, "key", "event").await.unwrap();
+            rig.deployment.finish("another stream's commit", transaction.commit()).await;
+
+            rig.deployment.set_storage(Default::default()).await;
+            for transaction in &mut waiting {
+                rig.deployment.finish("a commit that waited", rig.commit(transaction)).await;
+            }
+            assert_eq!(rig.audit().await, 50 + waiting.len());
+        });
+    }
+}
+
+#[test]
 fn what_a_named_writer_asks_about_does_not_grow_with_the_streams_history() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning::default(), 2).await;
