@@ -20,6 +20,9 @@ A stream's head now also moves on to a later epoch that has no events, or an idl
 in three years, and four in ten months. Scales are then refused with an error that names the limit, and everything else goes on. Giving the stream a retention frees the room, and so does raising the limit.
 A fix would move old epochs out of the controller's state and into long-term storage, and do the same in containers. That has not been tried.
 
+Autoscaling no longer runs into that limit by shrinking. Once a stream's owner has used half of its `metadata-bytes`, a stream with a long history is not shrunk automatically. It stays at its peak size, and its history all but stops growing.
+Before, the room could run out while the stream was small. The cost is idle segments at night. `autoscaling_leaves_a_stream_at_its_peak_size_before_its_history_has_used_up_the_room` failed without this. Scales by hand are still refused in the end.
+
 Two smaller designs were worked out from the code, and neither was built.
 
 - **Pack old segments,** at about 10 bytes each where 60 are charged. That would pass the test, but only puts the refusal off to about five years.

@@ -68,6 +68,11 @@ impl Leader {
         if stream.settings.autoscale != Some(goal) {
             return;
         }
+        if ranges.len() < stream.latest.segments.len()
+            && self.state().is_history_too_long(stream, &self.bounds())
+        {
+            return self.context.env.count("shrinking_held_back");
+        }
         tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
         let successors = stream.lacking(ranges);
         if let Ok(Some(plan)) = self.admit_scale(id, None, &successors) {

@@ -107,8 +107,7 @@ impl Leader {
     /// The cuts are admitted together, or the first streams' orders could fill the queues in every round.
     fn enforce_retention(&mut self) {
         let (state, bounds) = (self.state(), self.bounds());
-        let cuts =
-            Vec::from_iter(state.streams.iter().filter_map(|it| state.admit_retention_cut(it, &bounds)));
+        let cuts = state.admit_retention_cuts(state.streams.iter(), &bounds);
         cuts.into_iter().for_each(|cut| self.propose(cut));
         for stream in
             self.journal.state().streams.iter().filter(|stream| stream.has_expired_events(self.uptime))

@@ -163,6 +163,13 @@ impl Accounts {
         Ok(())
     }
 
+    /// Whether the owner has used less than so many quarters of what it could hold of some bytes. What others hold counts
+    /// too, once it leaves the owner less than its quota.
+    pub(super) fn is_under(&self, owner: &Owner, resource: Resource, quarters: u64, bounds: &Bounds) -> bool {
+        let rest = (bounds.most(owner, resource) / 4 * (3 - quarters)).max(1);
+        self.require(owner, (resource, rest), Purpose::Start, bounds).is_ok()
+    }
+
     pub(super) fn set(&mut self, bill: &mut Bill, resource: Resource, amount: u64) {
         let before = bill.get(resource);
         if amount == before {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::{
-    ContainerId, Cut, Epoch, Error, KeyRange, Offset, OrderNumber, Place, Position, Result, StreamId,
+    ContainerId, Cut, Error, KeyRange, Offset, OrderNumber, Place, Position, Result, StreamId,
 };
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ const POSITION_BYTES: u64 = 64;
 const PLACE_BYTES: u64 = 64;
 /// Cuts may take one part in this many of what transactions may. Beyond that, a stream has one at a time.
 const CUTS_SHARE: u64 = 4;
+/// How many a stream may have while its owner is in each quarter of its `metadata-bytes`. With 64, events outlive their
+/// retention by about 3%.
+const MILESTONES_BY_QUARTER: [usize; 3] = [usize::MAX, 64, 8];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(pub u64);
@@ -49,9 +52,21 @@ impl Cuts {
         self.last
     }
 
-    pub(super) fn is_under_way_before(&self, stream: StreamId, epoch: Epoch) -> bool {
-        let mut positions = self.pending.values().flat_map(|cut| &cut.positions);
-        positions.any(|(position, opening)| position.stream == stream && opening.epoch < epoch)
+    /// The streams that have a cut under way which needs no other stream, and will give retention a milestone.
+    pub fn under_way_alone(&self) -> BTreeSet<StreamId> {
+        let alone = self.pending.values().filter_map(|cut| match &cut.positions[..] {
+            [(position, _)] => position.require_covers(KeyRange::ALL).is_ok().then_some(position.stream),
+            _ => None,
+        });
+        alone.collect()
+    }
+
+    /// Whether the owner has one under way of only these streams. Whatever that waits for, a cut of them all would too.
+    fn is_under_way_within(&self, streams: &[StreamId], owner: &Owner) -> bool {
+        let streams = BTreeSet::from_iter(streams);
+        let is_within = |cut: &PendingCut| cut.positions.iter().all(|(it, _)| streams.contains(&it.stream));
+        let mut no_wider = self.pending.values().filter(|cut| cut.positions.len() <= streams.len());
+        no_wider.any(|cut| cut.bill.owner == *owner && is_within(cut))
     }
 }
 
@@ -79,59 +94,75 @@ impl State {
     /// The streams must be published.
     pub fn admit_cut_of(&self, streams: &[StreamId], keys: KeyRange, bounds: &Bounds) -> Result<Record> {
         let owner = bounds.client();
-        self.require_cuttable(streams, keys, &owner, &bounds.limits)?;
+        self.require_cuttable(streams, keys, &bounds.limits)?;
         let bytes = self.cut_bytes(streams, keys, &owner);
         let ((own_bytes, all_bytes), (own_room, all_room)) =
             (self.accounts.cuts_of(&owner), bounds.room_for_cuts(&owner));
-        if own_bytes + bytes > own_room || all_bytes + bytes > all_room {
+        let is_in_own_room = own_bytes + bytes <= own_room && all_bytes + bytes <= all_room;
+        if !is_in_own_room {
             self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
         }
-        self.require_share_for_cut(streams, &owner, bytes, bounds)?;
-        Ok(self.cut_record(streams, keys, owner, bounds))
+        // The cuts that crowd a stream may all be waiting for another, which this one does not need.
+        let may_overtake =
+            || (is_in_own_room || streams.len() == 1) && !self.cuts.is_under_way_within(streams, &owner);
+        match self.crowded_by_cuts(streams, &owner, bytes, bounds) {
+            Some(stream) if !may_overtake() => Err(stream.too_many_cuts()),
+            _ => Ok(self.cut_record(streams, keys, owner, bounds)),
+        }
     }
 
     /// A cut stays until it is measured, even if its caller has given up. Those that wait for a stuck container must leave
     /// room for transactions, and for cuts of other streams. Beyond their share, each client has one cut of a stream at a time.
-    fn require_share_for_cut(
+    fn crowded_by_cuts(
         &self,
         streams: &[StreamId],
         owner: &Owner,
         bytes: u64,
         bounds: &Bounds,
-    ) -> Result<()> {
+    ) -> Option<&Stream> {
         let (own_bytes, all_bytes) = self.accounts.cuts_of(owner);
         let fits = own_bytes + bytes <= bounds.most(owner, TransactionBytes) / CUTS_SHARE
             && all_bytes + bytes <= bounds.limits.total(TransactionBytes) / CUTS_SHARE;
-        match streams
-            .iter()
-            .filter_map(|&id| self.streams.get(id).ok())
-            .find(|it| it.cuts_under_way.contains_key(owner))
-        {
-            Some(stream) if !fits => Err(stream.too_many_cuts()),
-            _ => Ok(()),
-        }
+        let limit = if fits { bounds.limits.cuts_under_way } else { 1 };
+        let mut streams = streams.iter().filter_map(|&id| self.streams.get(id).ok());
+        streams.find(|it| it.cuts_under_way.get(owner).is_some_and(|count| *count >= limit))
     }
 
-    /// Retention frees room, so no quota holds it up. Nor does another client's cut, which may wait for another stream.
+    #[cfg(test)]
     pub fn admit_retention_cut(&self, stream: &Stream, bounds: &Bounds) -> Option<Record> {
-        let is_due = stream.has_retention()
-            && stream.is_published()
-            && !stream.cuts_under_way.contains_key(stream.owner());
-        (is_due
-            && self.require_cuttable(&[stream.id()], KeyRange::ALL, stream.owner(), &bounds.limits).is_ok())
-        .then(|| self.cut_record(&[stream.id()], KeyRange::ALL, stream.owner().clone(), bounds))
+        self.admit_retention_cuts([stream], bounds).pop()
     }
 
-    /// A stream whose owner is out of room keeps no more milestones than it has, and its retention grows coarser.
+    /// Retention frees room, so no quota holds it up. Nor does a cut of several streams, which may wait for another.
+    pub fn admit_retention_cuts<'a>(
+        &self,
+        streams: impl IntoIterator<Item = &'a Stream>,
+        bounds: &Bounds,
+    ) -> Vec<Record> {
+        let under_way = self.cuts.under_way_alone();
+        let due = streams.into_iter().filter(|stream| {
+            stream.has_retention()
+                && stream.is_published()
+                && !under_way.contains(&stream.id())
+                && self.require_cuttable(&[stream.id()], KeyRange::ALL, &bounds.limits).is_ok()
+        });
+        due.map(|it| self.cut_record(&[it.id()], KeyRange::ALL, it.owner().clone(), bounds)).collect()
+    }
+
     fn cut_record(&self, streams: &[StreamId], keys: KeyRange, owner: Owner, bounds: &Bounds) -> Record {
-        let has_room = |stream: &Stream| {
-            let more = (MetadataBytes, bytes_of(&Offset(u64::MAX)) * stream.latest.segments.len() as u64);
-            !stream.has_retention()
-                || self.accounts.require(stream.owner(), more, Purpose::Start, bounds).is_ok()
-        };
-        let may_grow = streams.iter().all(|&id| self.streams.get(id).is_ok_and(has_room));
-        let retention_cuts = if may_grow { bounds.limits.retention_cuts } else { 0 };
+        let retained =
+            streams.iter().filter_map(|&id| self.streams.get(id).ok()).filter(|it| it.has_retention());
+        let retention_cuts = retained
+            .map(|it| self.most_milestones(it, bounds))
+            .fold(bounds.limits.retention_cuts, usize::min);
         Record::Cut { streams: streams.to_vec(), retention_cuts, owner, keys }
+    }
+
+    /// Fewer milestones only make retention coarser, so they give way long before a stream, a scale or a group would be
+    /// refused. A stream that has more than this keeps them until they expire, and gains none.
+    fn most_milestones(&self, stream: &Stream, bounds: &Bounds) -> usize {
+        let is_under = |quarters| self.accounts.is_under(stream.owner(), MetadataBytes, quarters, bounds);
+        (1..).zip(MILESTONES_BY_QUARTER).find(|&(quarters, _)| is_under(quarters)).map_or(0, |(_, most)| most)
     }
 
     fn cut_bytes(&self, streams: &[StreamId], keys: KeyRange, owner: &Owner) -> u64 {
@@ -141,21 +172,12 @@ impl State {
         bytes_of(owner) + positions.sum::<u64>()
     }
 
-    fn require_cuttable(
-        &self,
-        streams: &[StreamId],
-        keys: KeyRange,
-        owner: &Owner,
-        limits: &Limits,
-    ) -> Result<()> {
+    fn require_cuttable(&self, streams: &[StreamId], keys: KeyRange, limits: &Limits) -> Result<()> {
         if streams.is_empty() || streams.iter().collect::<BTreeSet<_>>().len() < streams.len() {
             return Err(Error::Invalid("a cut is of one or more streams, each named once".into()));
         }
         for &stream in streams {
-            let found @ Stream { latest, cuts_under_way, .. } = self.streams.get(stream)?;
-            if *cuts_under_way.get(owner).unwrap_or(&0) >= limits.cuts_under_way {
-                return Err(found.too_many_cuts());
-            }
+            let Stream { latest, .. } = self.streams.get(stream)?;
             self.queues.require_room(
                 Some(stream),
                 latest.overlapping(keys).iter().map(|segment| segment.container),
@@ -219,8 +241,13 @@ impl State {
             self.accounts.cut_bytes.remove(&cut.bill.owner);
         }
         self.accounts.clear(&mut cut.bill);
-        // A deletion cancels merges and measurements alike, so what was measured of that stream means nothing.
-        let all_exist = cut.positions.iter().try_for_each(|(it, _)| self.streams.get(it.stream).map(drop));
+        // A deletion cancels merges and measurements alike, so what was measured of that stream means nothing. A segment
+        // that has been forgotten cannot be told from one of those.
+        let all_exist = cut.positions.iter().try_for_each(|(position, opening)| {
+            let Stream { name, expired, .. } = self.streams.get(position.stream)?;
+            let too_late = || Error::Unavailable(format!("segments of {name} expired while the cut waited"));
+            (opening.epoch >= expired.first_epoch).then_some(()).ok_or_else(too_late)
+        });
         let mut positions = Vec::new();
         for (position, opening) in cut.positions {
             if let Some(stream) = self.streams.find_mut(position.stream) {

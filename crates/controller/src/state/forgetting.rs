@@ -8,6 +8,7 @@
 //! | a group | the segments of its committed position are kept. A commit that names others is treated as a reader is |
 //! | a writer | its final mark, by way of the stream's first segment in that container, which is kept |
 //! | a named writer | the same. The segments of epoch 0 are kept too, since they say which container is a name's primary |
+//! | a cut that has been waiting for another stream | it fails, and its caller takes another |
 //! | a transaction | nothing is forgotten that the map which it began with can have had. With an older map it is aborted |
 
 use std::borrow::Cow;
@@ -22,7 +23,7 @@ use anabranch_wire::calls::orders::Order;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::accounts::{Purpose, bytes_of};
+use super::accounts::bytes_of;
 use super::anchors::Anchors;
 use super::position::{Spot, Spots, is_in_order, key_range, span, spots_within};
 use super::{Bounds, Record, State, Stream, Streams, Uptime};
@@ -32,6 +33,8 @@ const MAX_ENDS: usize = 16_384;
 /// One record forgets about this many segments at most. A leader or a host that took all of a long history at once would
 /// fall silent, and so would its successor.
 const MAX_FORGOTTEN_AT_ONCE: usize = 16_384;
+/// A stream that has shrunk and grown back only once has had up to so many segments for each that it has now.
+const HISTORY_PER_SEGMENT: usize = 5;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Expired {
@@ -147,7 +150,7 @@ pub(super) fn starts(segments: &[Segment], keys: KeyRange) -> impl Iterator<Item
 }
 
 impl State {
-    /// Gives no record if nothing is due, or if a commit or a cut may still need it.
+    /// Gives no record if nothing is due, or if a commit may still need it.
     pub fn admit_forget(
         &self,
         stream: &Stream,
@@ -158,10 +161,9 @@ impl State {
         if stream.pulling > 0 {
             return None;
         }
-        let more = (MetadataBytes, bounds.most(stream.owner(), MetadataBytes) / 4);
-        let has_room = self.accounts.require(stream.owner(), more, Purpose::Start, bounds).is_ok();
+        let has_room = self.accounts.is_under(stream.owner(), MetadataBytes, 2, bounds);
         let wait = if has_room { memory.usual } else { memory.least };
-        let oldest_began = self.transactions.oldest_began();
+        let oldest_began = self.oldest_that_may_name(stream.id());
         let due = stream.expired.emptied.iter().take_while(|&&(at, _)| {
             now.since(at) >= wait
                 && oldest_began.is_none_or(|began| began > at && began.since(at) >= memory.least)
@@ -169,7 +171,14 @@ impl State {
         let &(_, due) = due.last()?;
         let too_far = stream.segments.get(MAX_FORGOTTEN_AT_ONCE).and_then(|&id| self.streams.segment(id));
         let epoch = too_far.map_or(due, |life| life.created.clamp(stream.expired.first_epoch.next(), due));
-        (!self.cuts.is_under_way_before(stream.id(), epoch)).then(|| Record::Forget(stream.id(), epoch))
+        Some(Record::Forget(stream.id(), epoch))
+    }
+
+    /// Whether autoscaling should stop shrinking a stream. Its history then all but stops growing, with the stream at its
+    /// peak size. Otherwise the room could run out while it is small, and it could never grow again.
+    pub fn is_history_too_long(&self, stream: &Stream, bounds: &Bounds) -> bool {
+        stream.segments.len() > HISTORY_PER_SEGMENT * stream.latest.segments.len()
+            && !self.accounts.is_under(stream.owner(), MetadataBytes, 2, bounds)
     }
 
     /// It looks only at the segments that are older than `first_epoch`, of which few were left by the last such record.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{OpenTransactions as Undecided, TransactionBytes, TransactionSeconds};
 use anabranch_model::{
-    AbortReason, CommitNumber, Error, GroupName, PartName, Participant, RequestNumber, Result, Timestamp,
-    TxnId,
+    AbortReason, CommitNumber, Error, GroupName, PartName, Participant, RequestNumber, Result, StreamId,
+    Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, Begin, Enlisted, JoinTxn, Membership, Receipt, Renew, TxnStatus, TxnSummary,
@@ -99,11 +99,6 @@ impl Transactions {
     /// The undecided ones.
     pub fn iter(&self) -> impl Iterator<Item = (TxnId, &Transaction)> {
         self.open.iter().map(|(&txn, transaction)| (txn, transaction))
-    }
-
-    /// Of the undecided ones.
-    pub(super) fn oldest_began(&self) -> Option<Uptime> {
-        self.open.values().next().map(|oldest| oldest.opened)
     }
 
     pub fn unfinished(&self) -> usize {
@@ -225,6 +220,17 @@ impl Transactions {
 }
 
 impl State {
+    /// When the oldest undecided transaction began that may yet need a stream's segments. One that has all its receipts may
+    /// wait for another stream for ever, but can name nothing more.
+    pub(super) fn oldest_that_may_name(&self, stream: StreamId) -> Option<Uptime> {
+        let names_it = |receipt: &Receipt| {
+            receipt.advances.iter().any(|it| it.from.stream == stream || it.to.stream == stream)
+                || receipt.origins().any(|id| self.streams.segment(id).is_some_and(|it| it.stream == stream))
+        };
+        let mut open = self.transactions.open.values();
+        open.find(|it| !it.is_complete() || it.receipts.values().any(names_it)).map(|it| it.opened)
+    }
+
     /// How long ago an undecided transaction began, as of the last record, if a group's member is in it.
     pub fn age_of_workers(&self, txn: TxnId) -> Option<Duration> {
         let transaction = self.transactions.open.get(&txn).filter(|it| !it.members.is_empty())?;

@@ -120,3 +120,28 @@ fn what_a_named_writer_asks_about_does_not_grow_with_the_streams_history() {
         assert_eq!(first.segments, all[..2]);
     });
 }
+
+/// Each day has ten busy seconds. The room is enough for about ten days of growing and shrinking.
+#[test]
+fn autoscaling_leaves_a_stream_at_its_peak_size_before_its_history_has_used_up_the_room() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.controller.limits.metadata_bytes = 12_000;
+        world.set_time_limit(10 * AGES);
+        let rig = Rig::start(&world, tuning, 1).await;
+        let autoscale = Some(Autoscale { min_segments: 1, max_segments: 8, events_per_s: 2.0, react_s: 1 });
+        rig.stream.configure(StreamSettings { autoscale, ..StreamSettings::default() }).await.unwrap();
+        let mut nights = Vec::new();
+        for day in 0..20 {
+            for _ in 0..10 {
+                rig.write(100, 0).await.unwrap();
+                world.sleep(SECOND).await;
+            }
+            assert_eq!(rig.segments().await.len(), 8, "on day {day}");
+            world.sleep(60 * SECOND).await;
+            nights.push(rig.segments().await.len());
+        }
+        assert_eq!((nights[0], nights[19]), (1, 8), "{nights:?}");
+        rig.client.create_stream("other", 8, Default::default()).await.unwrap();
+    });
+}

@@ -4,6 +4,7 @@
 //! replays that record from its bytes, and must come out the same. Its snapshot must be no larger than what is charged.
 
 mod accounts;
+mod bystanders;
 mod chained;
 mod groups;
 mod merging;
