@@ -16,7 +16,7 @@ use super::access::caller_of;
 use super::log_space::{self, SpaceWaiters};
 use super::quarantine::Suspect;
 use super::replicated_state::log_is_full;
-use super::{Leader, TURN_SIZE, linger};
+use super::{Leader, TURN_SIZE, linger, passes};
 use crate::policy::FairQueue;
 use crate::state::Owner;
 
@@ -61,6 +61,7 @@ pub enum Job {
     Autoscale(StreamId),
     Retain(StreamId),
     Forget(StreamId),
+    Compact(StreamId),
 }
 
 impl Backlog {
@@ -186,6 +187,7 @@ impl Leader {
             Job::Autoscale(stream) => self.autoscale(stream),
             Job::Retain(stream) => self.retain(stream),
             Job::Forget(stream) => self.forget_segments(stream),
+            Job::Compact(stream) => passes::begin_if_due(self, stream),
         }
     }
 

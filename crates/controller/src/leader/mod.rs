@@ -23,6 +23,7 @@ mod loss_checks;
 mod monitor;
 mod nodes;
 mod order_dispatcher;
+mod passes;
 mod periodic_tasks;
 mod quarantine;
 mod read_only;
@@ -165,6 +166,7 @@ struct Leader {
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
     stuck_passes: stuck_passes::StuckPasses,
+    overdrafts: passes::Overdrafts,
     balancing: balancing::Balancing,
     periodic_tasks: periodic_tasks::PeriodicTasks,
     freeing: clients::Freeing,
@@ -258,6 +260,7 @@ impl Leader {
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
             stuck_passes: stuck_passes::StuckPasses::default(),
+            overdrafts: passes::Overdrafts::default(),
             freeing: Vec::new(),
             request_ids: request_ids::RequestIds::new(replicated.log().epoch())
                 .above(replicated.state().requests.base),

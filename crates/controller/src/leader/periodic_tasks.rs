@@ -6,7 +6,7 @@ use anabranch_model::StreamId;
 use anabranch_wire::encryption::MasterKey;
 
 use super::backlog::Job;
-use super::{Leader, zones_of};
+use super::{Leader, passes, zones_of};
 use crate::policy::SegmentPlacer;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
 
@@ -71,7 +71,7 @@ impl Leader {
             let streams = &self.journal.state().streams;
             self.hosts.meter.sample(span, streams);
             self.hosts.spread = SegmentPlacer::measure(streams, &self.hosts.meter);
-            self.begin_passes();
+            passes::schedule(self);
             self.hosts.health.zones = zones_of(&self.context.registry, self.hosts.placer.records());
             self.schedule_autoscaling();
             if settings.max_sick_hosts > 0 {
@@ -119,30 +119,6 @@ impl Leader {
             self.journal.state().streams.iter().filter(|it| it.expired.may_be_due(self.uptime, least))
         {
             self.backlog.add_job(stream.owner(), Job::Forget(stream.id()));
-        }
-    }
-
-    /// Each is admitted after the last has queued its orders, so that together they cannot fill a queue.
-    fn begin_passes(&mut self) {
-        for record in self.stuck_passes.settle(&self.journal.state().streams) {
-            self.context.env.count("compaction_pass_given_up");
-            self.propose(record);
-        }
-        if self.backups.is_holding(self.now) {
-            return;
-        }
-        let (pace, limits) = (self.context.settings.compaction, self.bounds().limits);
-        for id in self.streams_where(|stream| stream.compacted.setting.is_some()) {
-            let state = self.state();
-            let Ok(stream) = state.streams.get(id) else { continue };
-            let length = |segment| self.hosts.meter.length(segment, &state.streams);
-            if let Some(record) = state.admit_pass(stream, length, self.uptime, &pace, &limits) {
-                self.context.env.count("compaction_pass_begun");
-                self.propose(record);
-                if self.is_out_of_time() {
-                    break;
-                }
-            }
         }
     }
 

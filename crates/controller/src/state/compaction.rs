@@ -14,6 +14,7 @@
 
 use std::time::Duration;
 
+use anabranch_model::Resource::MetadataBytes;
 use anabranch_model::{
     Compaction, Error, EventId, KeyRange, NodeName, Offset, Place, Position, Result, SegmentId, StreamId,
 };
@@ -22,10 +23,11 @@ use anabranch_wire::calls::control::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::accounts::bytes_of;
+use super::accounts::{Purpose, bytes_of};
 use super::position::{Spot, spots_within};
 use super::retention::Milestone;
-use super::{Change, CutId, Record, State, Stream, Streams, Uptime, horizon};
+use super::streams::new_stream_bytes;
+use super::{Bounds, Change, CutId, Record, State, Stream, Streams, Uptime, horizon};
 use crate::{CompactionPace, Limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +106,11 @@ impl Compacted {
         self.pass.as_ref().map(|pass| pass.new_base)
     }
 
+    /// `None` unless it is waiting for its next pass.
+    pub fn idle_since(&self) -> Option<Uptime> {
+        (self.setting.is_some() && self.pass.is_none()).then_some(self.since)
+    }
+
     pub fn unfinished_since(&self) -> Option<Uptime> {
         self.unfinished_since
     }
@@ -154,6 +161,13 @@ impl Compacted {
 
     fn measure(&mut self) {
         self.encoded_bytes = bytes_of(self);
+    }
+}
+
+impl Stream {
+    /// Whether its next base would have more parts than the one that it replaces, if any.
+    pub fn has_outgrown_base(&self) -> bool {
+        self.compacted.base.as_ref().is_none_or(|base| base.parts.len() < self.latest.segments.len())
     }
 }
 
@@ -247,6 +261,12 @@ impl State {
         };
         (is_due && may_begin())
             .then_some(Record::Compaction(stream.id(), CompactionStep::BeginPass { drops_tombstones }))
+    }
+
+    /// A base is charged to its stream's owner.
+    pub fn require_room_for_base(&self, stream: &Stream, bounds: &Bounds) -> Result<()> {
+        let bytes = new_stream_bytes(&stream.name, stream.owner(), stream.latest.segments.len() as u64);
+        self.accounts.require(stream.owner(), (MetadataBytes, bytes), Purpose::Start, bounds)
     }
 
     fn have_groups_passed(&self, stream: StreamId, cut: &[Place]) -> bool {

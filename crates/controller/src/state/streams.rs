@@ -311,7 +311,7 @@ impl Streams {
 impl State {
     pub fn require_room_to_create(&self, request: &CreateStream, bounds: &Bounds) -> Result<()> {
         let (owner, segments) = (bounds.client(), u64::from(request.segments));
-        let bytes = stream_bytes(&request.name, &owner) + epoch_bytes(segments);
+        let bytes = new_stream_bytes(&request.name, &owner, segments);
         let wanted = [(Resource::Streams, 1), (Resource::Segments, segments), (MetadataBytes, bytes)];
         wanted.into_iter().try_for_each(|more| self.accounts.require(&owner, more, Purpose::Start, bounds))
     }
@@ -506,6 +506,10 @@ impl State {
             self.changes.push(Change::Stream(id));
         }
     }
+}
+
+pub(super) fn new_stream_bytes(name: &StreamName, owner: &Owner, segments: u64) -> u64 {
+    stream_bytes(name, owner) + epoch_bytes(segments)
 }
 
 fn stream_bytes(name: &StreamName, owner: &Owner) -> u64 {

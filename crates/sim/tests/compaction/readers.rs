@@ -310,10 +310,15 @@ fn a_read_between_two_cuts_goes_on_in_pages_until_a_pass_removes_one_of_its_even
         put(&rig, [("b", "2")]).await;
         let until = Some(rig.stream.tail().await.unwrap());
         let up_to_cut = |from| ReadOptions { from, until: until.clone(), ..Default::default() };
-        let after_one = async |from| {
-            let mut reader = rig.stream.reader(up_to_cut(from)).await.unwrap();
-            assert_eq!(reader.next_event().await.unwrap().unwrap().key(), b"a");
-            up_to_cut(Start::At(reader.position()))
+        // The keys now lie in several segments, so any of them may come first.
+        let after_one = async |from: Start| {
+            for _ in 0..100 {
+                let mut reader = rig.stream.reader(up_to_cut(from.clone())).await.unwrap();
+                if reader.next_event().await.unwrap().unwrap().key() == b"a" {
+                    return up_to_cut(Start::At(reader.position()));
+                }
+            }
+            panic!("no reader began with that key")
         };
         let replay = after_one(Start::At(first)).await;
         let tables = [

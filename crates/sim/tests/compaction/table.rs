@@ -1,15 +1,14 @@
 //! A cluster with compactors, whose one stream is compacted as often as it can be.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{Compaction, Compactor, Position, ReadOptions, Result, Start, StoredEvent, Stream};
+use anabranch_client::{Compaction, Position, ReadOptions, Result, Start, StoredEvent, Stream};
 use anabranch_controller::{CompactionPace, SegmentMemory};
-use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 
+pub use crate::rig::add_compactors;
 use crate::rig::{Rig, SECOND};
 
 pub const fn ms(millis: u64) -> Duration {
@@ -32,17 +31,6 @@ pub async fn start(world: &World, tuning: Tuning, keep_tombstones: Duration) -> 
     rig.stream.set_compaction(Some(Compaction { keep_tombstones })).await.unwrap();
     add_compactors(&rig, "compactor", 1000);
     rig
-}
-
-/// Each is a process of its own, so that it can fail apart from its host.
-pub fn add_compactors(rig: &Rig, name: &str, max_keys: usize) -> Vec<Arc<Process>> {
-    let addresses = rig.deployment.host_addresses().into_iter().enumerate();
-    Vec::from_iter(addresses.map(|(number, address)| {
-        rig.deployment.cluster.add(&format!("{name}-{number}"), move |env, _| {
-            let (host, address) = (format!("host-{number}").parse().unwrap(), address.clone());
-            async move { match (Compactor { host, address, max_keys }).run(env).await {} }
-        })
-    }))
 }
 
 /// Waits until all that has been written is in a base, and gone from the stream's own segments.

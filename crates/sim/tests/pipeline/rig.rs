@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{Client, ScalePlan, Stream, Transaction, Writer};
+use anabranch_client::{Client, Compactor, ScalePlan, Stream, Transaction, Writer};
 use anabranch_model::{CommitNumber, ContainerId, Result, Segment, TxnId};
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::{Deployment, Draft, History, Tuning};
@@ -21,6 +21,17 @@ pub fn tiering_soon() -> Tuning {
     let mut tuning = Tuning::default();
     (tuning.host.tier_after, tuning.host.cache_for) = (SECOND, Duration::ZERO);
     tuning
+}
+
+/// Each is a process of its own, so that it can fail apart from its host.
+pub fn add_compactors(rig: &Rig, name: &str, max_keys: usize) -> Vec<Arc<Process>> {
+    let addresses = rig.deployment.host_addresses().into_iter().enumerate();
+    Vec::from_iter(addresses.map(|(number, address)| {
+        rig.deployment.cluster.add(&format!("{name}-{number}"), move |env, _| {
+            let (host, address) = (format!("host-{number}").parse().unwrap(), address.clone());
+            async move { match (Compactor { host, address, max_keys }).run(env).await {} }
+        })
+    }))
 }
 
 pub struct Rig {
