@@ -6,6 +6,7 @@ use anabranch_ledger::LogSettings;
 use anabranch_model::Resource;
 
 use crate::SegmentMemory;
+use crate::state::MAX_ORDER_PIECES;
 
 /// Each limit on the state's bytes is one part in this many of a log server's budget at most. A server can keep room
 /// for snapshots of a quarter of its budget, and containers have snapshots too.
@@ -90,9 +91,11 @@ pub struct Limits {
     pub open_transactions: usize,
     /// In one transaction.
     pub participants: usize,
-    /// Shadows and places in one transaction's receipts, each shadow counted once for every segment that has its keys
-    /// at the decision. They must fit a log entry.
+    /// Shadows and places in one transaction's receipts. They must fit a log entry.
     pub pieces: usize,
+    /// The same, with each shadow counted once for every segment that has its keys at the decision. The leader does
+    /// nothing else while it queues them.
+    pub scaled_pieces: usize,
     pub groups: usize,
     /// In one group.
     pub members: usize,
@@ -194,7 +197,8 @@ impl Default for Limits {
             cuts_under_way: 4096,
             open_transactions: 100_000,
             participants: 10_000,
-            pieces: 400_000,
+            pieces: MAX_ORDER_PIECES,
+            scaled_pieces: 1_200_000,
             groups: 10_000,
             members: 10_000,
             all_members: 100_000,

@@ -21,6 +21,11 @@ use super::{Bounds, Record, State, Stream};
 
 /// What a piece takes in a merge order. Shadows and places are charged it from their receipt on.
 pub(super) const PIECE_BYTES: u64 = 20;
+/// So many fit a container's log entry. It decides how orders are numbered, so it can never change.
+pub const MAX_ORDER_PIECES: usize = 400_000;
+
+/// A piece, with where it goes and about how many bytes it has.
+type Merge = ((StreamId, ContainerId), Piece, u64);
 
 /// Why a transaction that has all its receipts cannot be decided yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -179,7 +184,7 @@ impl State {
             self.named_in(txn, receipt).for_each(|it| named.push(it));
         }
         let more_pieces: usize = named.iter().map(|it| it.targets.len() - 1).sum();
-        if transaction.pieces + more_pieces > bounds.limits.pieces {
+        if transaction.pieces + more_pieces > bounds.limits.scaled_pieces {
             return abort(AbortReason::TooManyPieces);
         }
         let advances = || transaction.receipts.values().flat_map(|receipt| &receipt.advances);
@@ -244,7 +249,7 @@ impl State {
         receipts.values().flat_map(|receipt| &receipt.advances).for_each(|advance| self.advance(advance));
         self.begin_merging(txn, commit);
         self.charge_transaction(txn, PIECE_BYTES * merges.len() as u64);
-        for merge in merges.chunk_by(|a, b| a.0 == b.0) {
+        for merge in merges.chunk_by(|a, b| a.0 == b.0).flat_map(in_orders) {
             let ((stream, container), bytes) = (merge[0].0, merge.iter().map(|(.., bytes)| bytes).sum());
             let mut pieces = Vec::from_iter(merge.iter().map(|(_, piece, _)| *piece));
             pieces.sort_unstable_by_key(|piece| (piece.segment, piece.shadow));
@@ -272,6 +277,24 @@ fn obstacle_to(named: &Named, takes_merges: impl Fn(ContainerId) -> bool) -> Opt
     }
     let full = targets.iter().find(|it| !takes_merges(it.container));
     full.map(|target| Obstacle::Container(target.container, named.stream.id()))
+}
+
+/// Divides what one container has to merge of a stream, if a scale has made that too much for one order. Each segment's
+/// pieces stay together, and are no more than the receipts had.
+fn in_orders<'a>(merges: &[&'a Merge]) -> Vec<Vec<&'a Merge>> {
+    let mut merges = merges.to_vec();
+    if merges.len() <= MAX_ORDER_PIECES {
+        return vec![merges];
+    }
+    merges.sort_by_key(|(_, piece, _)| piece.segment);
+    let mut orders = Vec::<Vec<_>>::new();
+    for of_segment in merges.chunk_by(|a, b| a.1.segment == b.1.segment) {
+        match orders.last_mut().filter(|order| order.len() + of_segment.len() <= MAX_ORDER_PIECES) {
+            Some(order) => order.extend(of_segment),
+            None => orders.push(of_segment.to_vec()),
+        }
+    }
+    orders
 }
 
 fn receipt_bytes(receipt: &Receipt) -> u64 {

@@ -58,7 +58,7 @@ use serde::{Deserialize, Serialize};
 
 pub use accounts::{Bounds, Owner};
 pub use clock::{Clock, Uptime};
-pub use commit::Obstacle;
+pub use commit::{MAX_ORDER_PIECES, Obstacle};
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
 pub use in_use::Objection;

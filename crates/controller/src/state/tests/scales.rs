@@ -182,3 +182,38 @@ fn impossible_autoscaling_is_refused() {
         assert!(story.state.streams.admit_configure(stream, settings, &story.limits).is_err());
     }
 }
+
+#[test]
+fn a_scale_from_16_segments_to_256_does_not_abort_a_transaction_of_4000_participants() {
+    commit_across_a_scale(4000);
+}
+
+#[test]
+#[should_panic(expected = "Aborted(TooManyPieces)")] // Known bug 1094
+fn a_scale_from_16_segments_to_256_does_not_abort_a_transaction_of_10000_participants() {
+    commit_across_a_scale(10_000);
+}
+
+fn commit_across_a_scale(participants: u32) {
+    let mut story = Story { skips_takeovers: true, ..Story::default() };
+    let stream = story.create("scored", 16);
+    let shadows = Vec::from_iter(story.segments(stream).into_iter().map(|segment| (segment, 160)));
+    let first = story.begin();
+    for _ in 1..participants {
+        let participant = story.join(first.txn).unwrap();
+        story.hand_in(participant, &shadows, &[]).unwrap();
+    }
+    story.hand_in(first, &shadows, &[]).unwrap();
+    story.scale(stream, 256);
+    story.close(first.txn);
+    story.decide(first.txn);
+    let (orders, mut merged) = (story.obey_all(), BTreeSet::new());
+    assert_eq!(story.status(first), TxnStatus::Committed(CommitNumber(1)));
+    for pieces in orders.chunks(1).map(merges) {
+        assert!(pieces.len() <= story.limits.pieces, "the order does not fit a log entry");
+        for of_segment in pieces.chunk_by(|a, b| a.1 == b.1) {
+            assert!(merged.insert(of_segment[0].1) && of_segment.iter().map(|it| it.3).eq(0..participants));
+        }
+    }
+    assert_eq!((merged.len(), story.state.transactions.unfinished()), (256, 0));
+}
