@@ -1,5 +1,6 @@
 //! Copies segments from their containers into the target's objects.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
@@ -90,9 +91,9 @@ impl Copier {
         deadline: Instant,
     ) -> Result<Result<()>> {
         let mut tasks = Vec::new();
-        // Hidden streams come first, since nothing can hold them still.
+        // Hidden streams come first, since nothing can hold them still. Of the rest, the newest are likeliest to be deleted.
         let mut in_turn = Vec::from_iter(wanted);
-        in_turn.sort_by_key(|((_, stream), _)| (*stream == visible_stream(*stream), *stream));
+        in_turn.sort_by_key(|((_, stream), _)| (*stream == visible_stream(*stream), Reverse(*stream)));
         for (&key, wanted) in in_turn {
             let rests = rests(&copies[&key], wanted);
             if !rests.is_empty() {

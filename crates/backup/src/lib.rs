@@ -16,6 +16,7 @@ mod index;
 mod link;
 mod migration;
 mod needs;
+mod overtaking;
 mod progress;
 mod prune;
 mod restore;

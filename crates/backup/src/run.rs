@@ -12,8 +12,8 @@ use anabranch_client::Client;
 use anabranch_controller::Catalog;
 use anabranch_host::backup::{Uploader, Wanted, cluster_folder, visible_stream};
 use anabranch_model::{ClusterId, Error, Result, Timestamp};
-use anabranch_platform::{Backoff, Env, Task};
-use anabranch_wire::calls::control::{BackupCut, CatalogSegment, HoldForBackup};
+use anabranch_platform::{Backoff, Env};
+use anabranch_wire::calls::control::{BackupCut, CatalogSegment};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -24,6 +24,7 @@ use crate::folder::Folder;
 use crate::index::{AtCut, Backup, Index};
 use crate::migration::encode;
 use crate::needs::{Inventory, Needed};
+use crate::overtaking::Holds;
 use crate::progress::Progress;
 use crate::target::Target;
 use crate::tuning::{CONCURRENT_FILES, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
@@ -172,9 +173,10 @@ impl Run {
         {
             self.unnoted = None;
         }
-        let (mut backoff, mut hold, mut copied_bytes) = (Backoff::default(), None, 0);
+        let (mut backoff, mut holds, mut copied_bytes) = (Backoff::default(), Holds::default(), 0);
         loop {
             self.copier.progress.begin("taking a cut", 0);
+            holds.delay_deletions(&self.copier.client, true).await?;
             let time = self.env.wall_clock();
             let Some((cut, wanted)) = self.take_cut().await? else {
                 backoff.wait(&self.env).await;
@@ -187,13 +189,12 @@ impl Run {
                 Err(Error::Truncated { .. } | Error::NotFound(_)) if self.can_go_on() => {
                     self.env.count("backup_overtaken");
                     self.feeds.begin_again();
-                    if hold.is_none() {
-                        hold = Some(self.hold().await?);
-                    }
+                    holds.tighten(&self.env, &self.copier.client, &cut.cut).await?;
                     backoff.wait(&self.env).await;
                 }
                 copied => {
                     copied?;
+                    holds.delay_deletions(&self.copier.client, false).await.ok();
                     return self.finish(cut, time, copied_bytes).await;
                 }
             }
@@ -279,18 +280,6 @@ impl Run {
             tracing::warn!(%error, "some old indexes are left for later");
         }
         Ok(())
-    }
-
-    /// Has retention and compaction wait until the task is dropped.
-    async fn hold(&self) -> Result<Task> {
-        let (env, client) = (self.env.clone(), self.copier.client.clone());
-        client.query(&HoldForBackup).await?;
-        Ok(self.env.spawn(async move {
-            loop {
-                env.sleep(HoldForBackup::LEASE / 3).await;
-                client.query(&HoldForBackup).await.ok();
-            }
-        }))
     }
 
     async fn finish(&mut self, cut: BackupCut, time: Timestamp, copied_bytes: u64) -> Result<Saved> {

@@ -370,6 +370,7 @@ impl Scene {
         vec![
             (Request::of(TakeBackupCut), &[Root]),
             (Request::of(HoldForBackup), &[Root]),
+            (Request::of(DelayDeletions { is_on: false }), &[Root]),
             (Request::of(CopyEvents { no_relay: false, container, segment, range, follows: None }), &[Root]),
             (Request::of(FollowWriters { no_relay: false, container, follower: 1, from: None }), &[Root]),
             (Request::of(GetAccess { known: None }), &[Root]),

@@ -133,7 +133,9 @@ impl Rules<'_> {
             C::BeginBackupCut(_) | C::GetCatalogPart(_) | C::NoteBackupFolder(_) => {
                 principal.require_cluster_admin()
             }
-            C::TakeBackupCut(_) | C::HoldForBackup(_) => principal.require_cluster_admin(),
+            C::TakeBackupCut(_) | C::HoldForBackup(_) | C::DelayDeletions(_) => {
+                principal.require_cluster_admin()
+            }
             C::SetCompaction(call) => self.stream(Right::Admin, call.request.stream),
             C::GetBase(call) => self.stream(Right::Read, call.request.stream),
             C::GetHead(call) => self.stream(Right::Read, call.request.stream),

@@ -35,11 +35,17 @@ impl Backups {
         call.responder.reply(&());
     }
 
+    pub fn awaits(&self, cut: CutId) -> bool {
+        self.waiting.contains_key(&cut)
+    }
+
     /// The cut's record is durable, since containers have obeyed it, and so is all that the catalog has.
     pub fn on_cut(&mut self, id: CutId, cut: &Result<Cut>, part_bytes: usize) {
         let Some((call, catalog)) = self.waiting.remove(&id) else { return };
         let Ok(cut) = cut else {
-            return call.fail(&Error::Unavailable("a stream was deleted during the cut".into()));
+            return call.fail(&Error::Unavailable(
+                "a stream was deleted, or its segments expired, during the cut".into(),
+            ));
         };
         let first_part =
             BackupCut { cut: cut.clone(), catalog: catalog.slice(..part_bytes.min(catalog.len())) };

@@ -13,6 +13,7 @@ mod clients;
 mod commits;
 mod confirmation;
 mod controllers;
+mod delayed_deletions;
 mod delays;
 mod groups;
 mod hosts;
@@ -165,6 +166,7 @@ struct Leader {
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
+    deletions: delayed_deletions::DelayedDeletions,
     stuck_passes: stuck_passes::StuckPasses,
     overdrafts: passes::Overdrafts,
     balancing: balancing::Balancing,
@@ -259,6 +261,7 @@ impl Leader {
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
+            deletions: Default::default(),
             stuck_passes: stuck_passes::StuckPasses::default(),
             overdrafts: passes::Overdrafts::default(),
             freeing: Vec::new(),
@@ -427,6 +430,7 @@ impl Leader {
         if !is_woken {
             access::log_stream_change(self.state(), &call, caller.as_ref());
         }
+        let Some(call) = (if is_woken { Some(call) } else { self.deletions.pass(call) }) else { return };
         self.caller = caller;
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),
@@ -447,6 +451,7 @@ impl Leader {
             }
             ControlCall::NoteBackupFolder(call) => backups::note_folder(self, call),
             ControlCall::HoldForBackup(call) => self.backups.hold(call, self.now),
+            ControlCall::DelayDeletions(call) => self.deletions.set(call, self.now, &mut self.backlog),
             ControlCall::GetAncestors(call) => backups::get_ancestors(self, call),
             ControlCall::GetSegments(call) => self.get_segments(call),
             ControlCall::GetSuccessors(call) => self.get_successors(call),
@@ -528,6 +533,9 @@ impl Leader {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => {
+                    if self.backups.awaits(id) && matches!(cut, Err(Error::NotFound(_))) {
+                        self.deletions.begin(crate::tuning::DELETIONS_AWAIT_CUT_FOR, self.now);
+                    }
                     self.backups.on_cut(id, &cut, self.context.settings.catalog_part_bytes);
                     self.loss_checks.on_cut(id, &cut).into_iter().for_each(|call| self.backlog.wake(call));
                     self.answer_cut(id, cut);

@@ -1,5 +1,6 @@
 //! What befalls a standby's location only rarely. The `restore` scenario has the storms.
 
+mod deletions;
 mod histories;
 mod location;
 mod outages;

@@ -33,6 +33,7 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         control::RotateKey,
         control::TakeBackupCut,
         control::HoldForBackup,
+        control::DelayDeletions,
         tokens::CreateToken,
         tokens::ListTokens,
         tokens::RevokeToken,

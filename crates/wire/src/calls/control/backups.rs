@@ -55,6 +55,17 @@ impl HoldForBackup {
     pub const LEASE: Duration = Duration::from_secs(10);
 }
 
+/// While it is on, for at most [`DelayDeletions::LONGEST`], deletions of streams wait, so that a backup can copy them. Each
+/// call lets through those that were waiting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DelayDeletions {
+    pub is_on: bool,
+}
+
+impl DelayDeletions {
+    pub const LONGEST: Duration = Duration::from_secs(5);
+}
+
 /// Asks from which clusters a stream has been restored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetAncestors {

@@ -91,6 +91,7 @@ crate::service! {
         93: BeginBackupCut -> BegunBackupCut,
         94: GetCatalogPart -> bytes::Bytes,
         95: NoteBackupFolder -> bool,
+        99: DelayDeletions -> (),
 
         100: SetCompaction -> (),
         101: GetBase -> Option<Base>,
