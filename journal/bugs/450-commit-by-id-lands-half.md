@@ -13,7 +13,7 @@ The count was optional, and it counted joins, which have no identity.
 A participant can name its part, and a commit can list the names. A name that comes twice aborts the transaction. A `write --txn` without a name takes a digest of its stream and events as one.
 A commit by id that expects nothing is refused, unless it is a repeat. From the client that began the transaction, it expects that client's own parts.
 
-Counts stay, since the last release's tutorial uses one. They still miss a repeat that writes other events, or any repeat in Python or Rust: nothing tells that from a second part. Naming a part after its stream was rejected, since a debit and a credit often share one.
+Counts stay, since the last release's tutorial uses one. They still miss a repeat that writes other events, or any repeat in Python or Rust: nothing tells that from a second part. Naming a part after its stream was rejected, since a debit and a credit often share one. The fix of [630](630-count-takes-a-repeat.md) later did so, in place of the digest.
 
 ## Tests
 

@@ -128,7 +128,8 @@ impl Client {
         self.hosts.ask(&Renew { request_id: self.request_id().await?, txn, timeout }).await
     }
 
-    /// Repeats a commit, or commits a transaction that this client began. That is aborted if another client has joined.
+    /// Repeats a commit, or commits a transaction that this client began. That is aborted if another client has joined,
+    /// or if [its parts cannot be told apart](Client::commit_expecting).
     /// Any other is refused: say what it consists of, with [`Client::commit_parts`] or [`Client::commit_expecting`].
     ///
     /// Anyone may have asked for this commit before. So unless the store says that the transaction was aborted, or was
@@ -148,16 +149,13 @@ impl Client {
         self.hosts.ask(&request).await.map_err(in_doubt_if_begun)
     }
 
-    /// As [`Client::commit_parts`], by the number of participants, counting the one that began it. One that has joined
-    /// twice counts twice, so prefer names. With `None`, this is [`Client::commit`].
+    /// As [`Client::commit_parts`], by the number of participants, counting the one that began it. If several have
+    /// joined, each needs a name, or streams that no other unnamed one writes to. Otherwise one might be another's second
+    /// run, and the transaction is aborted. With `None`, this is [`Client::commit`].
     pub async fn commit_expecting(&self, txn: TxnId, mut participants: Option<u32>) -> Result<CommitNumber> {
         if participants.is_none() && self.outcome(txn).await.map_err(in_doubt_if_begun)? == TxnStatus::Open {
-            participants = self.own_parts.lock().get(&txn).copied();
-            if participants.is_none() {
-                return Err(Error::Invalid(format!(
-                    "a part of transaction {txn} may be missing, so its commit must say which it expects; give --parts or --writes, or in a program `parts` or `participants`"
-                )));
-            }
+            let own_parts = self.own_parts.lock().get(&txn).copied();
+            participants = Some(own_parts.ok_or_else(|| Commit::expects_nothing(txn))?);
         }
         let request = Commit { txn, receipt: None, voucher: Default::default(), participants };
         self.hosts.ask(&request).await.map_err(in_doubt_if_begun)

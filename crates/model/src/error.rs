@@ -145,7 +145,10 @@ pub enum AbortReason {
     ClientFreed,
     #[error("an administrator replaced the key that its writes were vouched for with")]
     KeyRotated,
-    #[error("a part came twice, or its commit expected other parts or another number of participants")]
+    #[error(
+        "a part came twice, or its commit expected other parts or another number of participants; parts that share a \
+         stream, or that are empty, need names"
+    )]
     WrongParticipants,
     #[error("a participant's events were not acknowledged within its deadline for writes")]
     WriteDeadline,

@@ -41,7 +41,7 @@ enum Action {
         /// Abort instead, unless just these parts have been written, each by one `write --txn --part`
         #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "writes")]
         parts: Vec<PartName>,
-        /// Abort instead, unless exactly this many `write --txn` commands have run. One that is run again with other events counts twice, so prefer --parts
+        /// Abort instead, unless exactly this many `write --txn` commands have run. If there are several, each needs a --part, or events for a stream of its own, so that none can be a repeat
         #[arg(long, value_name = "COUNT")]
         writes: Option<u16>,
         /// Then wait, for as long as it takes, until readers that follow the streams can get all of it

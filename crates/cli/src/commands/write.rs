@@ -5,15 +5,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anabranch_client::{Client, Stream, Transaction, WriteCounts, Writer};
-use anabranch_model::{
-    AbortReason, CommitNumber, Error, ErrorKind, Event, PartName, Sequence, StreamName, TxnId, codec,
-};
+use anabranch_model::{CommitNumber, Error, ErrorKind, Event, PartName, Sequence, StreamName, TxnId};
 use anabranch_platform::Env;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
 use clap::Args;
 use futures::FutureExt;
-use ring::digest;
 use serde_json::json;
 
 use crate::connection::ClientArgs;
@@ -93,7 +90,7 @@ pub struct Settings {
     #[arg(long, group = "way", value_name = "ID")]
     txn: Option<u64>,
 
-    /// Which part of the transaction this is, for `anabranch txn commit --parts`. A second write of a part aborts the transaction. Without a name, so does a second write of the same events to the same stream
+    /// Which part of the transaction this is, for `anabranch txn commit --parts`. A second write of a part aborts the transaction. Two writes to one stream need names even for `txn commit --writes`
     #[arg(long, requires = "txn", conflicts_with_all = ["atomic", "writer"], value_name = "NAME")]
     part: Option<PartName>,
 
@@ -210,29 +207,10 @@ async fn copy(
     Ok(())
 }
 
-/// So that a command which is run again cannot be counted in place of another.
-async fn name_by_contents(part: &Transaction, contents: digest::Digest) -> Result<()> {
-    match part.name_part(&String::from_iter(contents.as_ref().iter().map(|byte| format!("{byte:02x}")))).await
-    {
-        // A cluster takes no names until its upgrade has been finalised.
-        Ok(()) | Err(Error::Invalid(_)) => Ok(()),
-        Err(error @ Error::Aborted { reason: AbortReason::WrongParticipants, .. }) => {
-            Err(error).context("if two writes are meant to have the same events, name each with --part")
-        }
-        Err(error) => Err(error.into()),
-    }
-}
-
 enum Sink {
     Plain(Writer),
     Named(Box<Import>),
-    Transaction {
-        transaction: Box<Transaction>,
-        stream: Stream,
-        ours: bool,
-        /// Of the stream's name and the events, for a part that has no name.
-        contents: Option<Box<digest::Context>>,
-    },
+    Transaction { transaction: Box<Transaction>, stream: Stream, ours: bool },
 }
 
 impl Sink {
@@ -256,12 +234,7 @@ impl Sink {
             _ if settings.atomic => (client.begin(settings.timeout).await?, true),
             _ => return Ok(Self::Plain(stream.writer())),
         };
-        let contents = (!ours && settings.part.is_none()).then(|| {
-            let mut contents = digest::Context::new(&digest::SHA256);
-            contents.update(&codec::encode(&settings.stream));
-            contents.into()
-        });
-        Ok(Self::Transaction { transaction: transaction.into(), stream, ours, contents })
+        Ok(Self::Transaction { transaction: transaction.into(), stream, ours })
     }
 
     /// Sends what it has gathered, unless more `input` is at hand.
@@ -279,19 +252,7 @@ impl Sink {
         match self {
             Self::Plain(writer) => drop(writer.write_event(event).await?),
             Self::Named(import) => import.write(sequence, event).await?,
-            Self::Transaction { transaction, stream, contents, .. } => {
-                if let Some(contents) = contents {
-                    let headers = Vec::from_iter(event.headers());
-                    contents.update(&codec::encode(&(
-                        event.key(),
-                        event.is_tombstone(),
-                        headers,
-                        event.payload().len(),
-                    )));
-                    contents.update(event.payload());
-                }
-                transaction.write_event(stream, &event).await?
-            }
+            Self::Transaction { transaction, stream, .. } => transaction.write_event(stream, &event).await?,
         }
         Ok(())
     }
@@ -307,12 +268,6 @@ impl Sink {
     }
 
     async fn finish(&mut self) -> Result<Option<CommitNumber>> {
-        if let Self::Transaction { transaction, contents, .. } = self
-            && let Some(contents) = contents.take()
-        {
-            transaction.flush().await?;
-            name_by_contents(transaction, contents.finish()).await?;
-        }
         match self {
             Self::Plain(writer) => writer.flush().await?,
             Self::Named(import) => import.finish().await?,

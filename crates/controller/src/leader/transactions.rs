@@ -58,12 +58,7 @@ impl Leader {
     pub(super) fn commit_parts(&mut self, Inbound { request, responder, .. }: Inbound<CommitParts>) {
         let txn = request.txn;
         self.propose_any(self.state().admit_parts(txn, &request.parts));
-        match self.ask_to_commit(Commit {
-            txn,
-            receipt: None,
-            voucher: Voucher::default(),
-            participants: None,
-        }) {
+        match self.close_transaction(txn) {
             Some(outcome) => self.journal.answer(responder, outcome),
             None => self.commits.add_caller(txn, Caller::CommitParts(responder), self.now),
         }
@@ -92,10 +87,21 @@ impl Leader {
     /// Gives the answer, unless that must wait for the decision or for merges.
     fn ask_to_commit(&mut self, request: Commit) -> Option<Result<CommitNumber>> {
         let Commit { txn, receipt, voucher, participants } = request;
-        if let Some(Err(error)) = receipt.map(|receipt| self.take_receipt(txn, receipt, voucher)) {
+        let taken = match receipt {
+            Some(receipt) => self.take_receipt(txn, receipt, voucher),
+            None if self.context.env.level().is_finalised() => {
+                self.enact(self.state().admit_counted(txn, participants))
+            }
+            None => Ok(()),
+        };
+        if let Err(error) = taken {
             return Some(Err(error));
         }
         self.propose_any(self.state().transactions.admit_count(txn, participants));
+        self.close_transaction(txn)
+    }
+
+    fn close_transaction(&mut self, txn: TxnId) -> Option<Result<CommitNumber>> {
         self.propose_any(self.state().transactions.admit_close(txn));
         self.state().transactions.outcome(txn)
     }

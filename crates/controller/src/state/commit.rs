@@ -183,6 +183,9 @@ impl State {
             }
             self.named_in(txn, receipt).for_each(|it| named.push(it));
         }
+        if self.may_have_counted_a_repeat(transaction) {
+            return abort(AbortReason::WrongParticipants);
+        }
         let more_pieces: usize = named.iter().map(|it| it.targets.len() - 1).sum();
         if transaction.pieces + more_pieces > bounds.limits.scaled_pieces {
             return abort(AbortReason::TooManyPieces);

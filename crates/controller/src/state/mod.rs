@@ -167,6 +167,8 @@ pub enum Record {
     /// A join of another client's group.
     JoinAsGuest(Box<JoinGroup>, Owner),
     NamePart(NamePart),
+    /// A commit has counted the transaction's parts, so it is aborted unless they can all be told apart.
+    CountParts(TxnId),
 }
 
 /// What a record did that someone may be waiting for.
@@ -258,6 +260,7 @@ impl State {
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
             Record::Close(txn) => self.close(txn),
             Record::NamePart(request) => self.name_part(request),
+            Record::CountParts(txn) => self.transactions.open_mut(txn).is_counted = true,
             Record::Commit(txn) => self.commit(txn),
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),

@@ -1,15 +1,17 @@
 //! Holds a commit by id to the parts that it expects.
 //!
 //! A participant that never reached the store is missed only if the commit says what it expects. One that ran twice must
-//! not stand in for it, so no two parts of a transaction have the same name.
+//! not stand in for it, so no two parts of a transaction have the same name. A second run may write other keys and data, so
+//! parts without names are told apart only by their streams.
 
 use std::collections::BTreeSet;
 
 use anabranch_model::Resource::TransactionBytes;
 use anabranch_model::{AbortReason, Error, PartName, Participant, Result, TxnId};
-use anabranch_wire::calls::control::NamePart;
+use anabranch_wire::calls::control::{Commit, NamePart};
 
 use super::accounts::{Purpose, bytes_of};
+use super::transactions::Transaction;
 use super::{Bounds, Record, State};
 
 impl State {
@@ -38,6 +40,32 @@ impl State {
             true => self.transactions.admit_count(txn, Some(joined as u32 + 1)),
             false => Some(Record::Abort(txn, AbortReason::WrongParticipants)),
         }
+    }
+
+    /// For a commit by id that lists no names. Only a repeat may lack the count as well.
+    pub fn admit_counted(&self, txn: TxnId, participants: Option<u32>) -> Result<Option<Record>> {
+        let Ok(transaction) = self.transactions.get(txn) else { return Ok(None) };
+        match participants {
+            None if !transaction.closed => Err(Commit::expects_nothing(txn)),
+            // With fewer, there is no second part for a repeat to stand in for.
+            Some(3..) if !transaction.is_counted => Ok(Some(Record::CountParts(txn))),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether a count may have taken one part's second run for another part. Every receipt must be in.
+    pub(super) fn may_have_counted_a_repeat(&self, transaction: &Transaction) -> bool {
+        if !transaction.is_counted {
+            return false;
+        }
+        let known = BTreeSet::from_iter(transaction.parts.values().chain([&Participant(0)]));
+        let mut taken = BTreeSet::new();
+        transaction.receipts.values().filter(|it| !known.contains(&it.participant)).any(|receipt| {
+            let streams = BTreeSet::from_iter(
+                receipt.origins().filter_map(|it| Some(self.streams.segment(it)?.stream)),
+            );
+            streams.is_empty() || !streams.into_iter().all(|stream| taken.insert(stream))
+        })
     }
 
     pub(super) fn name_part(&mut self, request: NamePart) {

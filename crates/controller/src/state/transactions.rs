@@ -57,7 +57,7 @@ pub struct Transaction {
     deadline: Uptime,
     renewed_by: RequestNumber,
     round: Option<Round>,
-    closed: bool,
+    pub(super) closed: bool,
     /// One for each participant.
     attempts: Vec<Attempt>,
     pub(super) members: Vec<Membership>,
@@ -67,6 +67,8 @@ pub struct Transaction {
     /// See [`Record::BeginChained`].
     is_chained: bool,
     pub(super) parts: BTreeMap<PartName, Participant>,
+    /// See [`Record::CountParts`].
+    pub(super) is_counted: bool,
 }
 
 impl Transaction {
@@ -327,6 +329,7 @@ impl State {
             pieces: 0,
             is_chained,
             parts: BTreeMap::new(),
+            is_counted: false,
         };
         let (bytes, mut bill) = (transaction_bytes(&owner, &transaction.round), Bill::new(owner));
         self.accounts.set(&mut bill, Undecided, 1);

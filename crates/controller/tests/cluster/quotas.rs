@@ -109,7 +109,7 @@ fn waiting_calls_and_their_replies_are_bounded_and_an_abort_still_gets_through()
         let txn = mallory.begin().await.unwrap().txn;
         // No receipt ever comes, so these wait.
         let commits = join_all((0..100).map(|_| {
-            mallory.call(&Commit { txn, receipt: None, voucher: Default::default(), participants: None })
+            mallory.call(&Commit { txn, receipt: None, voucher: Default::default(), participants: Some(1) })
         }));
         assert_eq!(mallory.begin().await, Err(over.clone()));
         Caller::new(cluster, "victim", &[(Read, "")]).await.begin().await.unwrap();

@@ -119,7 +119,7 @@ fn a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust() {
                 host.call(&HandIn { txn, receipt, voucher }).await
             };
             join(rig.stream.scale(ScalePlan::To(2)), hand_in).await.0.unwrap();
-            let answer = host.call(&Commit { txn, receipt: None, voucher, participants: None }).await;
+            let answer = host.call(&Commit { txn, receipt: None, voucher, participants: Some(1) }).await;
             assert_eq!(answer, aborted(txn, AbortReason::FalseReceipt));
             assert_eq!(rig.audit().await, 0);
         });

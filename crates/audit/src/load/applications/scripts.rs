@@ -54,21 +54,25 @@ impl Script {
     async fn transfer(&mut self, life: &mut Life) {
         let (stream, [debit, credit]) = (self.0.name.clone(), [(); 2].map(|()| self.0.new_tag()));
         let is_brief = life.one_in(4);
+        let help = run(life, "txn --help", "", true).await.printed;
         let begun =
             run(life, &format!("txn begin --timeout {}s", if is_brief { 1 } else { 30 }), "", true).await;
         let (Some(0), txn) = (begun.code, begun.printed.trim()) else { return };
-        let debited = run(life, &format!("write {stream} --txn {txn}"), &lines(&debit), true).await;
+        let part = |name| if help.contains("--parts") { format!(" --part {name}") } else { String::new() };
+        let words = format!("write {stream} --txn {txn}{}", part("debit"));
+        let debited = run(life, &words, &lines(&debit), true).await;
         let (target, flags) = match life.rng.u8(..8) {
             0 => (format!("{stream}-unknown"), ""),
             1 => (stream, " --key-separator ,"),
             _ => (stream, ""),
         };
-        let credited = run(life, &format!("write {target} --txn {txn}{flags}"), &lines(&credit), true).await;
+        let words = format!("write {target} --txn {txn}{flags}{}", part("credit"));
+        let credited = run(life, &words, &lines(&credit), true).await;
         life.pause(0..if is_brief { 1500 } else { 1 }).await;
         let status = run(life, &format!("txn status {txn}"), "", true).await;
 
-        let counts_writes = run(life, "txn --help", "", true).await.printed.contains("--writes");
-        let words = format!("txn commit {txn}{}", if counts_writes { " --writes 2" } else { "" });
+        let expected = [" --parts debit,credit", " --writes 2"].into_iter().find(|it| help.contains(it));
+        let words = format!("txn commit {txn}{}", expected.unwrap_or_default());
         let can_print = !life.one_in(4);
         let committed = run(life, &words, "", can_print).await;
         let codes = [&debited, &credited, &committed].map(|ended| ended.code);

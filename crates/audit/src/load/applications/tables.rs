@@ -128,7 +128,7 @@ impl Table {
         }
         let (mut last, txn) = self.batch.expect("there is one by now");
         if let Some(txn) = txn {
-            match life.client.commit(txn).await {
+            match life.client.commit_expecting(txn, Some(1)).await {
                 Err(Error::Aborted { .. }) => last = self.written,
                 other => drop(other?),
             }

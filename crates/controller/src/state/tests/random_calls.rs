@@ -34,7 +34,7 @@ kinds! {
     CreateTrackedStream
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
-    ResetGroup InheritGroup JoinAsGuest NamePart BackupFolder
+    ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
 }
 
 struct Caller {
@@ -275,6 +275,7 @@ impl Caller {
                     let part =
                         NamePart { txn: who.txn, participant: who.participant, name: self.name(&CLIENTS)? };
                     self.story.enact(self.story.state.admit_name_part(part, &self.story.bounds())).ok()?;
+                    self.story.enact(self.story.state.admit_counted(who.txn, Some(3))).ok()?;
                 }
                 let segment = self.any(self.story.segments(id))?;
                 self.story.hand_in(who, &[(segment, 1024)], &[]).ok()?;

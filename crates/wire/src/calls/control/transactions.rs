@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, CommitNumber, ContainerId, Offset, OrderNumber, PartName, Participant, Position, SegmentId,
-    ShadowPart, Timestamp, TxnId,
+    AbortReason, CommitNumber, ContainerId, Error, Offset, OrderNumber, PartName, Participant, Position,
+    SegmentId, ShadowPart, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,8 +107,19 @@ pub struct Commit {
     pub receipt: Option<Receipt>,
     /// As in [`HandIn`].
     pub voucher: Voucher,
-    /// If it is undecided and any other number have joined, counting the one that began it, it is aborted.
+    /// If it is undecided and any other number have joined, counting the one that began it, it is aborted. Without a
+    /// receipt, so it is if its parts cannot be told apart, and only a repeat may leave this out.
     pub participants: Option<u32>,
+}
+
+impl Commit {
+    /// The refusal of a first commit that has neither a receipt nor a count.
+    pub fn expects_nothing(txn: TxnId) -> Error {
+        Error::Invalid(format!(
+            "a part of transaction {txn} may be missing, so its commit must say which it expects; give --parts or \
+             --writes, or in a program `parts` or `participants`"
+        ))
+    }
 }
 
 /// Says which part of the transaction a participant writes. If another has that name, the transaction is aborted.

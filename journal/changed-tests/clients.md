@@ -1,0 +1,7 @@
+# Older tests changed with counted parts, old groups' starts and repeated requests
+
+| test | change | reason |
+| --- | --- | --- |
+| `a_debit_that_is_written_again_does_not_count_as_the_credit` | The second write succeeds, where it failed. The commit must still fail and store nothing. It also tries other events, and none | The commit now finds [the repeat](../bugs/630-count-takes-a-repeat.md) |
+| `controller/tests/cluster/quotas.rs` and `sim/tests/pipeline/refusals.rs` | One raw commit in each gives the count 1, where it gave none | The controller [refuses it otherwise](../bugs/1120-old-client-commits-half.md). The assertions are the same |
+| The audit's scripts and tables | A script's transfer names its parts. A table's commit by id gives its count | Both parts are in one stream, and a table's commit may come from a later client. Neither would commit otherwise |
