@@ -1,6 +1,6 @@
-# 566: A group from release 0.1.0 takes any start
+# 566: A group from release 0.1.0 took any start
 
-**Partly fixed.** An independent test of suspected bugs found it.
+An independent test of suspected bugs found it.
 
 ## How it showed
 
@@ -12,14 +12,15 @@ That release did not record where a group was asked to start.
 
 ## Fix
 
-A group that is still at its stream's very beginning counts as having started at the head, and refuses any other start.
+A start is accepted only if it is the head, or is known to be the group's own. So a group that recorded none refuses every other.
 
-Once it has moved, nothing tells its own start from another. To refuse all would stop every program that has given the same start since 0.1.0, which the manual allows. Such a group goes on from its last commit, with the warning, and loses and repeats nothing.
+A first fix refused it only for a group that was still at its stream's beginning, so as to spare programs that have given the same start since 0.1.0. That left out every group in real use.
+Two other rules were rejected. Adopting the first start after the upgrade may adopt the wrong one. Accepting a start that the group has passed ignores a wish to read again.
 
 ## Tests
 
-`group_that_recorded_no_start_has_none_until_it_is_reset`. `group_that_recorded_no_start_refuses_another_after_it_has_moved` is expected to fail.
+`group_that_recorded_no_start_has_none_until_it_is_reset` and `group_that_recorded_no_start_refuses_another_after_it_has_moved`.
 
 ## Cost
 
-A group that 0.1.0 made at the tail of an empty stream, and that has never committed, refuses its own start.
+A program that has given the same start since 0.1.0 must leave it out. The error and the changelog say so.

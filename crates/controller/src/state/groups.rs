@@ -335,14 +335,14 @@ impl State {
                 return invalid(format!("has {} members already", limits.members));
             }
             Some(group)
-                if let Some(origin) = self.origin_of(group)
-                    && request.rejoin_of.is_none()
-                    && request.origin.is_some_and(|asked| asked != origin && asked != GroupOrigin::Head) =>
+                if request.rejoin_of.is_none()
+                    && request.origin.is_some_and(|it| Some(it) != group.origin && it != GroupOrigin::Head) =>
             {
-                let place = match origin {
-                    GroupOrigin::Head => "the head",
-                    GroupOrigin::Tail => "the tail",
-                    GroupOrigin::At(_) => "another position",
+                let place = match group.origin {
+                    Some(GroupOrigin::Head) => "the head",
+                    Some(GroupOrigin::Tail) => "the tail",
+                    Some(GroupOrigin::At(_)) => "another position",
+                    None => "a place that release 0.1.0 did not record",
                 };
                 return invalid(format!(
                     "exists, and was started at {place}, so this start cannot take effect; leave it out to go on from \
@@ -383,14 +383,6 @@ impl State {
             None if owner != bounds.client() => Record::JoinAsGuest(request.into(), owner),
             None => Record::JoinGroup(request.into(), owner, is_administrator),
         }))
-    }
-
-    /// Release 0.1.0 recorded none. A group that is still at its stream's very beginning has started at the head.
-    fn origin_of(&self, group: &Group) -> Option<GroupOrigin> {
-        let is_first = |id| self.streams.segment(id).is_some_and(|life| life.created.0 == 0);
-        let is_at_beginning =
-            || group.committed.iter().all(|(_, it)| it.offset.0 == 0 && is_first(it.segment));
-        group.origin.or_else(|| (group.start.is_none() && is_at_beginning()).then_some(GroupOrigin::Head))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {

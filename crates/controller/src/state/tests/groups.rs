@@ -259,7 +259,6 @@ fn group_that_recorded_no_start_has_none_until_it_is_reset() {
 }
 
 #[test]
-#[should_panic(expected = "another start was accepted")] // Known bug 566
 fn group_that_recorded_no_start_refuses_another_after_it_has_moved() {
     let (mut story, stream, ann) = one_member(1);
     story.append(story.segments(stream)[0].id, 100);
