@@ -19,3 +19,5 @@ After describing it, the gateway asks by a dry run whether that id has been used
 ## Cost
 
 One more call for a reset with an id. A caller that loses the first answer does not learn the old position. A leading controller of 0.2.0 does not report the repeat.
+
+The fix of [1121](1121-repeat-gets-another-answer.md) has since stored the old position, and replaced the test.

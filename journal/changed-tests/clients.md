@@ -5,3 +5,4 @@
 | `a_debit_that_is_written_again_does_not_count_as_the_credit` | The second write succeeds, where it failed. The commit must still fail and store nothing. It also tries other events, and none | The commit now finds [the repeat](../bugs/630-count-takes-a-repeat.md) |
 | `controller/tests/cluster/quotas.rs` and `sim/tests/pipeline/refusals.rs` | One raw commit in each gives the count 1, where it gave none | The controller [refuses it otherwise](../bugs/1120-old-client-commits-half.md). The assertions are the same |
 | The audit's scripts and tables | A script's transfer names its parts. A table's commit by id gives its count | Both parts are in one stream, and a table's commit may come from a later client. Neither would commit otherwise |
+| `a_repeated_reset_claims_no_old_position` | is now `a_repeated_reset_gets_the_first_answer`, and requires the whole answer to be the same after another reset | [The first answer is kept](../bugs/1121-repeat-gets-another-answer.md) |

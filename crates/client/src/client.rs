@@ -10,9 +10,9 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
-    Abort, Begin, Commit, CommitParts, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome, GetStatus,
-    GroupDescription, JoinTxn, ListGroups, ListStreams, ListTxns, NewRequestId, OpenStream, Renew, RequestId,
-    Status, StreamSummary, TxnStatus, TxnSummary,
+    Abort, Begin, Commit, CommitParts, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome,
+    GetRequestReport, GetStatus, GroupDescription, JoinTxn, ListGroups, ListStreams, ListTxns, NewRequestId,
+    OpenStream, Renew, RequestId, RequestReport, Status, StreamSummary, TxnStatus, TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
@@ -245,6 +245,16 @@ impl Client {
     /// For a gateway, whose callers retry through other gateways and so must keep the id themselves.
     pub async fn request_id(&self) -> Result<RequestId> {
         self.hosts.query(&NewRequestId).await
+    }
+
+    /// For a gateway: what a scale or a reset did, if the controller has that on record.
+    pub async fn request_report(&self, request_id: RequestId) -> Result<Option<RequestReport>> {
+        let mut report = self.hosts.query(&GetRequestReport { request_id }).await?;
+        if let Some(RequestReport::Reset { before, after }) = &mut report {
+            position::name_cluster_in_group(before, &self.hosts);
+            position::name_cluster_in_group(after, &self.hosts);
+        }
+        Ok(report)
     }
 
     /// For a gateway: makes an administrative call under its caller's request id, or else under one of its own.

@@ -440,6 +440,7 @@ impl Scene {
             (Request::of(TakeCut { streams: vec![stream], keys: KeyRange::ALL }), READERS),
             (Request::of(ListStreams), Holder::ALL),
             (Request::of(NewRequestId), Holder::ALL),
+            (Request::of(GetRequestReport { request_id: Default::default() }), Holder::ALL),
             (
                 Request::of(ConfigureStream { request_id, stream, settings, replaces: None, force: false }),
                 ADMINS,

@@ -30,6 +30,7 @@ mod quarantine;
 mod read_only;
 mod replicated_state;
 mod request_ids;
+mod request_reports;
 mod requests;
 mod route;
 mod scales;
@@ -460,6 +461,7 @@ impl Leader {
             ControlCall::GetCompactionWork(call) => self.get_compaction_work(call),
             ControlCall::FinishPart(call) => self.finish_part(call),
             ControlCall::NewRequestId(call) => self.new_request_id(call),
+            ControlCall::GetRequestReport(call) => request_reports::answer(self, call),
 
             ControlCall::Begin(call) => self.begin(call),
             ControlCall::JoinTxn(call) => self.join_transaction(call),

@@ -7,7 +7,7 @@ use anabranch_model::{ClientName, Error, Result, StreamId, codec};
 use anabranch_wire::calls::control::{ControlCall, NewRequestId, RequestId};
 use anabranch_wire::rpc::Inbound;
 
-use super::{Leader, loss_checks};
+use super::{Leader, loss_checks, request_reports};
 use crate::state::{Record, StreamPart, Subject};
 
 /// The memory of requests is shared, and an id that has dropped out of it cannot be used. So one client takes at least
@@ -64,8 +64,10 @@ impl Leader {
             return Err(undecided);
         }
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
-        self.charge_request(codec::encoded_bytes(&(id, &subject, &outcome)));
-        let admitted = self.state().requests.admit(self.own(id), subject, effect);
+        let report = effect.as_ref().ok().and_then(|it| request_reports::make(self, &subject, it.as_ref()));
+        let report_bytes = report.as_ref().map_or(0, codec::encoded_bytes);
+        self.charge_request(codec::encoded_bytes(&(id, &subject, &outcome)) + report_bytes);
+        let admitted = self.state().requests.admit(self.own(id), subject, effect, report);
         if matches!(admitted, Err(Error::Superseded)) {
             self.context.env.count("request_superseded");
         }

@@ -336,7 +336,9 @@ impl State {
             }
             Some(group)
                 if request.rejoin_of.is_none()
-                    && request.origin.is_some_and(|it| Some(it) != group.origin && it != GroupOrigin::Head) =>
+                    && request
+                        .origin
+                        .is_some_and(|it| Some(it) != group.origin && it != GroupOrigin::Head) =>
             {
                 let place = match group.origin {
                     Some(GroupOrigin::Head) => "the head",

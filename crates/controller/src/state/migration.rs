@@ -23,6 +23,8 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
         .added("Requests", "base")
+        .added("Requests", "reports")
+        .added("Request", "report")
         .added("State", "backup_folders")
         .added("Stream", "last_shared_commit")
         // So the release's standby outlasts the finalising. Its backups then have the stream as untracked.

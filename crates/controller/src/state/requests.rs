@@ -11,7 +11,7 @@ use anabranch_model::{
     ClientName, ClusterId, Error, ErrorKind, GroupName, IdGap, MemberName, NodeName, RequestNumber, Result,
     StreamName, TxnId,
 };
-use anabranch_wire::calls::control::{NodeRole, RequestId};
+use anabranch_wire::calls::control::{NodeRole, RequestId, RequestReport};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::bytes_of;
@@ -39,6 +39,7 @@ pub enum StreamPart {
 pub struct Request {
     id: RequestId,
     outcome: Result<(Subject, Option<Record>)>,
+    report: Option<RequestReport>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub struct Requests {
     fences: BTreeMap<Subject, RequestNumber>,
     bytes: u64,
     max_bytes: u64,
+    reports: BTreeMap<RequestId, RequestReport>,
 }
 
 impl Subject {
@@ -88,6 +90,10 @@ impl Requests {
         self.outcomes.get(&id).cloned()
     }
 
+    pub fn report(&self, id: RequestId) -> Option<&RequestReport> {
+        self.reports.get(&id)
+    }
+
     pub fn require_latest(&self, id: RequestId, subject: &Subject) -> Result<()> {
         let whole = subject.whole();
         let fence = match *subject == whole {
@@ -107,13 +113,19 @@ impl Requests {
     /// Takes a request that has no outcome yet, and what admission made of it. An error that may pass is no outcome.
     ///
     /// A request that changes nothing is never superseded, so a crowd with one wish does not have to take turns.
-    pub fn admit(&self, id: RequestId, subject: Subject, effect: Result<Option<Record>>) -> Result<Record> {
+    pub fn admit(
+        &self,
+        id: RequestId,
+        subject: Subject,
+        effect: Result<Option<Record>>,
+        report: Option<RequestReport>,
+    ) -> Result<Record> {
         match &effect {
             Ok(Some(_)) => self.require_latest(id, &subject)?,
             Err(error) if error.kind() != ErrorKind::Refused => return Err(error.clone()),
             Ok(None) | Err(_) => {}
         }
-        Ok(Record::Request(Box::new(Request { id, outcome: effect.map(|record| (subject, record)) })))
+        Ok(Record::Request(Box::new(Request { id, outcome: effect.map(|record| (subject, record)), report })))
     }
 
     pub(super) fn issue(&mut self, count: u64, max_bytes: u64) {
@@ -160,15 +172,21 @@ impl Requests {
         self.forgotten = self.forgotten.max(number);
         self.outcomes.retain(|id, _| id.number > number);
         self.fences.retain(|_, fence| *fence > number);
-        self.bytes = bytes_of(&(&self.outcomes, &self.fences));
+        self.reports.retain(|id, _| id.number > number);
+        let reports_bytes: u64 = self.reports.iter().map(|it| bytes_of(&it)).sum();
+        self.bytes = bytes_of(&(&self.outcomes, &self.fences)) + reports_bytes;
     }
 }
 
 impl State {
-    pub(super) fn settle_request(&mut self, Request { id, outcome }: Request) {
+    pub(super) fn settle_request(&mut self, Request { id, outcome, report }: Request) {
         let answer = outcome.as_ref().map(drop).map_err(Error::clone);
         self.requests.bytes += bytes_of(&(id, &answer));
         self.requests.outcomes.insert(id, answer);
+        if let Some(report) = report {
+            self.requests.bytes += bytes_of(&(id, &report));
+            self.requests.reports.insert(id, report);
+        }
         // A refused request changed nothing, and so is no reason to turn an earlier one away.
         let Ok((subject, effect)) = outcome else { return self.requests.trim() };
         self.requests.raise_fence(subject, id.number);

@@ -185,9 +185,14 @@ impl State {
 
     /// The group as it would be after a reset that has been admitted.
     pub fn describe_reset(&self, reset: &Record, length: impl Fn(SegmentId) -> Offset) -> GroupDescription {
-        let Record::ResetGroup { group, to, clears_state, .. } = reset else { unreachable!("it is a reset") };
+        let Record::ResetGroup { group, to, clears_state, sets_start } = reset else {
+            unreachable!("it is a reset")
+        };
         let mut description = self.describe_group(group, to, &mut BTreeMap::new(), length);
         description.changelog.take_if(|_| *clears_state);
+        if *sets_start {
+            description.start = Some(description.position.clone());
+        }
         description
     }
 

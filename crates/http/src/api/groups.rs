@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anabranch_client::{GroupDescription, ResetOptions, ResetTo, StateReset};
 use anabranch_model::{Error, GroupName, Resource};
-use anabranch_wire::calls::control::{DeleteGroup, RequestId, ResetGroup};
+use anabranch_wire::calls::control::{DeleteGroup, RequestId, RequestReport, ResetGroup};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::body::Received;
 use super::caller::{Caller, name_in_path};
-use super::request_id::GivenId;
+use super::request_id::{GivenId, report};
 use super::{Gateway, Parameters, read};
 use crate::admission::Admitted;
 use crate::failure::{Answer, Failure};
@@ -114,14 +114,24 @@ pub async fn reset(State(gateway): State<Arc<Gateway>>, group: Group, id: GivenI
         KeepOrClear::Clear => StateReset::Clear,
     });
     let options = ResetOptions { to: ResetTo::parse(&to, gateway.env.wall_clock())?, state, dry_run };
-    let mut before = Some(group.describe().await?);
-    if let Some(id) = id.filter(|_| !dry_run)
+    let (id, mut before) = (id.filter(|_| !dry_run), Some(group.describe().await?));
+    let first_answer = async || -> Answer<_> {
+        let Some(RequestReport::Reset { before, after }) = report(&gateway, &group.caller, id).await? else {
+            return Ok(None);
+        };
+        Ok(Some(Json(group_json::reset(Some(&before), &after, false))))
+    };
+    if let Some(id) = id
         && group.may_have_been_reset_by(id).await?
     {
+        // Where it was to go may be gone by now, so that is not looked up again.
+        if let Some(answer) = first_answer().await? {
+            return Ok(answer);
+        }
         before = None;
     }
     let after = group.caller.client.reset_group_with_id(group.name.as_str(), options, id).await?;
-    Ok(Json(group_json::reset(before.as_ref(), &after, dry_run)))
+    Ok(first_answer().await?.unwrap_or_else(|| Json(group_json::reset(before.as_ref(), &after, dry_run))))
 }
 
 pub async fn delete(group: Group, id: GivenId) -> Answer<StatusCode> {

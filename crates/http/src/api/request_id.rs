@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Checksum, Result};
-use anabranch_wire::calls::control::RequestId;
+use anabranch_model::{Checksum, Error, Result};
+use anabranch_wire::calls::control::{RequestId, RequestReport};
 use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -48,6 +48,16 @@ impl GivenId {
         let [target, body] = [self.method_and_path.as_bytes(), body].map(|it| u64::from(Checksum::of(it).0));
         self.id.map(|id| RequestId { nonce: id.nonce ^ (target << 32 | body), ..id })
     }
+}
+
+/// What the request with this id has done. There is none on record until an upgrade is finalised.
+pub async fn report(
+    gateway: &Gateway,
+    caller: &Caller,
+    id: Option<RequestId>,
+) -> Answer<Option<RequestReport>> {
+    let Some(id) = id.filter(|_| gateway.env.level().is_finalised()) else { return Ok(None) };
+    Ok(caller.client.request_report(id).await.map_err(Error::in_doubt)?)
 }
 
 pub async fn issue(caller: Caller) -> Answer {

@@ -95,7 +95,7 @@ impl Story {
     fn once(&mut self, id: RequestId, subject: Subject, effect: Result<Option<Record>>) -> Result<()> {
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
         self.state.requests.outcome(id, self.state.requests.last()).unwrap_or_else(|| {
-            self.enact(self.state.requests.admit(id, subject, effect).map(Some)).and(outcome)
+            self.enact(self.state.requests.admit(id, subject, effect, None).map(Some)).and(outcome)
         })
     }
 

@@ -48,6 +48,7 @@ crate::service! {
         11: GetSegments -> History,
         12: NewRequestId -> RequestId,
         13: GetSuccessors -> Vec<Segment>,
+        18: GetRequestReport -> Option<RequestReport>,
 
         20: Begin -> Enlisted,
         21: JoinTxn -> Enlisted,

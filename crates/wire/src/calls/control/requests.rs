@@ -6,11 +6,26 @@
 use std::fmt;
 use std::str::FromStr;
 
-use anabranch_model::{Error, RequestNumber, Result};
+use anabranch_model::{Epoch, Error, RequestNumber, Result};
 use serde::{Deserialize, Serialize};
+
+use super::GroupDescription;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewRequestId;
+
+/// Asks what one of the caller's own requests did, whatever has happened since. There is a report only of a scale or a
+/// reset that has been admitted, for as long as its id is good.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRequestReport {
+    pub request_id: RequestId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RequestReport {
+    Scale { epoch: Epoch, segments: u32 },
+    Reset { before: Box<GroupDescription>, after: Box<GroupDescription> },
+}
 
 /// A call that has one fails with `Error::Superseded` if a later request came first, and can then be sent again
 /// under a new id. It fails with `Error::Forgotten` if the id is too old for the controller to tell.
