@@ -1,7 +1,7 @@
 //! Membership of a reader group, kept alive in the background for as long as this is held.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, GroupName, KeyRange, MemberName, Position, Result};
 use anabranch_platform::Task;
@@ -9,6 +9,7 @@ use anabranch_wire::calls::control::{
     Attempt, GroupOrigin, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
 };
 use futures::TryFutureExt;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::start;
@@ -21,6 +22,9 @@ pub struct Member {
     hosts: Arc<Hosts>,
     pub membership: Membership,
     shares: watch::Receiver<Result<Share>>,
+    /// When it sent the latest poll that has been answered. It cannot time out until `timeout` after that.
+    confirmed_at: Arc<Mutex<Instant>>,
+    timeout: Duration,
     last_attempt: Attempt,
     reserved_attempt: Option<Attempt>,
     /// How to join again. `None` once that has been refused.
@@ -117,15 +121,25 @@ impl Member {
         let numbered = |request_id| JoinGroup { request_id, ..request.clone() };
         let membership: Membership = hosts.change_until(hosts.settings.write_deadline, numbered).await?;
         let rejoin_of = request.rejoin_of.or(Some(membership.generation));
+        let confirmed_at = Arc::new(Mutex::new(hosts.env.now()));
         let share = share_now(hosts, &membership).await.map_err(Error::in_doubt)?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
-        let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, wait, sender));
+        let polling = hosts.env.spawn(poll(
+            hosts.clone(),
+            membership.clone(),
+            share.version,
+            wait,
+            sender,
+            confirmed_at.clone(),
+        ));
         let last_attempt = Attempt(hosts.attempt().0 / 2);
         Ok((
             Self {
                 hosts: hosts.clone(),
                 membership,
                 shares,
+                confirmed_at,
+                timeout: request.timeout,
                 last_attempt,
                 reserved_attempt: None,
                 rejoin: Some(JoinGroup { rejoin_of, ..request }.into()),
@@ -158,6 +172,21 @@ impl Member {
             Ok(share) => Ok((share.version > version).then(|| share.clone())),
             Err(error) => Err(error.clone()),
         }
+    }
+
+    /// Whether it is still in its group, as far as its own clock and the controller's last word can tell.
+    pub fn is_current(&self) -> bool {
+        self.shares.borrow().is_ok() && self.hosts.env.now() - *self.confirmed_at.lock() < self.timeout
+    }
+
+    /// Asks the controller, unless it [is current](Self::is_current).
+    pub async fn confirm(&self) -> Result<()> {
+        if !self.is_current() {
+            let sent = self.hosts.env.now();
+            self.share().await?;
+            *self.confirmed_at.lock() = sent;
+        }
+        Ok(())
     }
 
     pub async fn changed(&mut self) {
@@ -213,9 +242,12 @@ async fn poll(
     mut seen: u64,
     wait: Wait,
     shares: watch::Sender<Result<Share>>,
+    confirmed_at: Arc<Mutex<Instant>>,
 ) {
     loop {
-        match hosts.query_until(&Poll { member: member.clone(), seen: Some(seen) }, None, wait).await {
+        let sent = hosts.env.now();
+        let answer = hosts.query_until(&Poll { member: member.clone(), seen: Some(seen) }, None, wait).await;
+        match answer.inspect(|_| *confirmed_at.lock() = sent) {
             Ok(share) if share.version <= seen => {}
             Ok(share) => {
                 seen = share.version;

@@ -163,7 +163,8 @@ impl Sink {
                 stored.len()
             )));
         }
-        let (start, mut rows) = (self.start.take(), Vec::new());
+        // During a pause the group may have been made anew, with another start.
+        let (start, mut rows) = (self.start.take().filter(|_| self.member.is_current()), Vec::new());
         for (&(number, keys), text) in slots.iter().zip(stored) {
             rows.push(match (text.as_ref(), &start) {
                 ("", Some(start)) => start.as_ref().map_err(|error| self.explain(error))?.narrow(keys)?,
@@ -227,6 +228,9 @@ impl Sink {
 
     /// Keys can be released at any moment, since the next holder starts from the database.
     async fn follow_share(&mut self) -> Result<()> {
+        if self.needs_all_rows {
+            self.member.confirm().await?;
+        }
         let mut share = match self.version {
             None => self.member.share().await?,
             Some(version) => match self.member.share_after(version)? {

@@ -241,3 +241,43 @@ fn empty_rows_are_filled_from_expired_events_that_are_held_for_the_group() {
         require_exactly(&fill(&cluster, &mut sink, &empty_rows()).await.unwrap(), 0..50);
     });
 }
+
+#[test]
+fn a_worker_that_was_paused_while_its_group_was_made_anew_does_not_store_the_old_start() {
+    run(1, async |cluster| {
+        let (input, rows) = (cluster.stream("in", 2).await, empty_rows());
+        write(&input, 0..50).await;
+        let source = cluster.client("ann").await.stream("in").await.unwrap();
+        let mut old = source.sink("ledger", SinkOptions { start: Start::Tail, ..options() }).await.unwrap();
+        old.ready().await.unwrap();
+        cluster.world.node("ann").pause();
+        cluster.world.sleep(SECOND * 5).await;
+        cluster.client("admin").await.delete_group("ledger").await.unwrap();
+        let mut new = input.sink("ledger", options()).await.unwrap();
+        cluster.world.node("ann").resume();
+        *rows.lock() = old.advance(&[""; SLOTS]).unwrap().positions;
+        require_exactly(&fill(&cluster, &mut new, &rows).await.unwrap(), 0..50);
+        assert!(matches!(old.ready().await, Err(Error::Replaced { .. })));
+    });
+}
+
+#[test]
+fn a_worker_that_was_paused_across_a_reset_fills_emptied_rows_from_the_start() {
+    run(1, async |cluster| {
+        let (input, database) = (cluster.stream("in", 2).await, Arc::<Mutex<Database>>::default());
+        let (node, admin) = (cluster.world.node("ann"), cluster.client("admin").await);
+        let work = work(node.env(), cluster.client("ann").await, database.clone(), Start::Unspecified);
+        node.env().spawn(async { work.await.unwrap() }).detach();
+        for (round, to) in (0..).zip([ResetTo::Head, ResetTo::Tail]) {
+            write(&input, round * 200..(round + 1) * 200).await;
+            cluster.world.sleep(SECOND / 4).await;
+            node.pause();
+            cluster.world.sleep(SECOND * 5).await;
+            admin.reset_group("ledger", ResetOptions { to, ..Default::default() }).await.unwrap();
+            *database.lock() = Database::default();
+            node.resume();
+            cluster.world.sleep(SECOND * 20).await;
+            require_exactly(&database.lock().events, 0..(round + 1) * 200);
+        }
+    });
+}
