@@ -1,6 +1,7 @@
 //! One participant's part in a transaction.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anabranch_client::{Client, Result};
 use futures::FutureExt;
@@ -21,12 +22,17 @@ pub struct Transaction {
     id: u64,
     turns: Local<Arc<Turns<(anabranch_client::Transaction, Outputs)>>>,
     outcomes: Arc<WriteOutcomes>,
+    /// For calls that must not wait for their turn, since a commit keeps that until every participant has handed in.
+    handle: Local<Arc<anabranch_client::Transaction>>,
+    is_finishing: AtomicBool,
 }
 
 impl Transaction {
     pub fn new(part: anabranch_client::Transaction, client: Client) -> Self {
         Self {
             id: part.id().0,
+            handle: Local::new(Arc::new(part.handle())),
+            is_finishing: AtomicBool::new(false),
             turns: Local::new(Turns::new((part, Outputs::new(client)))),
             outcomes: Arc::default(),
         }
@@ -37,6 +43,7 @@ impl Transaction {
         &self,
         end: fn(&mut anabranch_client::Transaction) -> BoxFuture<'_, Result<T>>,
     ) -> PyResult<Call> {
+        self.is_finishing.store(true, Relaxed);
         let (turns, may_commit) = (self.turns.get()?.clone(), self.outcomes.begin_commit());
         Ok(Call::new(async move {
             let ended = turns.take(move |(part, _)| {
@@ -68,8 +75,8 @@ impl Transaction {
     }
 
     fn renew(&self, timeout: f64) -> PyResult<Call> {
-        let timeout = seconds(timeout)?;
-        Ok(Call::new(self.turns.get()?.take(move |(part, _)| part.renew(timeout).boxed())))
+        let (handle, timeout) = (self.handle.get()?.clone(), seconds(timeout)?);
+        Ok(Call::new(async move { handle.renew(timeout).await }))
     }
 
     fn hand_in(&self) -> PyResult<Call> {
@@ -81,6 +88,14 @@ impl Transaction {
     }
 
     fn abort(&self) -> PyResult<Call> {
-        Ok(Call::new(self.turns.get()?.take(|(part, _)| part.abort().boxed())))
+        let in_turn = self.turns.get()?.take(|(part, _)| part.abort().boxed());
+        let (mut handle, is_finishing) = (self.handle.get()?.handle(), self.is_finishing.load(Relaxed));
+        Ok(Call::new(async move {
+            tokio::select! {
+                biased;
+                aborted = in_turn => aborted,
+                aborted = handle.abort(), if is_finishing => aborted,
+            }
+        }))
     }
 }

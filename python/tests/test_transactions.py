@@ -1,5 +1,7 @@
 """Transactions, in one process and in several."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from conftest import Python, numbers, wait_until
 
@@ -91,3 +93,16 @@ def test_other_processes_join_and_commit_by_the_handle(client: Client, stream: s
     assert (python(f"client.commit({txn.id})").wait(), client.outcome(txn.id)) == (1, "open")
     assert python(f"client.commit({txn.id}, participants=2)").wait() == 0
     assert sorted(numbers(client, stream)) == [1, 2]
+
+
+def test_a_transaction_can_be_renewed_and_aborted_while_its_commit_waits(client: Client) -> None:
+    txn = client.transaction(timeout=30)
+    client.join_transaction(txn.id)
+    with ThreadPoolExecutor() as pool:
+        commit = pool.submit(txn.commit)
+        wait_until(lambda: client.outcome(txn.id) != "open")
+        txn.renew(60)
+        txn.abort()
+        with pytest.raises(anabranch.AbortedError) as aborted:
+            commit.result()
+    assert "time" not in str(aborted.value)

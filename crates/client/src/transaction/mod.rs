@@ -228,7 +228,8 @@ impl Transaction {
     }
 
     /// Another handle to the transaction, which can name it and abort it, but not commit it.
-    pub(crate) fn handle(&self) -> Self {
+    #[doc(hidden)]
+    pub fn handle(&self) -> Self {
         let mut handle = Self::new(&self.hosts, self.who);
         handle.withhold_receipt();
         handle
