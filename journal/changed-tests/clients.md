@@ -1,4 +1,4 @@
-# Older tests changed with counted parts, old groups' starts and repeated requests
+# Older tests changed with counted parts, repeated requests and writers' recent numbers
 
 | test | change | reason |
 | --- | --- | --- |
@@ -6,3 +6,4 @@
 | `controller/tests/cluster/quotas.rs` and `sim/tests/pipeline/refusals.rs` | One raw commit in each gives the count 1, where it gave none | The controller [refuses it otherwise](../bugs/1120-old-client-commits-half.md). The assertions are the same |
 | The audit's scripts and tables | A script's transfer names its parts. A table's commit by id gives its count | Both parts are in one stream, and a table's commit may come from a later client. Neither would commit otherwise |
 | `a_repeated_reset_claims_no_old_position` | is now `a_repeated_reset_gets_the_first_answer`, and requires the whole answer to be the same after another reset | [The first answer is kept](../bugs/1121-repeat-gets-another-answer.md) |
+| `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed` | fills the container as before an upgrade is finalised. The assertions are the same | [Numbers otherwise give way before it is full](../bugs/714-a-stall-stops-named-writers.md) |

@@ -273,9 +273,9 @@ impl Writers {
                 let since = lane.events.front().map_or(now, |oldest| oldest.accepted_at);
                 send_windows.enqueue(segment.container, (writer, segment.id), since);
             }
+            // The lanes stay until the next term begins, since each further answer leaves fewer events in doubt.
             LaneAction::Fenced(term) => {
-                queue.abandon_lanes();
-                writer_segments.outbid = Some(term.number);
+                writer_segments.outbid = writer_segments.outbid.max(Some(term.number))
             }
             LaneAction::Fail(cause) => queue.stop(cause),
         }
@@ -312,7 +312,9 @@ impl Appender for Writers {
     fn take(&mut self, now: Instant) -> Vec<OutgoingAppend> {
         let mut outgoing_appends = Vec::with_capacity(self.send_windows.ready_lanes());
         self.send_windows.release(now, |(writer, segment), send_limit| {
-            let Some(queue) = self.queues.get_mut(&writer).filter(|queue| !queue.is_stopped()) else {
+            let has_term = self.writer_segments.outbid.is_none();
+            let Some(queue) = self.queues.get_mut(&writer).filter(|queue| has_term && !queue.is_stopped())
+            else {
                 return 0;
             };
             let acknowledged = queue.acknowledged();
@@ -402,6 +404,7 @@ impl Appender for Writers {
     }
 
     fn begin_term(&mut self, now: Instant, term: Term, stored: Stored) {
+        self.queues.values_mut().for_each(Queue::abandon_lanes);
         let writer_segments = &mut self.writer_segments;
         writer_segments.tally.iter_mut().for_each(|tally| tally.note_term(&stored.counters));
         (writer_segments.term, writer_segments.outbid, writer_segments.layout.named) =

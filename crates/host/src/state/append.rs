@@ -15,7 +15,7 @@ use anabranch_model::{
 use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
 use anabranch_wire::voucher::Voucher;
 
-use super::marks::{MarkUpdate, Marks};
+use super::marks::{Displacement, MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::{DETOURS, Limits, Record, SegmentState, Shadow, State, Target};
 
@@ -205,13 +205,14 @@ impl State {
             }
             outcome => return Ok(AppendDecision { record: None, outcome }),
         };
-        let mut displaces_others = false;
+        let mut displaces_others = Displacement::Nothing;
         if let WriterId::Named(name, _) = append.writer {
             displaces_others = named.require_room_for(
                 (stream, name),
                 id,
                 append,
                 limits.of(caller.client, Resource::NamedWriters),
+                limits.is_finalised,
             )?;
         }
         let events = count_events()?;

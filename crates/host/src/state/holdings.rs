@@ -16,6 +16,8 @@ pub(crate) struct Limits {
     /// Of the fullest server that has the container's log.
     pub budget_bytes: u64,
     pub quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
+    /// Whether it may make room in ways that the last release cannot replay.
+    pub is_finalised: bool,
 }
 
 /// The limits on one resource for one client.
@@ -25,6 +27,12 @@ pub(crate) struct Limit {
     pub total: u64,
     /// Callers without a token have none.
     pub quota: Option<u64>,
+}
+
+impl Limit {
+    pub fn halved(self) -> Self {
+        Self { total: self.total / 2, quota: self.quota.map(|quota| quota / 2), ..self }
+    }
 }
 
 impl Limits {

@@ -7,6 +7,7 @@ use anabranch_model::{Offset, codec};
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions, fields};
 
+use super::marks::Displacement;
 use super::time_index::{TimeIndex, UNKNOWN};
 use super::{Record, State};
 use crate::backup::StreamCopy;
@@ -19,6 +20,13 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<StreamCopy>("StreamCopy")
+        .converted("MarkUpdate", "displaces_others", |old: bool| match old {
+            true => Displacement::Acknowledged,
+            false => Displacement::Nothing,
+        })
+        .reverted("MarkUpdate", "displaces_others", |new: Displacement| {
+            (new != Displacement::All).then_some(new == Displacement::Acknowledged)
+        })
         .build_reversible(OLDEST_LEVEL)
 });
 

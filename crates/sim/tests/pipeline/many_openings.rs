@@ -17,7 +17,6 @@ async fn write(writer: &mut NamedWriter, numbers: impl Iterator<Item = u64>) -> 
 }
 
 #[test]
-#[should_panic(expected = "this writer has too many events above")] // Known bug 709
 fn a_name_takes_batches_after_openings_that_wrote_bursts_of_irregular_numbers_without_a_flush() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Default::default(), 2).await;
@@ -35,11 +34,17 @@ fn a_name_takes_batches_after_openings_that_wrote_bursts_of_irregular_numbers_wi
         world.sleep(60 * SECOND).await;
         let mut writer = rig.stream.named_writer("till").await.unwrap();
         write(&mut writer, squares.take(16_000)).await.unwrap();
+
+        let mut replay = rig.stream.named_writer("till").await.unwrap();
+        write(&mut replay, (1..=1400u64).map(|it| (100 * it).pow(2)).flat_map(|it| [it, it + 1]))
+            .await
+            .unwrap();
+        replay.flush().await.unwrap();
+        assert_eq!(replay.counts(), WriteCounts { stored: 1400, skipped: 1400 });
     });
 }
 
 #[test]
-#[should_panic(expected = "events are uncounted though no answer was lost")] // Known bug 711
 fn a_replay_after_many_other_openings_is_counted_exactly_if_nothing_fails() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Default::default(), 4).await;
@@ -59,7 +64,6 @@ fn a_replay_after_many_other_openings_is_counted_exactly_if_nothing_fails() {
 }
 
 #[test]
-#[should_panic(expected = "a container has 100 named-writers already")] // Known bug 714
 fn a_short_stall_stops_no_named_writer_in_a_container_that_has_room_for_their_names() {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
@@ -81,5 +85,10 @@ fn a_short_stall_stops_no_named_writer_in_a_container_that_has_room_for_their_na
             host.node.resume();
         });
         bursts.unwrap();
+
+        let mut replay = rig.stream.named_writer("till-9").await.unwrap();
+        write(&mut replay, squares().take(2000).flat_map(|it| [it, it + 1])).await.unwrap();
+        replay.flush().await.unwrap();
+        assert_eq!(replay.counts(), WriteCounts { stored: 2000, skipped: 2000 });
     });
 }

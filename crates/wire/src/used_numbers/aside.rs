@@ -41,6 +41,15 @@ impl UsedNumbers {
         self.aside.remove(0).1.into_iter().filter_map(|series| self.add_to_history(series)).collect()
     }
 
+    /// Moves the present opening's numbers to the history, though they are not acknowledged. Gives what is evicted.
+    #[must_use]
+    pub fn evict_recent(&mut self) -> Vec<Series> {
+        std::mem::take(&mut self.recent)
+            .into_iter()
+            .filter_map(|series| self.add_to_history(series))
+            .collect()
+    }
+
     /// Lets the next acknowledgement speak for every opening.
     pub fn take_all_back(&mut self) {
         self.take_back(|_| true);

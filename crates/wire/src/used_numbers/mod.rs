@@ -33,7 +33,7 @@ pub struct UsedNumbers {
     /// The one that has last written.
     opening: OpeningId,
     /// Series that end above what it has had acknowledged, in the order of their ends. A crash may have left any number
-    /// among them unsaved, and a replay must find out which. So they are not evicted.
+    /// among them unsaved, and a replay must find out which. So they are evicted only for lack of room.
     recent: VecDeque<Series>,
     /// Those that other openings have left, the oldest opening first.
     aside: Vec<(OpeningId, Vec<Series>)>,

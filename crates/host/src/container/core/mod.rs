@@ -116,6 +116,7 @@ impl Core {
                 max_shadows: settings.max_shadows,
                 budget_bytes: room.budget_bytes,
                 quotas,
+                is_finalised: env.level().is_finalised(),
             },
             env: env.clone(),
             settings: settings.clone(),
@@ -436,6 +437,7 @@ impl Core {
         if progress.room.budget_bytes > 0 {
             self.limits.budget_bytes = progress.room.budget_bytes;
         }
+        self.limits.is_finalised = self.env.level().is_finalised();
 
         self.update_throttle(now, progress.room);
         self.update_overload(now, progress.acknowledged);

@@ -43,11 +43,19 @@ pub(crate) struct MarkUpdate {
     writer: WriterId,
     /// With the number of its first event, and how many it stores.
     opening: Option<(Opening, Sequence, u64)>,
-    /// There is no room to go on keeping the acknowledged numbers that other openings have left.
-    pub displaces_others: bool,
+    pub displaces_others: Displacement,
     mark: Sequence,
     acknowledged: Sequence,
     stamp: Timestamp,
+}
+
+/// Which of a name's recent numbers there is no room to go on keeping. They become old ones, which a replay must look up.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Displacement {
+    Nothing,
+    /// The acknowledged ones that other openings have left.
+    Acknowledged,
+    All,
 }
 
 impl MarkUpdate {
@@ -58,7 +66,7 @@ impl MarkUpdate {
             caller,
             writer: append.writer,
             opening,
-            displaces_others: false,
+            displaces_others: Displacement::Nothing,
             mark: append.last,
             acknowledged: append.acknowledged,
             stamp,

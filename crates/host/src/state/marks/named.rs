@@ -27,7 +27,7 @@ use super::old_numbers::{NumberPage, NumberSearch, OldNumbers, SortedPages};
 use super::page_index::PageIndex;
 use super::page_sort::PageSort;
 use super::streak::Streak;
-use super::{MarkUpdate, WriterMarks};
+use super::{Displacement, MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
 /// Every name may have so many recent series of numbers and enlisted containers, which are its *entries*.
@@ -193,40 +193,41 @@ impl NamedWriters {
         self.writers.get(&key).map(|writer| writer.old.plan_sort(since, is_of_all))
     }
 
-    /// Tells whether the numbers that other openings have left must give way to it.
+    /// Tells which numbers must give way to it. If all may, no append is refused for their sake, and they leave half of
+    /// the room to enlisted containers, which cannot give way.
     pub fn require_room_for(
         &self,
         key: Key,
         segment: SegmentId,
         append: &Sequenced,
         limit: Limit,
-    ) -> Result<bool> {
-        let Some(writer) = self.writers.get(&key) else { return Ok(false) };
+        may_displace_all: bool,
+    ) -> Result<Displacement> {
+        let Some(writer) = self.writers.get(&key) else { return Ok(Displacement::Nothing) };
+        if writer.marks.weight_with(segment, append) > writer.marks.weight() {
+            self.held.require_room(writer.client, limit)?;
+        }
         let new = append.opening.map_or(0, |opening| opening.gaps.numbers(append.first, append.last).len());
-        let (opening, of_marks) =
-            (append.opening.unwrap_or_default().term().opening, writer.marks.weight_with(segment, append));
+        let (opening, limit) = (
+            append.opening.unwrap_or_default().term().opening,
+            if may_displace_all { limit.halved() } else { limit },
+        );
         let require_room =
-            |kept| self.require_room_to_grow(writer, of_marks, kept + new + writer.enlisted.len(), limit);
-        match require_room(writer.used.recent_after(opening, append.acknowledged)) {
-            Ok(()) => Ok(false),
-            Err(_) => require_room(writer.used.recent_above(append.acknowledged)).map(|()| true),
+            |kept| self.require_room_to_grow(writer, kept + new + writer.enlisted.len(), limit);
+        if require_room(writer.used.recent_after(opening, append.acknowledged)).is_ok() {
+            return Ok(Displacement::Nothing);
+        }
+        match require_room(writer.used.recent_above(append.acknowledged)) {
+            Err(_) if may_displace_all => Ok(Displacement::All),
+            room => room.map(|()| Displacement::Acknowledged),
         }
     }
 
-    fn require_room_to_grow(
-        &self,
-        writer: &Writer,
-        of_marks: u64,
-        entries: usize,
-        limit: Limit,
-    ) -> Result<()> {
+    fn require_room_to_grow(&self, writer: &Writer, entries: usize, limit: Limit) -> Result<()> {
         if entries > MAX_ENTRIES {
             return Err(Error::Invalid(
                 "this writer has too many events above any that it has seen acknowledged; replay them in order".into(),
             ));
-        }
-        if of_marks > writer.marks.weight() {
-            self.held.require_room(writer.client, limit)?;
         }
         if weight_of_entries(entries) > writer.surplus() {
             self.surplus.require_room(writer.client, limit)?;
@@ -261,10 +262,8 @@ impl NamedWriters {
                 let is_new = |writer: &Writer| writer.enlisted.iter().all(|(known, _)| *known != container);
                 let writer = current(generation).filter(|writer| writer.term == term && is_new(writer));
                 let Some(writer) = writer else { return Ok(false) };
-                let entries = writer.entries() + 1;
-                return self
-                    .require_room_to_grow(writer, writer.marks.weight(), entries, limit)
-                    .map(|()| true);
+                // Its numbers will give way at its next append, if they must.
+                return self.require_room_to_grow(writer, writer.enlisted.len() + 1, limit).map(|()| true);
             }
         };
         let forgotten_at = self.forgotten_at.get(&(client, key.1.0[0])).unwrap_or(&self.all_forgotten_at);
@@ -346,7 +345,7 @@ impl NamedWriters {
                     writer.old.extend(writer.used.make_room_for(opening.term().opening));
                 }
                 writer.used.turn_to(opening.term().opening);
-                if update.displaces_others {
+                if update.displaces_others != Displacement::Nothing {
                     writer.used.take_all_back();
                 }
                 writer.acknowledge(update.acknowledged, opening.used);
@@ -356,6 +355,9 @@ impl NamedWriters {
                     .numbers(first, update.mark)
                     .into_iter()
                     .for_each(|series| writer.used.add(series));
+                if update.displaces_others == Displacement::All {
+                    writer.old.extend(writer.used.evict_recent());
+                }
             }
             writer.marks.update(segment, update);
         });

@@ -33,6 +33,7 @@ struct Bench {
     /// Who makes the next calls.
     caller: CallerId,
     quotas: QuotaTable,
+    is_upgrading: bool,
     /// One entry for each record.
     bodies: Vec<Vec<u8>>,
     objects: BTreeMap<ObjectNumber, Vec<u8>>,
@@ -76,7 +77,13 @@ impl Bench {
 
     fn limits(&self) -> Limits {
         let quotas = Some(tokio::sync::watch::channel(self.quotas.clone().into()).1);
-        Limits { max_writers: MAX_HELD, max_shadows: MAX_HELD, budget_bytes: u64::MAX, quotas }
+        Limits {
+            max_writers: MAX_HELD,
+            max_shadows: MAX_HELD,
+            budget_bytes: u64::MAX,
+            quotas,
+            is_finalised: !self.is_upgrading,
+        }
     }
 
     fn append(&mut self, segment: u64, source: Source, events: &[u8]) -> Result<Outcome> {

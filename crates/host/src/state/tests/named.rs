@@ -231,6 +231,8 @@ fn another_openings_scattered_numbers_are_kept_unless_the_room_is_needed() {
         bench.registration(TILL).used.evicted_through()
     };
     assert_eq!(go_on(&mut bench, 1), Sequence(0));
+    // Only then can other names' numbers fill the container.
+    bench.is_upgrading = true;
     let mut others = (1..u128::MAX).map(|name| WriterName(name.to_le_bytes()));
     others.find(|name| {
         let generation = bench.open(*name).unwrap();
@@ -240,6 +242,7 @@ fn another_openings_scattered_numbers_are_kept_unless_the_room_is_needed() {
             bench.append(1, source, &event(b"x")).is_err()
         })
     });
+    bench.is_upgrading = false;
     assert!((2..200).map(|step| go_on(&mut bench, step)).max() > Some(Sequence(0)));
 }
 
