@@ -18,4 +18,4 @@ The client notes such a failure where a request ends, in a task-local variable. 
 
 ## Cost
 
-A block that gets over a missing stream, and then fails for its event, makes no letter either. Requests in other tasks are not seen, and those include a plain writer's appends and a reader's deliveries.
+A block that gets over a missing stream, and then fails for its event, makes no letter either. Other tasks, plain writers, readers and timeouts were left to [1122](1122-outage-makes-letters-by-other-ways.md).

@@ -1,26 +1,105 @@
-//! Whether the store has failed some of the application's code, by an outage, a missing stream or the like.
+//! Whether the store may have failed some of the application's code, by an outage, a missing stream or the like.
 //!
-//! That code may wrap an error in a type of its own, or reduce it to text. So the failure is noted where the request ends.
+//! That code may wrap an error in a type of its own, reduce it to text, or stop waiting by a timeout of its own. So trouble
+//! is noted where a wait ends, both for the task that was waiting and for its whole client.
 
-use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Instant;
 
-use anabranch_model::{Error, ErrorKind};
+use anabranch_model::{Error, Result};
+use anabranch_platform::Env;
 use futures::FutureExt;
+use parking_lot::Mutex;
+
+use crate::tuning::SHORTEST_TIMEOUT;
 
 tokio::task_local! {
-    static LATEST: Cell<Option<Error>>;
+    static OF_TASK: Arc<Troubles>;
 }
 
-/// Also gives the latest trouble of the requests that `work` has made in its own task.
-pub fn during<T>(work: impl Future<Output = T>) -> impl Future<Output = (T, Option<Error>)> {
-    LATEST.scope(Cell::default(), work.map(|done| (done, LATEST.with(Cell::take))))
+/// The latest trouble of a client, or of one task's work.
+pub struct Troubles {
+    env: Env,
+    latest: Mutex<Option<(Instant, Error)>>,
 }
 
-/// For a request that has failed for good.
-pub fn note(error: &Error) {
-    if error.kind() != ErrorKind::Refused
-        || matches!(error, Error::UnknownStream(_) | Error::Denied(_) | Error::Aborted { .. })
-    {
-        _ = LATEST.try_with(|latest| latest.set(Some(error.clone())));
+/// A wait for the store. One that is dropped before its end is trouble too, unless it was short.
+pub struct StoreWait([Option<(Arc<Troubles>, Instant)>; 2]);
+
+/// Also gives the latest trouble that `work` has met in its own task.
+pub fn during<T, F: Future<Output = T>>(env: Env, work: F) -> impl Future<Output = (T, Option<Error>)> {
+    let latest = |troubles: &Arc<Troubles>| Some(troubles.latest.lock().take()?.1);
+    OF_TASK.scope(Troubles::new(env), work.map(move |done| (done, OF_TASK.with(latest))))
+}
+
+impl Troubles {
+    pub fn new(env: Env) -> Arc<Self> {
+        Arc::new(Self { env, latest: Mutex::default() })
+    }
+
+    pub fn since(&self, time: Instant) -> Option<Error> {
+        self.latest.lock().as_ref().filter(|(at, _)| *at >= time).map(|(_, error)| error.clone())
+    }
+
+    pub fn begin_wait(self: &Arc<Self>) -> StoreWait {
+        StoreWait::new(Some(self.clone()))
+    }
+
+    /// For a call that has failed for good.
+    pub fn note(self: &Arc<Self>, error: &Error) {
+        self.begin_wait().note(error);
+    }
+}
+
+impl StoreWait {
+    /// For a wait that other tasks may give up as a matter of course, such as for a stream's next event.
+    pub fn of_task() -> Self {
+        Self::new(None)
+    }
+
+    fn new(of_client: Option<Arc<Troubles>>) -> Self {
+        let timed = |troubles: Arc<Troubles>| {
+            let now = troubles.env.now();
+            (troubles, now)
+        };
+        Self([of_client, OF_TASK.try_with(Arc::clone).ok()].map(|it| it.map(timed)))
+    }
+
+    /// For a holder that must stay small. `None` if no one would hear of its trouble.
+    pub fn boxed_if_noted(self) -> Option<Box<Self>> {
+        self.0.iter().any(Option::is_some).then(|| Box::new(self))
+    }
+
+    pub fn end<T>(mut self, result: Result<T>) -> Result<T> {
+        let result = result.inspect_err(|error| self.note(error));
+        self.0 = [None, None];
+        result
+    }
+
+    fn note(&mut self, error: &Error) {
+        use Error::*;
+        // Any other says nothing against what was asked.
+        let is_callers = matches!(
+            error,
+            Invalid(_)
+                | Malformed(_)
+                | TooLarge { .. }
+                | NotFound(_)
+                | StreamExists(_)
+                | InUse(_)
+                | Truncated { .. }
+                | Closed(_)
+        );
+        for (troubles, _) in std::mem::take(&mut self.0).into_iter().flatten().filter(|_| !is_callers) {
+            *troubles.latest.lock() = Some((troubles.env.now(), error.clone()));
+        }
+    }
+}
+
+impl Drop for StoreWait {
+    fn drop(&mut self) {
+        if self.0.iter().flatten().any(|(troubles, began)| troubles.env.now() >= *began + SHORTEST_TIMEOUT) {
+            self.note(&Error::Interrupted("a call was cancelled while it waited for the store".into()));
+        }
     }
 }

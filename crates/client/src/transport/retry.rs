@@ -7,7 +7,7 @@ use anabranch_platform::Env;
 use futures::TryFutureExt;
 
 use crate::doubt::Doubt;
-use crate::trouble;
+use crate::trouble::StoreWait;
 
 /// Decides when a request is tried again.
 pub trait RetryPolicy {
@@ -15,6 +15,9 @@ pub trait RetryPolicy {
     fn pause(&mut self, error: &Error) -> impl Future<Output = ()> + Send;
     /// The latest try got a final answer.
     fn on_served(&mut self) {}
+    fn begin_wait(&self) -> StoreWait {
+        StoreWait::of_task()
+    }
 }
 
 /// Repeats a request until it succeeds, is refused, or has taken `deadline`. An error is true of all the tries.
@@ -24,6 +27,7 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
     let (env, doubt, mut last) = (policy.env().clone(), Doubt::default(), None);
+    let wait = policy.begin_wait();
     let tries = async {
         loop {
             match doubt.count(request()).await {
@@ -43,7 +47,7 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
                 .unwrap_or_else(|| Error::Unavailable(format!("there was no answer within {deadline:?}"))))
         }),
     };
-    result.map_err(|error| doubt.qualify(error)).inspect_err(trouble::note)
+    wait.end(result.map_err(|error| doubt.qualify(error)))
 }
 
 /// As [`retry`], for a request that changes nothing, and whose outcome is therefore never in doubt.

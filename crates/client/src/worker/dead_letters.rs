@@ -4,17 +4,19 @@
 //! that work is done under a *savepoint*. Its writes wait in memory, and its changes of state can be taken back.
 
 use std::fmt::Display;
+use std::time::Instant;
 
 use anabranch_model::{Error, Event, NewEvent, Result};
 
 use super::Worker;
-use crate::tuning::DEAD_LETTER_REASON_BYTES;
+use crate::tuning::{DEAD_LETTER_REASON_BYTES, SHORTEST_TIMEOUT};
 use crate::{StoredEvent, Stream, trouble};
 
 pub(super) struct Savepoint {
     pub writes: Vec<(Stream, Event)>,
     /// What was unfinished before it. Whatever fails after it is taken back with it.
     unfinished: u64,
+    began: Instant,
 }
 
 /// A block that is cancelled stays unfinished, but makes way for the next.
@@ -35,7 +37,8 @@ impl Worker {
     /// input since the last commit comes again.
     ///
     /// An outage or a missing stream is no fault of the event's. If `process` fails after one of its requests to the store
-    /// has failed in such a way, there is no letter, and this call fails with that request's error.
+    /// has failed in such a way, or has timed out, there is no letter, and this call fails with that request's error. If
+    /// only another task of this client has met such trouble meanwhile, the input comes again without an error.
     pub fn or_dead_letter<T, E: Display>(
         &mut self,
         event: &StoredEvent,
@@ -45,8 +48,9 @@ impl Worker {
         let block = self.begin_savepoint().map(|()| Block(self));
         async move {
             let Block(worker) = &mut block?;
+            let env = worker.source.hosts().env.clone();
             let processed = async { process(worker).await.map_err(|error| format!("{error:#}")) };
-            match trouble::during(processed).await {
+            match trouble::during(env, processed).await {
                 (Ok(done), _) => worker.keep_savepoint().await.map(|()| Some(done)),
                 (Err(_), Some(trouble)) => Err(trouble),
                 (Err(reason), None) => worker.dead_letter(event, dead_letters, &reason).await.map(|()| None),
@@ -58,14 +62,14 @@ impl Worker {
     #[doc(hidden)]
     pub fn begin_savepoint(&mut self) -> Result<()> {
         self.begin_call()?;
-        let work = self.work();
+        let (began, work) = (self.source.hosts().env.now(), self.work());
         if work.savepoint.is_some() {
             work.is_given_up = true;
             return Err(Error::Invalid(
                 "a stage can try only one event at a time for its dead letters".into(),
             ));
         }
-        work.savepoint = Some(Savepoint { writes: Vec::new(), unfinished: work.unfinished - 1 });
+        work.savepoint = Some(Savepoint { writes: Vec::new(), unfinished: work.unfinished - 1, began });
         self.state.begin_savepoint();
         Ok(())
     }
@@ -84,8 +88,13 @@ impl Worker {
 
     #[doc(hidden)]
     pub async fn dead_letter(&mut self, event: &StoredEvent, stream: &Stream, reason: &str) -> Result<()> {
-        let Some(Savepoint { unfinished, .. }) = self.take_savepoint() else { return Ok(()) };
+        let Some(Savepoint { unfinished, began, .. }) = self.take_savepoint() else { return Ok(()) };
         self.state.end_savepoint(true)?;
+        if let Some(trouble) = self.trouble_since(began) {
+            tracing::warn!(%trouble, reason, "an event may have failed through no fault of its own, and will come again");
+            // The block stays unfinished.
+            return Ok(());
+        }
         self.work().unfinished = unfinished;
         let (group, id) = (self.member.membership.group.clone(), event.id().to_string());
         let reason = &reason[..reason.floor_char_boundary(DEAD_LETTER_REASON_BYTES)];
@@ -98,6 +107,13 @@ impl Worker {
         let letter = NewEvent { key: event.key(), payload, headers: &headers, time: event.time() };
         let letter = letter.encode(&mut self.scratch).unwrap_or_else(|_| event.event.clone());
         self.write_event(stream, &letter).await
+    }
+
+    /// Any task may have been working for the block. A request that is still trying matters only to a timeout.
+    fn trouble_since(&self, began: Instant) -> Option<Error> {
+        let hosts = self.source.hosts();
+        let may_have_timed_out = hosts.env.now() >= began + SHORTEST_TIMEOUT;
+        hosts.troubles.since(began).or_else(|| hosts.waits.outage_since(began).filter(|_| may_have_timed_out))
     }
 
     fn take_savepoint(&mut self) -> Option<Savepoint> {

@@ -24,6 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
 use crate::prefetch::prefetch;
 use crate::transport::{Hosts, Sent};
+use crate::trouble::StoreWait;
 use lane::Pending;
 use lone::{BurstDetector, LoneWrite};
 pub use named::{NamedWriter, WriteCounts};
@@ -132,6 +133,11 @@ impl Writer {
 
     /// Waits until all that this writer has accepted is saved. A refusal means that nothing since the last flush was.
     pub async fn flush(&mut self) -> Result<()> {
+        let wait = self.outlet.hosts.troubles.begin_wait();
+        wait.end(self.await_flush().await)
+    }
+
+    async fn await_flush(&mut self) -> Result<()> {
         // A flush needs a queue, so a writer that flushes each event would gain nothing by lone writes.
         self.bursts = BurstDetector::default();
         if let Some(flushed) = self.outlet.append_sender.change(|writers, now| writers.flush(self.id, now)) {
@@ -169,9 +175,10 @@ impl Writer {
             Ok(ack) => return Ok(ack),
             Err(event) => event,
         };
-        let room = self.outlet.buffer.room_for(&event).await;
+        let room = StoreWait::of_task().end(Ok(self.outlet.buffer.room_for(&event).await))?;
         self.outlet.append_sender.change(|writers, now| {
             if let Some(cause) = self.failure.cause.get() {
+                self.outlet.hosts.troubles.note(&stopped_in_doubt(cause));
                 return Err(match self.failure.settled() == self.accepted {
                     true => {
                         Error::Invalid(format!("this writer has stopped ({}); make another", cause.reason()))
@@ -183,7 +190,7 @@ impl Writer {
             writers.push(self.id, &self.failure, pending);
             (self.last, self.accepted) = (sequence, self.accepted + 1);
             self.bursts.on_write(now);
-            Ok(Ack(acked))
+            Ok(Ack { acked, wait: None })
         })
     }
 
@@ -215,7 +222,7 @@ impl Writer {
         }
         (self.last, self.accepted) = (sequence, self.accepted + 1);
         self.bursts.on_write(now);
-        Ok(Ack(acked))
+        Ok(Ack { acked, wait: None })
     }
 }
 
@@ -224,13 +231,24 @@ fn stopped_in_doubt(cause: &Error) -> Error {
 }
 
 /// Resolves when an event is saved, or has failed for good.
-pub struct Ack(oneshot::Receiver<Result<()>>);
+pub struct Ack {
+    acked: oneshot::Receiver<Result<()>>,
+    /// From when a dead-letter block first waits for it.
+    wait: Option<Box<StoreWait>>,
+}
 
 impl Future for Ack {
     type Output = Result<()>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<()>> {
         let shut_down = |_| Err(Error::Interrupted("the client was shut down".into()));
-        self.0.poll_unpin(cx).map(|result| result.unwrap_or_else(shut_down))
+        let wait = self.wait.take().or_else(|| StoreWait::of_task().boxed_if_noted());
+        match (self.acked.poll_unpin(cx).map(|result| result.unwrap_or_else(shut_down)), wait) {
+            (Poll::Ready(result), Some(wait)) => Poll::Ready(wait.end(result)),
+            (poll, wait) => {
+                self.wait = wait;
+                poll
+            }
+        }
     }
 }
