@@ -1,25 +1,36 @@
-# Bug 478: a Python stage that swallows an exception around a loop over `list(batch)` commits past good events
-
-It is open.
+# Bug 478: a Python stage that swallowed an exception around a loop over `list(batch)` committed past good events
 
 ## How it showed
 
-A review suspected it, and an independent test reproduced it. Five bad events cost 847 to 1,583 of 4,995 good ones. `sorted(batch)` and a pool's `map` do the same.
+A review suspected it, and an independent test reproduced it. Five bad events cost 847 to 1,583 of 4,995 good ones. `sorted(batch)` and a pool's `map` did the same.
 
 ## Cause
 
-The package sees the loop that makes the copy, and that loop reaches its end. It cannot see the loop over the copy.
+The package saw only the loop that made the copy, and that loop reaches its end. A stage that skips the rest of its copy by mistake makes the same calls as one that filters those events out.
 
-## Why it is not fixed
+## Fix
 
-A stage that skips the rest of its copy by mistake makes just the same calls as one that filters those events out on purpose. Three ways were considered, and none was built:
+The exception is the only difference, so the package now watches for that. From the end of a loop over the batch until the next batch, a trace function records the thread's exceptions and the lines after them.
+The batch is unfinished if an exception has ended a `for` loop over its events or timers, in any function. So it is if one has ended a loop that uses the batch, in the function that made the copy or in a caller.
 
-- Refusing writes after the loop, as Rust does, would refuse `asyncio.gather` over a batch, and every documented use of `list(batch)`.
-- An explicit end, such as `with batch:`, helps only if it is compulsory, which breaks the same programs, and only if the `try` is outside it.
-- Requiring that each event's fields were looked at would refuse a stage that needs only the last event, and would miss one that sorts by key.
-
-The error for an unfinished loop used to recommend `list(batch)`. It now recommends catching exceptions inside the loop.
+| rejected | why |
+| --- | --- |
+| Refusing writes after the loop, as Rust does | It refuses `asyncio.gather`, and every documented use of `list(batch)` |
+| A compulsory end, such as `with batch:` | It breaks the same programs, and helps only if the `try` is outside it |
+| Requiring that every event is looked at equally often | Scoring a whole copy, and then writing only some events, looks just like a sort and a failed loop |
+| Batches of one event for a stage that copies them | It would cover every form, but a stage that scores a batch at once would make 500 times the calls |
 
 ## Tests
 
-`test_an_exception_that_is_swallowed_around_a_loop_over_a_copy_skips_nothing` is expected to fail.
+`python/tests/test_copies.py` has twelve forms that must be stopped, and nine that must not.
+
+## Cost
+
+COST
+
+A stage that tries a whole copy first, and after an exception goes through it event by event, is refused too, as it is for the batch itself.
+
+## What is left
+
+Nothing is seen under a debugger or another trace function, on another thread than the one that made the copy, or in a `while` loop. Nor is an exception that skips a loop before it begins.
+`test_an_exception_that_ends_another_threads_loop_over_a_copy_stops_the_stage` is expected to fail.

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 from ._native import Bell, Call
 from .errors import WaitTimeoutError
+from .state import _cancelled_calls
 
 T = TypeVar("T")
 
@@ -61,6 +62,9 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
             sleepers.alarms[ticket] = loop.create_future()
             await sleepers.alarms[ticket]
         return result[0]
+    except asyncio.CancelledError:
+        _cancelled_calls.get([]).append(call)
+        raise
     finally:
         call.cancel()
         sleepers.alarms.pop(ticket, None)

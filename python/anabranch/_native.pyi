@@ -1,4 +1,5 @@
 from collections.abc import Mapping, Sequence
+from types import CodeType
 from typing import Any, Generic, TypeAlias, TypeVar, final
 
 from .values import Outcome
@@ -10,6 +11,7 @@ __all__ = [
     "Call",
     "Client",
     "Event",
+    "ExceptionLog",
     "NamedWriter",
     "Reader",
     "Sink",
@@ -171,6 +173,14 @@ class Transaction:
     def hand_in(self) -> Call[object]: ...
     def commit(self) -> Call[int]: ...
     def abort(self) -> Call[object]: ...
+
+_Step: TypeAlias = tuple[int, tuple[list[str], list[str]] | None]
+
+@final
+class ExceptionLog:
+    def __new__(cls, items: list[Any], handles: list[Any]) -> ExceptionLog: ...
+    def start(self) -> None: ...
+    def close(self) -> list[tuple[CodeType, int | None, list[_Step]]]: ...
 
 @final
 class Sink:

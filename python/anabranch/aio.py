@@ -12,10 +12,11 @@ from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 from . import _log, _native
+from ._copies import find_ended_loop
 from ._loop import Queued, wait
 from ._native import Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError
-from .state import State, _block
+from .state import State, _block, _cancelled_calls
 from .values import (
     Autoscale,
     GroupInfo,
@@ -80,11 +81,14 @@ def _seconds(given: _T | datetime) -> _T | float:
     return given.timestamp() if isinstance(given, datetime) else given
 
 
-def _is_trouble(error: BaseException) -> bool:
+def _is_trouble(error: BaseException, has_cancelled_a_call: bool) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
     causes = [error]
     for cause in causes:
         if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
+            return True
+        # Before Python 3.11, the standard library has several classes of this name.
+        if has_cancelled_a_call and type(cause).__name__ == "TimeoutError":
             return True
         grouped = getattr(cause, "exceptions", ())
         inner = [cause.__cause__, *(grouped if isinstance(grouped, tuple) else ())]
@@ -581,6 +585,7 @@ class Batch:
         self._timers = [Timer(*timer) for timer in timers]
         self._events = events
         self._loops_begun = self._loops_ended = 0
+        self._exceptions = _native.ExceptionLog(events or self._timers, [self, self.state])
 
     def __len__(self) -> int:
         return len(self._events)
@@ -597,6 +602,7 @@ class Batch:
         if items:
             self._loops_begun += 1
             yield from items
+            self._exceptions.start()
             self._loops_ended += 1
 
     @asynccontextmanager
@@ -613,11 +619,14 @@ class Batch:
         try:
             await wait(begun)
             _block.set(block)
+            _cancelled_calls.set(cancelled := list[object]())
             try:
                 yield
             except on as error:
                 letter = event, stream, ascii(error)
-                if _is_trouble(error) or not (ended := self._native.end_block(block, letter)):
+                if _is_trouble(error, bool(cancelled)) or not (
+                    ended := self._native.end_block(block, letter)
+                ):
                     raise
             else:
                 ended = self._native.end_block(block, None)
@@ -643,6 +652,11 @@ class Batch:
         return Queued(self._native.write(_block.get(), (stream, (key, data, headers, time))))
 
     def _require_finished(self) -> None:
+        if place := find_ended_loop(self._exceptions):
+            raise UnfinishedBatchError(
+                f"an exception at {place} ended a loop that worked on the last batch, so the batch will come "
+                "again; catch an event's exception inside the loop"
+            )
         if self._timers and not self._loops_begun:
             raise UnfinishedBatchError(
                 "timers fired, and will again; loop over `batch.timers` in every batch"
@@ -695,8 +709,11 @@ class Stage:
         try:
             while parts := await wait(worker.next_batch()):
                 batch = Batch(*parts)
-                yield batch
-                batch._require_finished()
+                try:
+                    yield batch
+                    batch._require_finished()
+                finally:
+                    batch._exceptions.close()
                 await asyncio.sleep(0)  # A backlog must not starve other tasks.
         finally:
             if self._worker is worker:

@@ -11,6 +11,8 @@ _REQUIRED: Any = object()
 
 # The dead-letter block that the running code is in. A task inherits it from the code that made the task.
 _block: ContextVar[int | None] = ContextVar("anabranch_block", default=None)
+# Those of that block's calls to the client that were cancelled while they waited.
+_cancelled_calls: ContextVar[list[object]] = ContextVar("anabranch_cancelled_calls")
 
 
 class State(MutableMapping[bytes, bytes]):

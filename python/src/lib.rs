@@ -7,6 +7,7 @@ mod call;
 mod client;
 mod error;
 mod event;
+mod exception_log;
 mod log;
 mod outputs;
 mod position;
@@ -35,6 +36,7 @@ mod _native {
         call::Call,
         client::{Client, connect},
         event::{Event, Tombstone},
+        exception_log::ExceptionLog,
         log::log_descriptor,
         position::{divide_position, join_positions},
         process::forked,

@@ -215,6 +215,23 @@ def test_a_missing_stream_makes_no_dead_letter_however_its_error_is_wrapped(
     assert numbers(client, output) == []
 
 
+@pytest.mark.parametrize("waits_for_the_store", [False, True])
+def test_the_programs_own_timeout_makes_no_dead_letter_if_it_ends_a_wait_for_the_store(
+    one_event: OneEvent, cluster: Cluster, client: Client, output: str, waits_for_the_store: bool
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        reader = await (await aio.connect(cluster.address)).reader(output)
+        async with batch.or_dead_letter(event, output):
+            waiting = asyncio.create_task(reader.read() if waits_for_the_store else asyncio.sleep(600, []))
+            for _ in range(3):
+                await asyncio.sleep(0)
+            await asyncio.wait_for(waiting, 0.001)
+
+    with suppress(asyncio.TimeoutError):
+        one_event(work)
+    assert numbers(client, output) == ([] if waits_for_the_store else [0])
+
+
 @pytest.mark.parametrize("change", ["pop", "__delitem__", "setdefault"])
 def test_a_change_that_is_refused_in_its_lookup_leaves_its_batch_unfinished(
     one_event: OneEvent, change: str
@@ -260,7 +277,6 @@ def test_a_read_that_is_interrupted_after_any_native_call_has_taken_nothing(
             assert sorted(int(event.data) for event in [*got, *rest]) == list(range(100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 478: a loop over a copy cannot be seen")
 def test_an_exception_that_is_swallowed_around_a_loop_over_a_copy_skips_nothing(
     client: Client, stream: str, output: str
 ) -> None:

@@ -1,0 +1,97 @@
+"""An exception that ends a loop over a copy of a batch leaves the batch unfinished. No other does."""
+
+import asyncio
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from textwrap import indent
+from typing import Any
+
+import pytest
+from cluster import Cluster
+from conftest import fill, new_stream, numbers
+
+from anabranch import Client, Event, UnfinishedBatchError, aio
+
+EVENTS, BAD = 20, 7
+
+CARELESS = [
+    "try:\n for e in list(batch): await write(batch, parse(e))\nexcept ValueError: pass",
+    "with quiet:\n for e in sorted(batch, key=lambda it: it.time):\n  await write(batch, parse(e))",
+    "with quiet:\n for _, e in zip(range(999), list(batch)):\n  parse(e)",
+    "with quiet:\n for number in pool.map(parse, batch):\n  await write(batch, number)",
+    "with quiet:\n for number in (parse(e) for e in tuple(batch)):\n  await write(batch, number)",
+    "es = [e for e in batch]\nwith quiet:\n for i in range(len(es)): await write(batch, parse(es[i]))",
+    "with quiet:\n [parse(e) for e in list(batch)]",
+    "def work(copy):\n with quiet:\n  for e in copy:\n   parse(e)\nwork(list(batch))",
+    "async def work(copy):\n for e in copy:\n  parse(e)\nawait gather(work([*batch]), return_exceptions=True)",
+    "for check in parse, id:\n with quiet:\n  for e in [*batch, *batch]:\n   check(e)",
+    "with quiet:\n for e in list(batch):\n  try: parse(e)\n  except KeyError: continue",
+    "with suppress(StopIteration):\n for e in list(batch):\n  next(iter([]))",
+]
+
+CAREFUL = [
+    "for e in list(batch):\n try: n = parse(e)\n except ValueError: continue\n await write(batch, n)",
+    "for e in list(batch):\n with quiet:\n  await write(batch, parse(e))" + "\n len(batch)" * 200,
+    "for e in list(batch):\n async with batch.or_dead_letter(e, failed):\n  await write(batch, parse(e))",
+    "for e in batch:\n list(batch)\n with quiet:\n  for _ in [1]: await write(batch, parse(e))",
+    "for it in [[e] for e in batch]:\n with quiet:\n  for _ in [1]: await write(batch, parse(it[0]))",
+    "any(e for e in list(batch))\nfor e in batch:\n with quiet: await write(batch, parse(e))",
+    "for e in [*batch]: await sleep(0); break\nfor e in batch:\n with quiet: await write(batch, parse(e))",
+    "for e in batch:\n with quiet: await write(batch, parse(e))\nwith quiet:\n for text in 'ab': int(text)",
+    "async def f(e):\n await write(batch, parse(e))\nawait gather(*map(f, batch), return_exceptions=True)",
+]
+
+STAGE = """
+async def run():
+    stage, seen = (await aio.connect(address)).stage(stream, source=stream), 0
+    async for batch in stage:
+{}
+        if (seen := seen + len(batch)) == EVENTS:
+            stage.stop()
+"""
+
+
+def parse(event: Event) -> int:
+    return int(event.data if int(event.data) != BAD else "bad")
+
+
+def run(work: str, cluster: Cluster, client: Client, stream: str, output: str) -> None:
+    async def write(batch: aio.Batch, number: int) -> None:
+        await batch.write(output, "key", str(number))
+
+    fill(client, stream, range(EVENTS))
+    with ThreadPoolExecutor(2) as pool:
+        names: dict[str, Any] = dict(globals(), pool=pool, write=write, quiet=suppress(ValueError))
+        names |= dict(address=cluster.address, stream=stream, failed=new_stream(client))
+        names |= dict(gather=asyncio.gather, sleep=asyncio.sleep)
+        exec(STAGE.format(indent(work, " " * 8)), names)
+        try:
+            asyncio.run(names["run"]())
+        finally:
+            assert sys.gettrace() is None
+
+
+@pytest.mark.parametrize("work", CARELESS, ids=range(len(CARELESS)))
+def test_an_exception_that_ends_a_loop_over_a_copy_stops_the_stage(
+    cluster: Cluster, client: Client, stream: str, output: str, work: str
+) -> None:
+    with pytest.raises(UnfinishedBatchError, match=r"an exception at <string>:\d+ ended a loop"):
+        run(work, cluster, client, stream, output)
+
+
+@pytest.mark.parametrize("work", CAREFUL, ids=range(len(CAREFUL)))
+def test_an_exception_that_skips_only_its_own_event_is_the_stages_business(
+    cluster: Cluster, client: Client, stream: str, output: str, work: str
+) -> None:
+    run(work, cluster, client, stream, output)
+    assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 478: only one thread is traced")
+def test_an_exception_that_ends_another_threads_loop_over_a_copy_stops_the_stage(
+    cluster: Cluster, client: Client, stream: str, output: str
+) -> None:
+    work = "pool.submit(lambda copy: [parse(e) for e in copy], list(batch)).exception()"
+    with pytest.raises(UnfinishedBatchError):
+        run(work, cluster, client, stream, output)
