@@ -3,6 +3,7 @@
 ## How it showed
 
 The fix of [488](488-missing-stream-makes-letters.md) left it. A block that waited for a plain writer during an outage made a letter of its good event. Once that writer had stopped, so did every later block.
+An independent check of recorded requests also got letters in Python from a deleted stream, a missing object, a transaction that gave up, and an error that was raised while handling the client's.
 
 ## Cause
 
@@ -13,11 +14,12 @@ Only requests that failed in the block's own task were noted. With the default d
 Writers and readers note their failures too, and a wait for the store that is cancelled counts as one. A wait of under 20 ms does not, since a bad event's failure cancels the calls beside it, and must still make its letter.
 
 Trouble is also noted for the whole client, since any task may be working for the block. If the client has had any during a failed block, there is no letter, and the input comes again. That gives no error, so that a failover stops no stage. Both languages share this rule.
+They also share one short list of the errors for which an event can be to blame, and Python looks into an exception's context as well as its cause.
 In Python, a `TimeoutError` also goes on if one of the block's calls was cancelled.
 
 ## Tests
 
-`client/tests/edges/blame.rs`, and `test_the_programs_own_timeout_makes_no_dead_letter_if_it_ends_a_wait_for_the_store`.
+`client/tests/edges/blame.rs`, `test_another_clients_deleted_stream_makes_no_dead_letter` and `test_the_programs_own_timeout_makes_no_dead_letter_if_it_ends_a_wait_for_the_store`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ The batch is unfinished if an exception has ended a `for` loop over its events o
 
 ## Cost
 
-COST
+Python code runs more slowly while it is traced.
 
 A stage that tries a whole copy first, and after an exception goes through it event by event, is refused too, as it is for the batch itself.
 

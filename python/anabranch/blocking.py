@@ -89,7 +89,7 @@ def _is_trouble(error: BaseException, has_cancelled_a_call: bool) -> bool:
         if has_cancelled_a_call and type(cause).__name__ == "TimeoutError":
             return True
         grouped = getattr(cause, "exceptions", ())
-        inner = [cause.__cause__, *(grouped if isinstance(grouped, tuple) else ())]
+        inner = [cause.__cause__, cause.__context__, *(grouped if isinstance(grouped, tuple) else ())]
         causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
     return False
 

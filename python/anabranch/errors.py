@@ -21,6 +21,10 @@ class AbortedError(RefusedError):
     """The transaction was aborted, and nothing of it will appear."""
 
 
+class RefusedByStoreError(RefusedError):
+    """The request was sound, but what it needs is gone or damaged, or its transaction was given up."""
+
+
 class DeniedError(RefusedError):
     """The token is missing, unknown, revoked or expired, or lacks the right."""
 

@@ -1,6 +1,6 @@
 //! Errors as the exceptions in `anabranch.errors`. Each is a subclass of the one for its kind.
 
-use anabranch_client::{Error, ErrorKind};
+use anabranch_client::{Error, ErrorKind, is_trouble};
 use pyo3::{PyErr, import_exception};
 
 import_exception!(anabranch.errors, AbortedError);
@@ -9,6 +9,7 @@ import_exception!(anabranch.errors, ForkedError);
 import_exception!(anabranch.errors, InUseError);
 import_exception!(anabranch.errors, NotAppliedError);
 import_exception!(anabranch.errors, OutcomeUnknownError);
+import_exception!(anabranch.errors, RefusedByStoreError);
 import_exception!(anabranch.errors, RefusedError);
 import_exception!(anabranch.errors, ReplacedError);
 import_exception!(anabranch.errors, StreamExistsError);
@@ -29,6 +30,7 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::Refused, Error::StreamExists(_)) => StreamExistsError::new_err(message),
         (ErrorKind::Refused, Error::Truncated { .. }) => TruncatedError::new_err(message),
         (ErrorKind::Refused, Error::UnknownStream(_)) => UnknownStreamError::new_err(message),
+        (ErrorKind::Refused, error) if is_trouble(&error) => RefusedByStoreError::new_err(message),
         (ErrorKind::Refused, _) => RefusedError::new_err(message),
     }
 }

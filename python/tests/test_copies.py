@@ -24,7 +24,7 @@ CARELESS = [
     "es = [e for e in batch]\nwith quiet:\n for i in range(len(es)): await write(batch, parse(es[i]))",
     "with quiet:\n [parse(e) for e in list(batch)]",
     "def work(copy):\n with quiet:\n  for e in copy:\n   parse(e)\nwork(list(batch))",
-    "async def work(copy):\n for e in copy:\n  parse(e)\nawait gather(work([*batch]), return_exceptions=True)",
+    "async def work(es):\n for e in es:\n  parse(e)\nawait gather(work([*batch]), return_exceptions=True)",
     "for check in parse, id:\n with quiet:\n  for e in [*batch, *batch]:\n   check(e)",
     "with quiet:\n for e in list(batch):\n  try: parse(e)\n  except KeyError: continue",
     "with suppress(StopIteration):\n for e in list(batch):\n  next(iter([]))",

@@ -215,6 +215,27 @@ def test_a_missing_stream_makes_no_dead_letter_however_its_error_is_wrapped(
     assert numbers(client, output) == []
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_another_clients_deleted_stream_makes_no_dead_letter(
+    one_event: OneEvent, client: Client, output: str, is_replaced: bool
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            try:
+                while True:
+                    writer.write("key", "1").wait()
+            except RefusedError:
+                if is_replaced:
+                    raise ValueError from None
+                raise
+
+    writer = client.writer(deleted := new_stream(client))
+    client.delete_stream(deleted)
+    with pytest.raises(ValueError if is_replaced else RefusedError):
+        one_event(work)
+    assert numbers(client, output) == []
+
+
 @pytest.mark.parametrize("waits_for_the_store", [False, True])
 def test_the_programs_own_timeout_makes_no_dead_letter_if_it_ends_a_wait_for_the_store(
     one_event: OneEvent, cluster: Cluster, client: Client, output: str, waits_for_the_store: bool

@@ -26,6 +26,22 @@ pub struct Troubles {
 /// A wait for the store. One that is dropped before its end is trouble too, unless it was short.
 pub struct StoreWait([Option<(Arc<Troubles>, Instant)>; 2]);
 
+/// Whether it says nothing against what was asked, so that no event can be to blame.
+#[doc(hidden)]
+pub fn is_trouble(error: &Error) -> bool {
+    use Error::*;
+    !matches!(
+        error,
+        Invalid(_)
+            | Malformed(_)
+            | TooLarge { .. }
+            | StreamExists(_)
+            | InUse(_)
+            | Truncated { .. }
+            | Closed(_)
+    )
+}
+
 /// Also gives the latest trouble that `work` has met in its own task.
 pub fn during<T, F: Future<Output = T>>(env: Env, work: F) -> impl Future<Output = (T, Option<Error>)> {
     let latest = |troubles: &Arc<Troubles>| Some(troubles.latest.lock().take()?.1);
@@ -77,20 +93,7 @@ impl StoreWait {
     }
 
     fn note(&mut self, error: &Error) {
-        use Error::*;
-        // Any other says nothing against what was asked.
-        let is_callers = matches!(
-            error,
-            Invalid(_)
-                | Malformed(_)
-                | TooLarge { .. }
-                | NotFound(_)
-                | StreamExists(_)
-                | InUse(_)
-                | Truncated { .. }
-                | Closed(_)
-        );
-        for (troubles, _) in std::mem::take(&mut self.0).into_iter().flatten().filter(|_| !is_callers) {
+        for (troubles, _) in std::mem::take(&mut self.0).into_iter().flatten().filter(|_| is_trouble(error)) {
             *troubles.latest.lock() = Some((troubles.env.now(), error.clone()));
         }
     }
