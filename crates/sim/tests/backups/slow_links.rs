@@ -121,3 +121,24 @@ fn a_link_that_carries_nothing_is_given_up_on_in_time() {
         assert!(world.elapsed() < Duration::from_secs(70));
     });
 }
+
+#[test]
+#[should_panic(expected = "an idle backup has grown")] // Known bug 1096
+fn what_an_idle_backup_sends_does_not_grow_with_the_history_of_scales() {
+    World::run(1, async |world| {
+        let ((_site, client, stream, _), (link, target)) =
+            (start(&world).await, SlowLink::open(&world, 1 << 20));
+        let mut run = Run::start(&client, &target, Kind::Standby, &Progress::default()).await.unwrap();
+        let mut after_days = async |days| {
+            for segments in [256, 16].repeat(days) {
+                stream.scale(anabranch_client::ScalePlan::To(segments)).await.unwrap();
+            }
+            run.back_up().await.unwrap();
+            link.carried_bytes.store(0, Relaxed);
+            run.back_up().await.unwrap();
+            link.carried_bytes.load(Relaxed)
+        };
+        let (young, old) = (after_days(1).await, after_days(30).await);
+        assert!(old < 2 * young, "an idle backup has grown from {young} bytes to {old}");
+    });
+}
