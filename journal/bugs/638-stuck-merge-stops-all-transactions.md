@@ -16,12 +16,13 @@ What waits for one stream may take no more than it leaves free for new transacti
 
 - Once a client's unmerged commits in a stream take that much, its further commits wait before their decision, at the containers that are behind (`state/unmerged.rs`).
 - Those that wait have no timeout, and stay when their callers give up, so they could fill the same room, or `open-transactions`. Once they too take as much as is left, and the container's oldest merge is ten seconds old, a new one is aborted.
+- Cuts of the stuck stream wait too, and took the rest. What cuts hold of their own room no longer counts against new transactions.
 
 Two tries fell short. One guessed the room from the number of pieces, which missed transactions of many participants. The next could abort a commit that had been waiting, just as the merge came free.
 
 ## Tests
 
-`commits_that_cannot_be_merged_leave_room_for_other_streams_transactions` was expected to fail, and now passes. `commits_that_pile_up_before_a_stuck_merge_leave_room_for_other_streams_transactions` is for the second rule. Both are in `sim/tests/pipeline/bystanders.rs`.
+`commits_that_cannot_be_merged_leave_room_for_other_streams_transactions` was expected to fail, and now passes. `commits_that_pile_up_before_a_stuck_merge_leave_room_for_other_streams_transactions` is for the second rule. Both are in `sim/tests/pipeline/bystanders.rs`. `a_stuck_streams_commits_and_then_its_cuts_leave_room_for_other_transactions` failed without the third.
 
 ## Cost
 

@@ -50,6 +50,8 @@ pub struct Bounds<'a> {
 pub enum Purpose {
     /// Something new. It gets three quarters of a limit on bytes, or it could starve what is under way.
     Start,
+    /// As `Start`, for a cut beyond cuts' own room. All other cuts then count against it.
+    Cut,
     /// A receipt or a group's progress, which may use all of a limit.
     Continue,
     /// Anything that another client adds to the owner's group. It gets half of a limit, since the owner needs the same
@@ -137,7 +139,7 @@ impl Accounts {
     ) -> Result<()> {
         let mut held = self.by_owner.get(owner).map_or(0, |usage| usage.get(resource));
         let mut held_by_others = self.total(resource) - held;
-        if resource == Resource::TransactionBytes && purpose == Purpose::Continue {
+        if resource == Resource::TransactionBytes && purpose != Purpose::Cut {
             let ((own_bytes, all_bytes), (own_room, all_room)) =
                 (self.cuts_of(owner), bounds.room_for_cuts(owner));
             let excused = own_bytes.min(own_room);
@@ -147,8 +149,8 @@ impl Accounts {
         let is_bytes = matches!(resource, Resource::MetadataBytes | Resource::TransactionBytes);
         let usable = |limit| match purpose {
             Purpose::Guest => limit / 2,
-            Purpose::Start if is_bytes => three_quarters(limit),
-            Purpose::Start | Purpose::Continue => limit,
+            Purpose::Start | Purpose::Cut if is_bytes => three_quarters(limit),
+            Purpose::Start | Purpose::Cut | Purpose::Continue => limit,
         };
         let exceeds = |limit| more > 0 && held + more > usable(limit);
         let quota = owner.as_ref().map(|client| bounds.quota(client, resource));

@@ -100,7 +100,7 @@ impl State {
             (self.accounts.cuts_of(&owner), bounds.room_for_cuts(&owner));
         let is_in_own_room = own_bytes + bytes <= own_room && all_bytes + bytes <= all_room;
         if !is_in_own_room {
-            self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
+            self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Cut, bounds)?;
         }
         // The cuts that crowd a stream may all be waiting for another, which this one does not need.
         let may_overtake =

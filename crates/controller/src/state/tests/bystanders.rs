@@ -89,3 +89,25 @@ fn retentions_cuts_leave_room_for_scales() {
     (0..1000).for_each(|_| streams.into_iter().for_each(|it| drop(round(&mut story, it))));
     streams.into_iter().for_each(|it| drop(story.scale(it, 128)));
 }
+
+#[test]
+fn a_stuck_streams_commits_and_then_its_cuts_leave_room_for_other_transactions() {
+    let (mut story, _, stuck) = beside_a_stuck_stream();
+    story.limits.transaction_bytes = 20_000;
+    let mut waiting = 0;
+    while waiting < 1000 {
+        let txn = story.closed(&[(story.segments(stuck)[0], 10)]).txn;
+        match story.state.decide(txn, &story.bounds()) {
+            Ok(commit) => story.apply(commit),
+            Err(_) if story.state.admit_turning_away(txn, waiting, &story.bounds()).is_some() => break,
+            Err(_) => waiting += 1,
+        }
+        // A new leader must count the backlog as the last one did.
+        story.state = codec::decode(&codec::encode(&story.state)).unwrap();
+    }
+    assert!((10..100).contains(&waiting), "{waiting}");
+    while let Ok(cut) = story.state.admit_cut(&[stuck], &story.bounds()) {
+        story.apply(cut);
+    }
+    story.begin_as(None, None).expect("no transaction can begin");
+}
