@@ -31,11 +31,11 @@ BOOK = """
 
 
 def work(client: anabranch.Client, database: psycopg.Connection[Any], group: str, source: str) -> None:
+    # A worker that is paused in a transaction must not keep its rows locked for ever.
+    database.execute("SET idle_in_transaction_session_timeout = '10s'")
     with database.transaction():
         database.execute(CREATE)
         database.execute(ADD_SLOTS, (group, SLOTS))
-    # A worker that is paused in a transaction must not keep its rows locked for ever.
-    database.execute("SET idle_in_transaction_session_timeout = '10s'")
 
     sink = client.sink(group, source=source, slots=SLOTS)
     signal.signal(signal.SIGTERM, lambda *_: sink.stop())

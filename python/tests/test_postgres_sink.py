@@ -94,3 +94,17 @@ def test_balances_in_postgres_are_exact_through_killed_and_frozen_workers_and_sc
         assert balances() == {f"key-{key}".encode(): sum(range(key, 5 * ROUND, KEYS)) for key in range(KEYS)}
         steady.terminate()
         assert steady.wait() == 0
+
+
+def test_even_a_workers_first_transaction_times_out_if_the_worker_is_paused(
+    client: anabranch.Client, postgres: str
+) -> None:
+    with psycopg.connect(postgres, autocommit=True) as database:
+        database.execute(postgres_sink.CREATE)
+        setting = "current_setting('idle_in_transaction_session_timeout')"
+        database.execute(f"ALTER TABLE positions ADD timeout text DEFAULT {setting}")
+        previous = signal.getsignal(signal.SIGTERM)
+        with pytest.raises(anabranch.UnknownStreamError):
+            postgres_sink.work(client, database, "ledger", "absent")
+        signal.signal(signal.SIGTERM, previous)
+        assert database.execute("SELECT DISTINCT timeout FROM positions").fetchall() == [("10s",)]
