@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Coroutine, Generator
 from typing import Any, TypeVar
 
-from ._native import Bell, Call
+from ._native import Bell, Call, timer_seconds
 from .errors import WaitTimeoutError
 from .state import _cancelled_calls
 
@@ -54,6 +54,8 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
         sleepers.wake(ticket)
 
     try:
+        if timeout is not None:
+            timeout = timer_seconds(timeout)
         while (result := call.poll(sleepers.bell, ticket)) is None:
             if expired:
                 raise WaitTimeoutError

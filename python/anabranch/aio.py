@@ -132,11 +132,11 @@ class Client:
         self, name: str, *, keep_tombstones: float = 86400, force: bool = False
     ) -> None:
         """Has a stream keep only each key's latest event. Events without a key are all kept."""
-        await wait((await self._open(name)).set_compaction(keep_tombstones, force))
+        await wait((await self._open(name)).start_compaction(keep_tombstones, force))
 
     async def stop_compaction(self, name: str) -> None:
         """Has a stream keep all that is written from now on."""
-        await wait((await self._open(name)).set_compaction(None, False))
+        await wait((await self._open(name)).stop_compaction())
 
     async def scale_stream(self, name: str, segments: int) -> None:
         """Splits or merges segments. Writers, readers and open transactions follow by themselves."""

@@ -18,11 +18,12 @@ use std::time::Duration;
 use anabranch_client::Result;
 use futures::TryFutureExt;
 use pyo3::IntoPyObjectExt;
-use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
 use crate::error::{WaitTimeoutError, exception};
+use crate::number::{Number, seconds};
 use crate::process::{Exclusive, Local, Process};
 
 /// Signals do not wake a parked thread, so it looks for them this often.
@@ -192,7 +193,7 @@ impl Call {
 impl Call {
     /// Blocks until the result comes. A timeout, or an exception from a signal handler, cancels the call.
     #[pyo3(signature = (timeout=None))]
-    fn wait(this: &Bound<'_, Self>, timeout: Option<f64>) -> Outcome {
+    fn wait(this: &Bound<'_, Self>, timeout: Option<Number<f64>>) -> Outcome {
         Self::block(this, timeout.map(seconds).transpose()?).inspect_err(|_| this.get().cancel())
     }
 
@@ -206,11 +207,6 @@ impl Call {
             *work = None;
         }
     }
-}
-
-pub fn seconds(seconds: f64) -> PyResult<Duration> {
-    Duration::try_from_secs_f64(seconds)
-        .map_err(|_| PyValueError::new_err(format!("{seconds} is not a span of time in seconds")))
 }
 
 struct Unpark(Thread);

@@ -10,9 +10,10 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::Serialize;
 
-use crate::call::{Call, seconds};
+use crate::call::Call;
 use crate::error::exception;
-use crate::event::{bytes, since_1970, timestamp};
+use crate::event::{bytes, since_1970};
+use crate::number::{Number, seconds, timestamp};
 use crate::process::{Local, Process};
 use crate::stream::{Stream, StreamOptions};
 use crate::transaction::Transaction;
@@ -24,10 +25,10 @@ pub struct ConnectOptions {
     ca: Option<PathBuf>,
     token: Option<String>,
     token_file: Option<PathBuf>,
-    linger: f64,
-    write_buffer_bytes: u32,
-    write_deadline: Option<f64>,
-    call_deadline: Option<f64>,
+    linger: Number<f64>,
+    write_buffer_bytes: Number<u32>,
+    write_deadline: Option<Number<f64>>,
+    call_deadline: Option<Number<f64>>,
 }
 
 impl ConnectOptions {
@@ -43,7 +44,7 @@ impl ConnectOptions {
         Ok(Settings {
             credentials: credentials.map_err(exception)?,
             linger: seconds(self.linger)?,
-            write_buffer_bytes: self.write_buffer_bytes,
+            write_buffer_bytes: self.write_buffer_bytes.0,
             write_deadline: self.write_deadline.map(seconds).transpose()?,
             call_deadline: self.call_deadline.map(seconds).transpose()?,
             ..Settings::default()
@@ -72,9 +73,9 @@ impl Client {
 
 #[pymethods]
 impl Client {
-    fn create_stream(&self, name: String, segments: u32, options: StreamOptions) -> PyResult<Call> {
+    fn create_stream(&self, name: String, segments: Number<u32>, options: StreamOptions) -> PyResult<Call> {
         let (client, settings) = (self.0.get()?.clone(), options.settings()?);
-        Ok(Call::new(async move { client.create_stream(&name, segments, settings).await.map(Stream::new) }))
+        Ok(Call::new(async move { client.create_stream(&name, segments.0, settings).await.map(Stream::new) }))
     }
 
     fn stream(&self, name: String) -> PyResult<Call> {
@@ -141,16 +142,16 @@ impl Client {
         Ok(Call::new(async move { Ok(client.state_of(&group, key).await?.map(plain)) }))
     }
 
-    fn begin(&self, timeout: f64) -> PyResult<Call> {
+    fn begin(&self, timeout: Number<f64>) -> PyResult<Call> {
         let (client, timeout) = (self.0.get()?.clone(), seconds(timeout)?);
         Ok(Call::new(async move { Ok(Transaction::new(client.begin(timeout).await?, client)) }))
     }
 
-    fn join(&self, txn: u64, part: Option<String>) -> PyResult<Call> {
+    fn join(&self, txn: Number<u64>, part: Option<String>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move {
             let part = part.map(|name| name.parse::<PartName>()).transpose()?;
-            let transaction = client.join_transaction(TxnId(txn)).await?;
+            let transaction = client.join_transaction(TxnId(txn.0)).await?;
             if let Some(name) = part {
                 transaction.name_part(name.as_str()).await?;
             }
@@ -158,31 +159,36 @@ impl Client {
         }))
     }
 
-    fn commit(&self, txn: u64, parts: Option<Vec<String>>, participants: Option<u32>) -> PyResult<Call> {
+    fn commit(
+        &self,
+        txn: Number<u64>,
+        parts: Option<Vec<String>>,
+        participants: Option<Number<u32>>,
+    ) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move {
             match (parts, participants) {
                 (Some(_), Some(_)) => Err(Error::Invalid("give `parts` or `participants`, not both".into())),
-                (Some(parts), None) => Ok(client.commit_parts(TxnId(txn), &parts).await?.0),
-                (None, _) => Ok(client.commit_expecting(TxnId(txn), participants).await?.0),
+                (Some(parts), None) => Ok(client.commit_parts(TxnId(txn.0), &parts).await?.0),
+                (None, _) => Ok(client.commit_expecting(TxnId(txn.0), participants.map(|it| it.0)).await?.0),
             }
         }))
     }
 
-    fn wait_until_readable(&self, txn: u64) -> PyResult<Call> {
+    fn wait_until_readable(&self, txn: Number<u64>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { Ok(client.wait_until_readable(TxnId(txn)).await?.0) }))
+        Ok(Call::new(async move { Ok(client.wait_until_readable(TxnId(txn.0)).await?.0) }))
     }
 
-    fn abort(&self, txn: u64) -> PyResult<Call> {
+    fn abort(&self, txn: Number<u64>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { client.abort(TxnId(txn)).await }))
+        Ok(Call::new(async move { client.abort(TxnId(txn.0)).await }))
     }
 
-    fn outcome(&self, txn: u64) -> PyResult<Call> {
+    fn outcome(&self, txn: Number<u64>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move {
-            Ok(match client.outcome(TxnId(txn)).await? {
+            Ok(match client.outcome(TxnId(txn.0)).await? {
                 TxnStatus::Open => "open",
                 TxnStatus::Preparing => "preparing",
                 TxnStatus::Committing => "committing",

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use anabranch_client::{StoredEvent, Timestamp};
 use anabranch_model::{EventHeader, NewEvent};
 use bytes::BytesMut;
-use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyMapping, PyString};
 
 use crate::error::exception;
+use crate::number::{Number, timestamp};
 use crate::process::Process;
 
 /// Events share blocks, to spare the allocator. Blocks are small, since one unsaved event keeps all of its own.
@@ -38,7 +39,8 @@ impl Tombstone {
 }
 
 /// An event to be written: its key, data, headers and time.
-pub type Draft<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyMapping>>, Option<f64>);
+pub type Draft<'py> =
+    (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyMapping>>, Option<Number<f64>>);
 
 /// Takes a stream's name and a [`Draft`].
 pub fn addressed(write: &Bound<'_, PyAny>) -> PyResult<(Arc<str>, anabranch_client::Event)> {
@@ -135,14 +137,6 @@ fn new_block(event_bytes: usize) -> BytesMut {
 
 pub fn since_1970(time: Timestamp) -> f64 {
     time.0 as f64 / 1e6
-}
-
-/// It rounds, so that a time which was given out comes back the same.
-pub fn timestamp(seconds: f64) -> PyResult<Timestamp> {
-    match (seconds * 1e6).round() {
-        micros if (0.0..u64::MAX as f64).contains(&micros) => Ok(Timestamp(micros as u64)),
-        _ => Err(PyValueError::new_err(format!("{seconds} is not a time in seconds since 1970"))),
-    }
 }
 
 pub fn bytes<'a>(value: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {

@@ -9,6 +9,7 @@ mod error;
 mod event;
 mod exception_log;
 mod log;
+mod number;
 mod outputs;
 mod position;
 mod process;
@@ -38,6 +39,7 @@ mod _native {
         event::{Event, Tombstone},
         exception_log::ExceptionLog,
         log::log_descriptor,
+        number::timer_seconds,
         position::{divide_position, join_positions},
         process::forked,
         reader::Reader,

@@ -4,6 +4,7 @@ use anabranch_model::{Result, Token};
 use pyo3::prelude::*;
 
 use crate::error::exception;
+use crate::number::Number;
 
 #[pyfunction]
 pub fn join_positions(positions: Vec<String>) -> PyResult<String> {
@@ -12,7 +13,7 @@ pub fn join_positions(positions: Vec<String>) -> PyResult<String> {
 }
 
 #[pyfunction]
-pub fn divide_position(position: &str, shares: u32) -> PyResult<Vec<String>> {
-    let parts = position.parse().and_then(|token: Token| token.divide(shares)).map_err(exception)?;
+pub fn divide_position(position: &str, shares: Number<u32>) -> PyResult<Vec<String>> {
+    let parts = position.parse().and_then(|token: Token| token.divide(shares.0)).map_err(exception)?;
     Ok(parts.iter().map(Token::to_string).collect())
 }

@@ -6,17 +6,18 @@ use tokio::sync::watch;
 
 use crate::call::Call;
 use crate::event::Event;
+use crate::number::Number;
 use crate::process::{Exclusive, Local};
 use crate::stream::GivenStart;
 
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct SinkArguments {
-    pub slots: u32,
+    pub slots: Number<u32>,
     pub start: Option<GivenStart>,
     pub name: Option<String>,
-    pub max_batch_events: usize,
-    pub member_timeout: f64,
+    pub max_batch_events: Number<usize>,
+    pub member_timeout: Number<f64>,
 }
 
 #[pyclass(frozen, module = "anabranch._native")]

@@ -6,9 +6,9 @@
 use anabranch_client::Result;
 use pyo3::prelude::*;
 
-use crate::call::seconds;
 use crate::error::exception;
-use crate::event::{bytes, since_1970, timestamp};
+use crate::event::{bytes, since_1970};
+use crate::number::{seconds, timestamp};
 use crate::process::Local;
 use crate::scope::{Owner, Scope, Ticket};
 

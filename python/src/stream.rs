@@ -9,10 +9,11 @@ use anabranch_model::Token;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::call::{Call, seconds};
+use crate::call::Call;
 use crate::client::{Client, json};
 use crate::error::exception;
-use crate::event::{Event, bytes, timestamp};
+use crate::event::{Event, bytes};
+use crate::number::{Number, seconds, timestamp};
 use crate::process::Local;
 use crate::reader::Reader;
 use crate::sink::{Sink, SinkArguments};
@@ -22,21 +23,26 @@ use crate::writer::{NamedWriter, Writer};
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct StreamOptions {
-    retain_seconds: Option<f64>,
-    retain_bytes: Option<u64>,
-    autoscale: Option<(u32, u32, f64, u32)>,
+    retain_seconds: Option<Number<f64>>,
+    retain_bytes: Option<Number<u64>>,
+    autoscale: Option<GivenAutoscale>,
 }
+
+type GivenAutoscale = (Number<u32>, Number<u32>, Number<f64>, Number<u32>);
 
 impl StreamOptions {
     pub fn settings(self) -> PyResult<StreamSettings> {
         let age = self.retain_seconds.map(seconds).transpose()?;
         let autoscale = self.autoscale.map(|(min_segments, max_segments, events_per_s, react_s)| Autoscale {
-            min_segments,
-            max_segments,
-            events_per_s,
-            react_s,
+            min_segments: min_segments.0,
+            max_segments: max_segments.0,
+            events_per_s: events_per_s.0,
+            react_s: react_s.0,
         });
-        Ok(StreamSettings { retention: Retention { age, bytes: self.retain_bytes }, autoscale })
+        Ok(StreamSettings {
+            retention: Retention { age, bytes: self.retain_bytes.map(|it| it.0) },
+            autoscale,
+        })
     }
 }
 
@@ -44,20 +50,20 @@ impl StreamOptions {
 #[pyo3(from_item_all)]
 pub struct StageOptions {
     name: Option<String>,
-    commit_every: f64,
+    commit_every: Number<f64>,
     mode: String,
     start: Option<GivenStart>,
-    max_batch_events: usize,
-    transaction_timeout: f64,
-    member_timeout: f64,
-    state_memory_bytes: usize,
+    max_batch_events: Number<usize>,
+    transaction_timeout: Number<f64>,
+    member_timeout: Number<f64>,
+    state_memory_bytes: Number<usize>,
     state_folder: Option<std::path::PathBuf>,
 }
 
 #[derive(FromPyObject)]
 pub enum GivenStart {
     Text(String),
-    Time(f64),
+    Time(Number<f64>),
 }
 
 #[pyclass(frozen, module = "anabranch._native")]
@@ -105,16 +111,19 @@ impl Stream {
         Ok(Call::new(async move { stream.configure_with(settings, force.into()).await }))
     }
 
-    fn scale(&self, segments: u32) -> PyResult<Call> {
+    fn scale(&self, segments: Number<u32>) -> PyResult<Call> {
         let stream = self.get()?;
-        Ok(Call::new(async move { stream.scale(ScalePlan::To(segments)).await.map(drop) }))
+        Ok(Call::new(async move { stream.scale(ScalePlan::To(segments.0)).await.map(drop) }))
     }
 
-    fn set_compaction(&self, keep_tombstones: Option<f64>, force: bool) -> PyResult<Call> {
-        let compaction =
-            keep_tombstones.map(seconds).transpose()?.map(|keep_tombstones| Compaction { keep_tombstones });
+    fn start_compaction(&self, keep_tombstones: Number<f64>, force: bool) -> PyResult<Call> {
+        let (stream, compaction) = (self.get()?, Compaction { keep_tombstones: seconds(keep_tombstones)? });
+        Ok(Call::new(async move { stream.set_compaction_with(Some(compaction), force.into()).await }))
+    }
+
+    fn stop_compaction(&self) -> PyResult<Call> {
         let stream = self.get()?;
-        Ok(Call::new(async move { stream.set_compaction_with(compaction, force.into()).await }))
+        Ok(Call::new(async move { stream.set_compaction(None).await }))
     }
 
     fn latest(&self, key: &Bound<'_, PyAny>) -> PyResult<Call> {
@@ -122,7 +131,7 @@ impl Stream {
         Ok(Call::new(async move { Ok(stream.latest(key).await?.map(Event::new)) }))
     }
 
-    fn position_at(&self, time: f64) -> PyResult<Call> {
+    fn position_at(&self, time: Number<f64>) -> PyResult<Call> {
         let (stream, time) = (self.get()?, timestamp(time)?);
         Ok(Call::new(async move { Ok(Token::from(stream.position_at(time).await?).to_string()) }))
     }
@@ -160,9 +169,10 @@ impl Stream {
         &self,
         start: GivenStart,
         until: Option<&str>,
-        share: (u32, u32),
+        share: (Number<u32>, Number<u32>),
         key: Option<Bound<'_, PyAny>>,
     ) -> PyResult<Call> {
+        let share = (share.0.0, share.1.0);
         if key.is_some() && share != (0, 1) {
             return Err(PyValueError::new_err("give either a key or a share"));
         }
@@ -184,7 +194,13 @@ impl Stream {
     }
 
     fn sink(&self, group: String, options: SinkArguments) -> PyResult<Call> {
-        let SinkArguments { slots, start, name, max_batch_events, member_timeout } = options;
+        let SinkArguments {
+            slots: Number(slots),
+            start,
+            name,
+            max_batch_events: Number(max_batch_events),
+            member_timeout,
+        } = options;
         let start = self.start(start)?;
         let options =
             SinkOptions { slots, start, name, max_batch_events, member_timeout: seconds(member_timeout)? };
@@ -212,10 +228,10 @@ impl Stream {
             commit_every: seconds(options.commit_every)?,
             mode,
             start: self.start(options.start)?,
-            max_batch_events: options.max_batch_events,
+            max_batch_events: options.max_batch_events.0,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,
-            state_memory_bytes: options.state_memory_bytes,
+            state_memory_bytes: options.state_memory_bytes.0,
             state_folder: options.state_folder,
             // A batch is finished only when Python asks for the next, and all its calls have succeeded.
             explicit_finish: true,

@@ -8,9 +8,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pyo3::prelude::*;
 
-use crate::call::{Call, seconds};
+use crate::call::Call;
 use crate::error::exception;
 use crate::event::addressed;
+use crate::number::{Number, seconds};
 use crate::outputs::Outputs;
 use crate::process::Local;
 use crate::turns::Turns;
@@ -74,7 +75,7 @@ impl Transaction {
         Call::raising(async move { queued?.await.map(|()| caller.succeed()).map_err(exception) })
     }
 
-    fn renew(&self, timeout: f64) -> PyResult<Call> {
+    fn renew(&self, timeout: Number<f64>) -> PyResult<Call> {
         let (handle, timeout) = (self.handle.get()?.clone(), seconds(timeout)?);
         Ok(Call::new(async move { handle.renew(timeout).await }))
     }

@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use crate::call::Call;
 use crate::error::exception;
 use crate::event::{Draft, encode};
+use crate::number::Number;
 use crate::process::{Exclusive, Local};
 
 #[pyclass(frozen, module = "anabranch._native")]
@@ -58,8 +59,8 @@ impl NamedWriter {
         self.1.to_string()
     }
 
-    fn write(&self, sequence: u64, event: Draft) -> PyResult<Call> {
-        let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence), encode(event)?);
+    fn write(&self, sequence: Number<u64>, event: Draft) -> PyResult<Call> {
+        let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence.0), encode(event)?);
         Call::new(async move { writer.lock().await.write_event(sequence, event).await.map(Ack::new) })
             .writing_to(&self.0)
     }
