@@ -53,7 +53,8 @@ pub(crate) struct Host {
     pub unsent: Unsent,
     pub reader_budget: ReaderBudget,
     pub datagrams: Option<Arc<Datagrams>>,
-    /// Only a secure host has them.
+    /// Only a secure host has these two.
+    pub access: Option<Arc<Access>>,
     pub tickets: Option<Tickets>,
     pub forwarder: Arc<Forwarder>,
     pub probes: Probes,
@@ -145,6 +146,7 @@ async fn serve(
         settings,
         slots: Mutex::default(),
         routes,
+        access: access.clone(),
         tickets,
         forwarder,
     });

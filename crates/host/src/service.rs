@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{ContainerId, Error, Result};
+use anabranch_model::{ContainerId, Error, Result, Right};
 use anabranch_wire::calls::events::{
     ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, ListSegments,
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
 use crate::container::Container;
+use crate::frontend::access::HeldRight;
 use crate::server::Host;
 
 /// Who answers for a container.
@@ -95,6 +96,7 @@ impl Host {
 
     /// It may have any number of pages to read, so it lasts only while its caller waits.
     async fn find_old_numbers(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindOldNumbers>) {
+        let right = HeldRight::new(&self, &responder, Right::Write, request.container, request.anchor);
         let find = async {
             match self.local_or_relay(request.container, request.no_relay)? {
                 Owner::Local(container) => tokio::select! {
@@ -107,11 +109,12 @@ impl Host {
                 }
             }
         };
-        answer_unless_left(responder, find).await;
+        answer_unless_left(responder, right, find).await;
     }
 
     async fn find_time(self: Arc<Self>, Inbound { mut request, responder, .. }: Inbound<FindTime>) {
         request.client = self.believe(request.client);
+        let right = HeldRight::new(&self, &responder, Right::Read, request.container, request.segment);
         let find = async {
             match self.local_or_relay(request.container, request.no_relay)? {
                 Owner::Local(container) => tokio::select! {
@@ -124,10 +127,11 @@ impl Host {
                 }
             }
         };
-        answer_unless_left(responder, find).await;
+        answer_unless_left(responder, right, find).await;
     }
 
     async fn find_commit(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindCommit>) {
+        let right = HeldRight::new(&self, &responder, Right::Read, request.container, request.segment);
         let find = async {
             match self.local_or_relay(request.container, request.no_relay)? {
                 Owner::Local(container) => tokio::select! {
@@ -140,7 +144,7 @@ impl Host {
                 }
             }
         };
-        answer_unless_left(responder, find).await;
+        answer_unless_left(responder, right, find).await;
     }
 
     pub fn answer<C: Call, Work>(
@@ -155,7 +159,15 @@ impl Host {
     }
 }
 
-async fn answer_unless_left<C: Call>(responder: Responder<C>, work: impl Future<Output = Result<C::Reply>>) {
+async fn answer_unless_left<C: Call>(
+    responder: Responder<C>,
+    right: HeldRight,
+    find: impl Future<Output = Result<C::Reply>>,
+) {
+    let work = async {
+        let found = find.await?;
+        right.confirm().await.map(|()| found)
+    };
     tokio::select! {
         biased;
         () = responder.left() => responder.end(),

@@ -8,6 +8,7 @@ mod clients;
 mod containers;
 mod datagrams;
 mod every_call;
+mod lapsed_rights;
 mod neighbours;
 mod raw;
 mod read_only;

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClientId, Error, Offset, Result, codec};
+use anabranch_model::{ClientId, Error, Offset, Result, Right, codec};
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::{Inbound, Peer, Responder};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 
+use super::access::HeldRight;
 use super::delivery::DeliveryBuilder;
 use super::delivery_pacer::DeliveryPacer;
 use crate::container::{Container, Origin, Selection};
@@ -39,17 +40,24 @@ impl Host {
     pub async fn subscribe(self: Arc<Self>, Inbound { request, body, responder }: Inbound<Subscribe>) {
         let client = self.believe(codec::decode::<ClientId>(&body).ok());
         drop(body);
+        let right = HeldRight::new(&self, &responder, Right::Read, request.container, request.segment);
         let serve = async {
             self.await_open_buffer(request.container).await;
             match self.container(request.container) {
                 Ok(container) => tokio::select! {
                     biased;
-                    ended = self.deliver(&container, client.unwrap_or_default(), &request, &responder) => ended,
+                    ended = self.deliver(&container, client.unwrap_or_default(), &right, &request, &responder) => ended,
                     () = container.closed() => Err(Error::NotOwner(container.id)),
                 },
                 Err(_) => {
-                    relay(&self.owner(request.container, request.no_relay)?, client, &request, &responder)
-                        .await
+                    relay(
+                        &self.owner(request.container, request.no_relay)?,
+                        client,
+                        &right,
+                        &request,
+                        &responder,
+                    )
+                    .await
                 }
             }
         };
@@ -68,6 +76,7 @@ impl Host {
         &self,
         container: &Arc<Container>,
         client: ClientId,
+        right: &HeldRight,
         request: &Subscribe,
         responder: &Responder<Subscribe>,
     ) -> Result<()> {
@@ -101,6 +110,7 @@ impl Host {
                 return end_salvage();
             }
             let (length, successors) = container.readable_past(segment, next).await?;
+            right.confirm().await?;
             if next > length {
                 return Err(Error::Invalid(format!(
                     "segment {segment} ends at offset {length}, before {next}"
@@ -188,6 +198,7 @@ impl Host {
 async fn relay(
     owner: &Peer,
     client: Option<ClientId>,
+    right: &HeldRight,
     request: &Subscribe,
     responder: &Responder<Subscribe>,
 ) -> Result<()> {
@@ -197,6 +208,7 @@ async fn relay(
         let mut deliveries = owner.subscribe_with(&request, body.as_slice(), STEP_BYTES as u32);
         loop {
             let Some((delivery, body)) = deliveries.next().await.transpose()? else { return Ok(()) };
+            right.confirm().await?;
             responder.push(&delivery, &[body])?;
             let has_reached_until = request.until.is_some_and(|until| until <= delivery.next);
             if request.preview || delivery.successors.is_some() || has_reached_until {

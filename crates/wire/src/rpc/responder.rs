@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use anabranch_model::{Error, Result, TokenId, codec};
+use anabranch_model::{Error, Principal, Result, TokenId, codec};
 use anabranch_platform::Lull;
 use bytes::Bytes;
 
@@ -47,6 +47,11 @@ impl<C> Clone for Encoded<C> {
 }
 
 impl<C: Call> Responder<C> {
+    /// `None` unless its caller was let in by a token.
+    pub fn principal(&self) -> Option<&Arc<Principal>> {
+        self.debt.session.answering.principal.as_ref()
+    }
+
     pub fn reply(self, reply: &C::Reply) {
         self.reply_with(reply, &[]);
     }

@@ -165,7 +165,7 @@ impl Server {
             return;
         };
         let Admitted { seat, guest } = admitted;
-        let answering = Answering::new(who, &self.access_log);
+        let answering = Answering::new(who, guest.as_ref().map(|it| it.principal.clone()), &self.access_log);
         let session = Arc::new(Session::new(&self.hello(), answering, seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
         let mut attend =
@@ -268,8 +268,9 @@ impl Server {
 
     fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
         let client = guest.as_ref().map(|guest| guest.id.client);
-        let quota =
-            guest.as_ref().zip(client).map_or(u64::MAX, |(it, client)| it.gate.connection_quota(client));
+        // Whoever sets the quotas must be able to get in to raise one.
+        let bound = guest.as_ref().filter(|it| !it.principal.is_cluster_admin());
+        let quota = bound.map_or(u64::MAX, |it| it.gate.connection_quota(it.id.client));
         let seat = self.crowd.seat(client, quota);
         if seat.is_none() {
             self.env.count("connection_over_limit");

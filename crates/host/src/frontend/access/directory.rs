@@ -63,6 +63,10 @@ impl Directory {
         self.known(part).is_some()
     }
 
+    pub fn knows_for_good(&self, part: Identify) -> bool {
+        self.names.lock().get(&part).is_some_and(|(_, expiry)| expiry.is_none())
+    }
+
     /// Holds the stream's name against `rule`. `container` is where the caller says that the segment is.
     pub async fn require(
         self: &Arc<Self>,

@@ -6,6 +6,7 @@
 
 mod directory;
 mod fair_lock;
+mod held_right;
 
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
 use async_trait::async_trait;
 
 use self::directory::Directory;
+pub(crate) use self::held_right::HeldRight;
 use crate::server::Host;
 use crate::tuning::MAX_EVENTS_CALL_BYTES;
 
