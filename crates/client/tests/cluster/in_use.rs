@@ -47,7 +47,7 @@ fn a_joins_source_is_deleted_only_by_force() {
         count_and_stop(&cluster, &["in", "limits"]).await;
         assert_refused(
             limits.delete().await,
-            "group counts would be deleted, with its keyed state and its position in in",
+            "group counts would be deleted, with its keyed state and its position in another stream",
         );
         limits.delete_with(Force::Yes).await.unwrap();
     });

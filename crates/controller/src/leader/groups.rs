@@ -93,7 +93,9 @@ impl Leader {
         let admitted = match self.state().streams.get(request.stream) {
             Ok(_) => self.once(request.request_id, subject, |leader| {
                 Ok(match leader.state().admit_join_group(&request, &leader.bounds())? {
-                    Some(Record::JoinAsGuest(join, owner)) if !leader.context.env.level().is_finalised() => {
+                    Some(Record::JoinAsGuest(join, owner, _))
+                        if !leader.context.env.level().is_finalised() =>
+                    {
                         Some(Record::JoinGroup(join, owner, false))
                     }
                     record => record,

@@ -85,8 +85,8 @@ pub struct Member {
     /// The undecided ones that it has joined.
     transactions: BTreeSet<TxnId>,
     rejoin_of: Option<Generation>,
-    /// It is not a worker of the group's owner.
-    is_guest: bool,
+    /// Whose worker it is, unless it is the group's owner's.
+    guest: Option<Owner>,
 }
 
 impl Member {
@@ -115,7 +115,7 @@ impl Group {
     }
 
     pub fn has_guests(&self) -> bool {
-        self.members.values().any(|member| member.is_guest)
+        self.members.values().any(|member| member.guest.is_some())
     }
 
     pub fn require_stopped(&self, name: &GroupName) -> Result<()> {
@@ -382,7 +382,7 @@ impl State {
         let request = JoinGroup { start: admitted.remove(0).1, other_sources: admitted, ..request.clone() };
         Ok(Some(match heir {
             Some(heir) => self.admit_inheritance(request, heir, is_administrator)?,
-            None if owner != bounds.client() => Record::JoinAsGuest(request.into(), owner),
+            None if owner != bounds.client() => Record::JoinAsGuest(request.into(), owner, bounds.client()),
             None => Record::JoinGroup(request.into(), owner, is_administrator),
         }))
     }
@@ -494,16 +494,17 @@ impl State {
         let joined = self.groups.group_mut(&name).members.entry(member.clone()).or_default();
         (joined.generation, joined.timeout, joined.rejoin_of) = (generation, timeout, rejoin_of);
         (joined.joined_by, joined.last_attempt) = (request_id, None);
-        joined.is_guest = false;
+        joined.guest = None;
         // A replacement has read nothing yet, so whoever waits for its keys need wait no longer.
         let wanted = joined.wanted();
         self.release(&Membership { group: name, member, generation }, &wanted);
     }
 
-    pub(super) fn join_as_guest(&mut self, request: JoinGroup, owner: Owner) {
+    pub(super) fn join_as_guest(&mut self, request: JoinGroup, owner: Owner, guest: Owner) {
         let (group, member) = (request.group.clone(), request.member.clone());
         self.join_group(request, owner, false);
-        self.groups.group_mut(&group).members.get_mut(&member).expect("it has just joined").is_guest = true;
+        self.groups.group_mut(&group).members.get_mut(&member).expect("it has just joined").guest =
+            Some(guest);
     }
 
     pub(super) fn share_out(&mut self, name: &GroupName) {
@@ -554,6 +555,13 @@ impl State {
     }
 
     pub(super) fn free_groups_of(&mut self, client: &ClientName, passes_on: bool) {
+        let mut guests = Vec::new();
+        for (name, group) in self.groups.groups.iter() {
+            let own =
+                group.members.iter().filter(|(_, it)| matches!(&it.guest, Some(Some(of)) if of == client));
+            guests.extend(own.map(|(member, it)| it.membership(name, member)));
+        }
+        guests.iter().for_each(|guest| self.leave_group(guest));
         for name in self.groups.owned_by(client) {
             self.remove_members(&name, AbortReason::MemberReplaced);
             self.requests.fence(Subject::Group(name.clone(), None));

@@ -124,7 +124,8 @@ impl State {
                 let source = &self.streams.get(id).expect("a stream outlives its groups").name;
                 match tail {
                     _ if !named.contains(&Removed::Stream(id)) => {
-                        lost.push(format!("its position in {source}"))
+                        // The caller may have no right to see that one.
+                        lost.push("its position in another stream".into())
                     }
                     None => unmeasured = Some(id),
                     Some(tail) if self.streams.is_behind(committed, tail, &mut steps_left) => {

@@ -37,7 +37,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Group", "is_freed")
         .added("Transaction", "parts")
         .added("Transaction", "is_counted")
-        .added("Member", "is_guest")
+        .added("Member", "guest")
         .added("Record::FreeClient", "passes_groups_on")
         .build_reversible(OLDEST_LEVEL)
 });

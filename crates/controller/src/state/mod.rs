@@ -164,8 +164,8 @@ pub enum Record {
     CreateTrackedStream(Box<CreateStream>, Vec<Site>, Owner),
     /// The first join of a group whose owner has been freed.
     InheritGroup(Box<inheritance::Inheritance>),
-    /// A join of another client's group.
-    JoinAsGuest(Box<JoinGroup>, Owner),
+    /// A join of another client's group, with the group's owner and then the member's.
+    JoinAsGuest(Box<JoinGroup>, Owner, Owner),
     NamePart(NamePart),
     /// A commit has counted the transaction's parts, so it is aborted unless they can all be told apart.
     CountParts(TxnId),
@@ -274,7 +274,7 @@ impl State {
                 self.join_group(*request, owner, is_administrator)
             }
             Record::InheritGroup(inheritance) => self.inherit_group(*inheritance),
-            Record::JoinAsGuest(request, owner) => self.join_as_guest(*request, owner),
+            Record::JoinAsGuest(request, owner, guest) => self.join_as_guest(*request, owner, guest),
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
