@@ -11,6 +11,8 @@ use anabranch_wire::calls::control::NoteBackupFolder;
 pub struct Folder {
     /// It is absolute.
     pub path: PathBuf,
+    /// Without links or `..`. Both spellings count, since a link may go with the mount that it is on.
+    pub resolved: Option<PathBuf>,
     /// The operator has said that its earlier backups are gone on purpose.
     pub may_be_emptied: bool,
 }
@@ -35,10 +37,14 @@ impl Folder {
 
     /// `None` from a cluster whose upgrade has not been finalised, which remembers no folder.
     async fn ask(&self, client: &Client, is_used: bool) -> Result<Option<bool>> {
-        let folder = Checksum::of(PathBuf::from_iter(self.path.components()).as_os_str().as_encoded_bytes());
-        match client.query(&NoteBackupFolder { folder, is_used }).await {
-            Err(Error::Invalid(_)) => Ok(None),
-            is_known => is_known.map(Some),
+        let mut is_known = false;
+        for path in self.resolved.iter().filter(|it| **it != self.path).chain([&self.path]) {
+            let folder = Checksum::of(PathBuf::from_iter(path.components()).as_os_str().as_encoded_bytes());
+            match client.query(&NoteBackupFolder { folder, is_used }).await {
+                Err(Error::Invalid(_)) => return Ok(None),
+                answer => is_known |= answer?,
+            }
         }
+        Ok(Some(is_known))
     }
 }

@@ -4,7 +4,7 @@ pub mod allocator;
 pub mod commands;
 mod compactor;
 mod connection;
-mod event_format;
+pub mod event_format;
 pub mod exit;
 #[cfg(target_os = "linux")]
 pub mod headroom;
@@ -14,6 +14,7 @@ mod logs;
 mod nap;
 pub mod node;
 pub mod output;
+mod paths;
 mod progress;
 pub mod restart;
 pub mod settings;

@@ -7,7 +7,6 @@ use anabranch_cli::commands::Command;
 use anabranch_cli::exit::WrongSettings;
 use anabranch_cli::output::LogFormat;
 use anabranch_cli::{allocator, exit, output, restart, settings};
-use anabranch_model::Secret;
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -52,6 +51,7 @@ struct Cli {
 fn main() -> ExitCode {
     allocator::keep_freed_memory();
     abort_on_panic();
+    restart::restore_name();
     match run() {
         Ok(code) => code,
         Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
@@ -67,8 +67,10 @@ fn run() -> Result<ExitCode> {
     let filter =
         EnvFilter::try_new(&cli.log).context("--log is not a valid filter").context(WrongSettings)?;
     // A failure to log would be reported to stderr as well, by a macro that panics if it cannot write.
-    let log =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+    let log = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(|| output::LogWriter)
+        .log_internal_errors(false);
     match cli.log_format {
         LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
@@ -76,7 +78,7 @@ fn run() -> Result<ExitCode> {
     match (restart::if_asked_for(cli.command.run()), cli.log_format) {
         // Why a node stopped is the line of its log that matters most.
         (Err(error), LogFormat::Json) if !error.is::<output::Closed>() => {
-            tracing::error!(error = Secret::redact(&format!("{error:#}")), "stopped");
+            tracing::error!(error = format!("{error:#}"), "stopped");
             Ok(exit::code(&error))
         }
         (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),

@@ -1,5 +1,6 @@
 //! Results on stdout: in columns for people, or as JSON for programs.
 
+use std::ffi::OsStr;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
@@ -65,12 +66,30 @@ pub fn note(line: impl Display) {
     writeln!(io::stderr(), "{}", Secret::redact(&line.to_string())).ok();
 }
 
+/// Stderr for the log, without any token. A caller may have given one in place of a name. Each write must be a whole line.
+pub struct LogWriter;
+
+impl Write for LogWriter {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(Secret::redact(&String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub fn table(heading: &str, rows: impl IntoIterator<Item = String>) -> String {
     joined(std::iter::once(heading.into()).chain(rows), "\n")
 }
 
 pub fn joined(items: impl IntoIterator<Item = impl Display>, separator: &str) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
+}
+
+/// For a command that is printed to be pasted.
+pub fn shell_word(text: impl AsRef<OsStr>) -> String {
+    shlex::try_quote(&text.as_ref().to_string_lossy()).expect("no path or argument has a zero byte").into()
 }
 
 pub fn size(bytes: u64) -> impl Display {

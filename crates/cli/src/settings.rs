@@ -5,7 +5,7 @@
 //! is for that command, and wins. A key or variable that no command knows is an error, as it is likely a typo.
 //! `ANABRANCH_TOKEN` alone has no flag, because anyone on the machine can read a command line.
 //!
-//! The file's values join the command line, so all settings are checked together, as flags are. A value is left out if
+//! The file's values join the command line as they are spelt, so all settings are checked together, as flags are. A value is left out if
 //! something of higher rank gives the same setting, or one that conflicts with it.
 
 use std::collections::BTreeSet;
@@ -19,12 +19,14 @@ use anyhow::{Context, Result, bail};
 use clap::error::ContextKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgGroup, ArgMatches, Command, Parser, value_parser};
-use toml::{Table, Value};
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
 
 const VARIABLE_PREFIX: &str = "ANABRANCH_";
 const CONFIG: &str = "config";
 /// A conflict with this is always an error, so that nothing turns security off in passing.
 const SECURE: &str = "secure";
+const TOKEN_FILE: &str = "token-file";
 
 /// Exits, as clap does, after `--help` or a bad flag.
 pub fn parse<T: Parser>() -> Result<T> {
@@ -53,7 +55,7 @@ fn exit(error: &clap::Error) -> ! {
 }
 
 fn match_with_file(command: Command, given: &ArgMatches, path: &Path) -> Result<ArgMatches> {
-    let added = flags_from_file(command.clone(), given, &read(path, &command)?)?;
+    let added = flags_from_file(command.clone(), given, &read_file(path)?)?;
     let mut line = Vec::from_iter(std::env::args_os());
     let end = line.iter().position(|word| word == "--").unwrap_or(line.len());
     line.splice(end..end, added.into_iter().map(Into::into));
@@ -67,12 +69,14 @@ fn match_with_file(command: Command, given: &ArgMatches, path: &Path) -> Result<
 }
 
 /// The file's values for the command that is being run, except those that something of higher rank overrides.
-fn flags_from_file(mut root: Command, mut given: &ArgMatches, file: &Table) -> Result<Vec<String>> {
+pub fn flags_from_file(mut root: Command, mut given: &ArgMatches, text: &str) -> Result<Vec<String>> {
+    let file = &DeTable::parse(text)?.into_inner();
+    check_keys(&root, file)?;
     root.build();
     let (mut command, mut tables) = (&root, vec![Some(file)]);
     while let Some((name, its_flags)) = given.subcommand() {
         (command, given) = (command.find_subcommand(name).expect("it was matched"), its_flags);
-        tables.insert(0, tables[0].and_then(|table| table.get(name)?.as_table()));
+        tables.insert(0, tables[0].and_then(|table| table.get(name)?.get_ref().as_table()));
     }
     let source = |arg: &Arg| {
         given
@@ -87,16 +91,16 @@ fn flags_from_file(mut root: Command, mut given: &ArgMatches, file: &Table) -> R
     for table in tables.into_iter().flatten() {
         let higher = used.clone();
         for arg in command.get_arguments() {
-            let Some((flag, value)) = arg.get_long().and_then(|flag| table.get_key_value(flag)) else {
+            let Some((flag, value)) = arg.get_long().and_then(|flag| Some((flag, table.get(flag)?))) else {
                 continue;
             };
             let is_overridden = flag != SECURE && higher.iter().any(|other| conflict(command, arg, other));
-            if !value.is_table()
+            if !value.get_ref().is_table()
                 && decided.insert(flag)
-                && value_of(&variable(flag)).is_none()
+                && !is_in_environment(flag)
                 && !is_overridden
             {
-                let words = as_flags(arg, flag, value)?;
+                let words = as_flags(arg, flag, value, text)?;
                 used.extend((!words.is_empty()).then_some(arg));
                 flags.extend(words);
             }
@@ -114,20 +118,44 @@ fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
         || command.get_groups().any(|group| has_both(group) && !group.clone().is_multiple())
 }
 
-fn as_flags(arg: &Arg, flag: &str, value: &Value) -> Result<Vec<String>> {
-    let with_value = |value| format!("--{flag}={}", text(value));
-    Ok(match value {
+fn as_flags(arg: &Arg, flag: &str, value: &Spanned<DeValue>, file: &str) -> Result<Vec<String>> {
+    let word = |value| {
+        word(arg, value, file)
+            .with_context(|| format!("write each `{flag}` in quotes, as you would after --{flag}"))
+    };
+    let with_value = |value| Ok(format!("--{flag}={}", word(value)?));
+    match value.get_ref() {
         _ if !arg.get_action().takes_values() => {
-            let is_on: bool =
-                text(value).parse().ok().with_context(|| format!("`{flag}` must be true or false"))?;
-            Vec::from_iter(is_on.then(|| format!("--{flag}")))
+            let is_on = word(value).ok().and_then(|it| it.parse::<bool>().ok());
+            let is_on = is_on.with_context(|| format!("`{flag}` must be true or false"))?;
+            Ok(Vec::from_iter(is_on.then(|| format!("--{flag}"))))
         }
-        Value::Array(values) if values.is_empty() && !arg.get_default_values().is_empty() => {
+        DeValue::Array(values) if values.is_empty() && !arg.get_default_values().is_empty() => {
             bail!("`{flag}` is empty")
         }
-        Value::Array(values) => values.iter().map(with_value).collect(),
-        value => vec![with_value(value)],
-    })
+        DeValue::Array(values) => values.iter().map(with_value).collect(),
+        _ => Ok(vec![with_value(value)?]),
+    }
+}
+
+/// As a key or a name, `1.10` is not `1.1`. So only a flag that refuses a spelling such as `1_000` gets TOML's plain one.
+fn word(arg: &Arg, value: &Spanned<DeValue>, file: &str) -> Option<String> {
+    let spelling = &file[value.span()];
+    let alone = Command::new("").arg(Arg::new("value").value_parser(arg.get_value_parser().clone()));
+    match value.get_ref() {
+        DeValue::String(text) => Some(text.to_string()),
+        DeValue::Array(_) | DeValue::Table(_) => None,
+        _ if alone.try_get_matches_from(["", "--", spelling]).is_ok() => Some(spelling.into()),
+        _ => Some(spelling.parse::<toml::Value>().map_or(spelling.into(), |plain| plain.to_string())),
+    }
+}
+
+fn is_in_environment(flag: &str) -> bool {
+    value_of(&variable(flag)).is_some() || flag == TOKEN_FILE && has_token_variable()
+}
+
+fn has_token_variable() -> bool {
+    value_of(TOKEN_VARIABLE).is_some_and(|token| !token.is_empty())
 }
 
 /// `None` also for a variable that Kubernetes has made for a service whose name begins with `anabranch`.
@@ -166,6 +194,8 @@ fn with_variables(command: Command) -> Command {
         value_of(name).is_some_and(|it| arg.get_action().takes_values() || it != "false")
     };
     let with_variable = |arg: Arg| match arg.get_long().map(variable) {
+        // The client holds the two variables against each other, whereas a flag would win.
+        _ if arg.get_long() == Some(TOKEN_FILE) && has_token_variable() => arg,
         Some(name) if is_on(&arg, &name) => arg.env(name).hide_env(true),
         _ => arg,
     };
@@ -186,24 +216,15 @@ fn check_variables(command: &Command) -> Result<()> {
     Ok(())
 }
 
-fn read(path: &Path, command: &Command) -> Result<Table> {
-    let file = read_file(path)?.parse()?;
-    check_keys(command, &file)?;
-    Ok(file)
-}
-
-fn check_keys(command: &Command, table: &Table) -> Result<()> {
+fn check_keys(command: &Command, table: &DeTable) -> Result<()> {
     for (key, value) in table {
-        match (value, command.find_subcommand(key)) {
-            (Value::Table(table), Some(subcommand)) => check_keys(subcommand, table)?,
-            (Value::Table(_), None) => bail!("[{key}] is not a command of `{command}`"),
-            _ if key != CONFIG && flags(command).contains(&key.as_str()) => {}
+        let key: &str = key.get_ref();
+        match (value.get_ref(), command.find_subcommand(key)) {
+            (DeValue::Table(table), Some(subcommand)) => check_keys(subcommand, table)?,
+            (DeValue::Table(_), None) => bail!("[{key}] is not a command of `{command}`"),
+            _ if key != CONFIG && flags(command).contains(&key) => {}
             _ => bail!("`{key}` is not a setting of `{command}`; --help lists them"),
         }
     }
     Ok(())
-}
-
-fn text(value: &Value) -> String {
-    value.as_str().map_or_else(|| value.to_string(), String::from)
 }

@@ -12,7 +12,13 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 
 /// `4096`, `64MiB`, `4GB`. A GB is 10^9 bytes, and a GiB is 2^30.
 pub fn bytes(text: &str) -> Result<u64, String> {
-    text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size like 4096, 64MiB or 4GB".into())
+    // Such a fraction has lost its unit, and would be rounded down to next to nothing.
+    let lacks_unit = text.contains('.') && !text.contains(char::is_alphabetic);
+    text.parse()
+        .ok()
+        .filter(|_| !lacks_unit)
+        .map(|ByteSize(bytes)| bytes)
+        .ok_or_else(|| "write a size like 4096, 64MiB or 4GB".into())
 }
 
 /// One item of a list such as `a:1, b:2`.
@@ -29,6 +35,11 @@ mod tests {
         assert_eq!(duration("1m 250ms"), Ok(Duration::from_millis(60_250)));
         assert_eq!(["4096", "4GB", "4GiB"].map(bytes), [Ok(4096), Ok(4_000_000_000), Ok(4 << 30)]);
         assert!(duration("30").is_err() && bytes("4 gallons").is_err() && bytes("-1").is_err());
+    }
+
+    #[test]
+    fn a_fraction_needs_a_unit() {
+        assert_eq!(["0.5GB", "0.5", "1.000"].map(|it| bytes(it).ok()), [Some(500_000_000), None, None]);
     }
 
     #[test]

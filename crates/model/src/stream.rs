@@ -58,6 +58,7 @@ pub struct Retention {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Autoscale {
     pub min_segments: u32,
     pub max_segments: u32,

@@ -22,8 +22,12 @@ pub fn decode<R: BufRead>(input: R) -> impl Read + use<R> {
     Decoded { input, decoder: UTF_8.new_decoder(), text: Cursor::default(), end: None }
 }
 
+/// For settings, keys and positions. A path that leads to a device or to data by mistake is refused before it fills memory.
 pub fn read_file(path: &Path) -> io::Result<String> {
-    io::read_to_string(decode(BufReader::new(File::open(path)?)))
+    const MAX_BYTES: u64 = 64 << 20;
+    let mut limited = decode(BufReader::new(File::open(path)?)).take(MAX_BYTES + 1);
+    let text = io::read_to_string(&mut limited);
+    if limited.limit() == 0 { Err(invalid("it is larger than 64 MiB")) } else { text }
 }
 
 /// Decodes an input that is to be divided into lines, and refuses it if they end in CR alone.

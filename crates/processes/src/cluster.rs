@@ -76,7 +76,8 @@ impl Plan {
     /// As [`Plan::start`]. `prepare` is called, with any certificates, while only the registry and the file stores run.
     pub fn start_with(mut self, prepare: impl Fn(&Launcher, Option<&Path>) -> Result<()>) -> Result<Cluster> {
         let certs = self.secure.then(|| self.make_certs()).transpose()?;
-        let mut ports = Vec::new();
+        let chosen = self.first_hosts.iter().chain(self.http.iter().flat_map(BTreeMap::values));
+        let mut ports = Vec::from_iter(chosen.filter_map(Port::withhold));
         let mut places = Vec::new();
         for (role, count) in self.counts()? {
             for index in 0..count {

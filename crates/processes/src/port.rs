@@ -10,6 +10,8 @@ use anyhow::{Context, Result};
 
 /// Below the ports that the kernel gives to outgoing connections, and to listeners on port 0.
 const CANDIDATES: Range<u16> = 2_000..16_000;
+/// Clients look for hosts here unless they are told otherwise, and `up` puts its own here.
+const USUAL: Range<u16> = 7_400..7_500;
 
 /// A loopback port that no other `Port` has, in any process, for as long as this one lives.
 pub struct Port {
@@ -20,8 +22,13 @@ pub struct Port {
 
 impl Port {
     pub fn reserve() -> Result<Self> {
-        let mut tries = CANDIDATES.map(|_| fastrand::u16(CANDIDATES));
+        let mut tries = CANDIDATES.map(|_| fastrand::u16(CANDIDATES)).filter(|it| !USUAL.contains(it));
         tries.find_map(Self::take).context("no loopback port is free")
+    }
+
+    /// Keeps a port that has been chosen from being drawn. `None` if it could not be drawn anyway.
+    pub(crate) fn withhold(address: &Address) -> Option<Self> {
+        Self::take(address.as_str().rsplit(':').next()?.parse().ok()?)
     }
 
     fn take(number: u16) -> Option<Self> {

@@ -33,12 +33,19 @@ impl Location {
     }
 }
 
+/// What went to a local folder of such a name would be lost with its machine. Any folder can be given after `./`.
+fn is_mistyped_address(text: &str) -> bool {
+    let text = text.trim_start().to_ascii_lowercase();
+    ["s3:", "s3//", "file-store:", "file-store//"].iter().any(|start| text.starts_with(start))
+        || text.split_once('/').is_some_and(|(first, _)| first.ends_with(':'))
+}
+
 impl FromStr for Location {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
         match text.split_once("://") {
-            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            None if !text.is_empty() && !is_mistyped_address(text) => Ok(Self::Directory(text.into())),
             Some(("s3", path)) if path.starts_with(|c| c != '/') => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })

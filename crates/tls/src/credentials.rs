@@ -80,6 +80,14 @@ impl Credentials {
     fn find_rest(ca: Option<PathBuf>, token: Option<Token>) -> Result<Option<Self>> {
         let token = match (token, env::var_os(TOKEN_FILE_VARIABLE), env::var(TOKEN_VARIABLE)) {
             (Some(token), ..) => Some(token),
+            // They may be of two clients, whose rights and writers differ.
+            (None, Some(path), Ok(text))
+                if !text.is_empty() && Self::read_token(path.as_ref())?.reveal() != text.trim() =>
+            {
+                return Err(Error::Invalid(format!(
+                    "{TOKEN_VARIABLE} and {TOKEN_FILE_VARIABLE} give different tokens; unset one"
+                )));
+            }
             (None, Some(path), _) => Some(Token::in_file(path.as_ref())?),
             (None, None, text) => text.ok().map(|text| text.parse().map(Token::Fixed)).transpose()?,
         };

@@ -134,6 +134,7 @@ impl Settings {
         let Location::Directory(path) = location else { return Ok(target) };
         Ok(target.in_folder(Folder {
             path: std::path::absolute(path)?,
+            resolved: crate::paths::resolve(path).ok(),
             may_be_emptied: self.afresh && !self.follow,
         }))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anabranch_client::Client;
 use anabranch_model::{ClientId, ClientName, Quotas, Resource, Usage};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use strum::IntoEnumIterator;
@@ -58,10 +58,22 @@ pub fn run(settings: &Settings) -> Result<()> {
             after_change(show(&cluster, output, name.as_ref()).await)
         }
         Action::Free { name, groups } => {
+            require_known(&cluster, name).await?;
             cluster.free_client(name.as_str(), *groups).await?;
             output.confirm(&json!({ "freed": name }), format!("freed {name}"))
         }
     })
+}
+
+/// Freeing a mistyped name would succeed, and leave the client that was meant as it is.
+async fn require_known(cluster: &Client, name: &ClientName) -> Result<()> {
+    let is_known = cluster.tokens().await?.iter().any(|token| token.principal.client == *name)
+        || cluster
+            .usage()
+            .await
+            .map(|it| !it.unanswered.is_empty() || it.clients.contains_key(&ClientId::of(name)))?;
+    ensure!(is_known, "there is no client {name}; `anabranch client list` shows the names");
+    Ok(())
 }
 
 async fn list(cluster: &Client, output: Output) -> Result<()> {
@@ -125,6 +137,6 @@ fn limit(text: &str) -> Result<(Resource, Option<u64>)> {
     let resource =
         resource.parse().map_err(|_| anyhow!("the resources are {}", joined(Resource::iter(), ", ")))?;
     let number =
-        || limit.parse::<bytesize::ByteSize>().map_err(|_| anyhow!("a limit is a number, or \"default\""));
-    Ok((resource, (limit != "default").then(number).transpose()?.map(|number| number.0)))
+        || crate::units::bytes(limit).map_err(|_| anyhow!("a limit is a whole number, or \"default\""));
+    Ok((resource, (limit != "default").then(number).transpose()?))
 }

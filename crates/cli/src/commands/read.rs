@@ -180,8 +180,9 @@ impl Settings {
     }
 }
 
-/// A crash leaves the old text or the new.
+/// A crash leaves the old text or the new. A link stays, and its target is replaced.
 fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let path = crate::paths::resolve(path)?;
     let draft = path.with_added_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;

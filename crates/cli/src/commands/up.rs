@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 
-use anabranch_client::{Client, Credentials, Grant, Principal, Right, Status};
+use anabranch_client::{Client, Credentials, Grant, NodeRole, Principal, Right, Status};
 use anabranch_model::Address;
 use anabranch_platform::{Backoff, Env, RealDisk};
 use anabranch_processes::{Cluster, Launcher, Plan, Role};
@@ -20,7 +20,7 @@ use tokio::runtime::Builder;
 
 use crate::connection::DEFAULT_HOSTS;
 use crate::node::run_until_stopped;
-use crate::output::{LogFormat, joined};
+use crate::output::{LogFormat, joined, shell_word};
 
 /// Also keeps a node that cannot start from being restarted in a tight loop.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -99,6 +99,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let greet = async |env| {
         let credentials = certs.as_deref().map(NodeCerts::load).transpose()?.map(|it| it.credentials());
         let client = wait_until_ready(env, &hosts, credentials).await?;
+        remove_surplus_hosts(&client, hosts.len()).await?;
         let exports = match &certs {
             Some(certs) => provide_admin_token(&client, certs, &folder.join(ADMIN_TOKEN_FILE)).await?,
             None => String::new(),
@@ -200,7 +201,7 @@ impl Settings {
                 format!("  export ANABRANCH_CONNECT={}\n", joined(hosts, ",")),
             ),
         };
-        let program = std::env::args().next().unwrap_or_else(|| "anabranch".into());
+        let program = shell_word(std::env::args_os().next().unwrap_or_else(|| "anabranch".into()));
         format!(
             "Anabranch is ready at {address}\nIts HTTP API is at {api}/v1/streams, and its status page at {page}\n\
              Its data and logs are in {}, and its registry is at {registry}. Ctrl-C stops it. In another terminal, try:\n\n\
@@ -228,6 +229,16 @@ async fn wait_until_ready(env: Env, hosts: &[Address], credentials: Option<Crede
     Ok(client)
 }
 
+/// A host of an earlier, larger run has no data, and the cluster would never be whole without it.
+async fn remove_surplus_hosts(client: &Client, wanted: usize) -> Result<()> {
+    for host in client.status().await?.hosts {
+        if (0..wanted).all(|index| Role::Host.node_name(index) != host.name.as_str()) {
+            client.remove_node(NodeRole::Host, host.name.as_str(), |_| {}).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes one unless the file is there already, and tells a shell how to use it.
 async fn provide_admin_token(client: &Client, certs: &Path, file: &Path) -> Result<String> {
     if !file.try_exists().with_context(|| format!("cannot look for {}", file.display()))? {
@@ -236,7 +247,11 @@ async fn provide_admin_token(client: &Client, certs: &Path, file: &Path) -> Resu
         write_private(file, &format!("{}\n", token.reveal()))?;
     }
     let (ca, file) = (absolute(certs.join(CA_FILE))?, absolute(file)?);
-    Ok(format!("  export ANABRANCH_CA={}\n  export ANABRANCH_TOKEN_FILE={}\n", ca.display(), file.display()))
+    Ok(format!(
+        "  export ANABRANCH_CA={}\n  export ANABRANCH_TOKEN_FILE={}\n",
+        shell_word(ca),
+        shell_word(file)
+    ))
 }
 
 async fn keep_running(env: &Env, cluster: &mut Cluster) -> Result<Infallible> {

@@ -66,3 +66,25 @@ fn the_wrong_location_registry_or_storage_is_refused() -> Result<()> {
     new.refuses("anabranch backup --to backups", "this location of backups belongs to cluster");
     Ok(())
 }
+
+#[test]
+fn an_emptied_folder_is_known_by_any_spelling() -> Result<()> {
+    let desk = Desk::new(false)?;
+    let site = desk.first_site()?;
+    site.run("mkdir -p other mount/2027; ln -s mount link; ln -s 2027 mount/current")?;
+    site.run("anabranch backup --to mount/current; rm -r mount/*")?;
+    for spelling in ["mount/current", "other/../mount/2027", "link/2027"] {
+        site.refuses(&format!("anabranch backup --to {spelling}"), "emptied or unmounted");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mistyped_address_is_not_taken_for_a_local_folder() -> Result<()> {
+    let desk = Desk::new(false)?;
+    let site = desk.first_site()?;
+    for slip in ["s3:/bucket/p", "S3:bucket", "s3//bucket", "gs:/bucket", "file-store:a:1"] {
+        site.refuses(&format!("anabranch backup --to {slip}"), "is not a folder");
+    }
+    site.run("anabranch backup --to ./s3:/folder; anabranch backup --to 2027-01-08T18:00").map(drop)
+}

@@ -64,3 +64,28 @@ fn no_error_quotes_a_token() {
         assert!(said.contains("error") && !said.contains(&digits), "{said}");
     }
 }
+
+#[test]
+fn a_value_without_quotes_keeps_its_spelling() {
+    let (shell, keys) =
+        (Shell::with_streams(&["s"]), ["1.10", "1e3", "0x10", "+49", "1_000", "2027-01-08 18:00:00.50Z"]);
+    for key in keys {
+        shell.pipe(key, &with_file(&shell, &format!("key = {key} # Ours."), "write s"));
+        assert_eq!(shell.run(&with_file(&shell, &format!("key = '{key}'\ncount = 1_000"), "read s")), key);
+    }
+}
+
+#[test]
+fn a_value_that_no_flag_could_have_is_refused() {
+    let shell = Shell::at("127.0.0.1:1");
+    for file in ["header = [{name = 'a', value = 'b'}]", "header = [['a=b']]"] {
+        shell.fails_with(&[2], "", &with_file(&shell, file, "write s"), "as you would after --header");
+    }
+}
+
+#[test]
+fn a_huge_file_is_refused() {
+    let shell = Shell::at("127.0.0.1:1");
+    std::fs::File::create(shell.folder.path().join("huge")).unwrap().set_len(65 << 20).unwrap();
+    shell.fails_with(&[2], "", "status --config huge", "larger than 64 MiB");
+}

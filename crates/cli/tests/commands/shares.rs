@@ -36,3 +36,15 @@ fn a_start_that_a_position_file_overrides_is_mentioned() {
     assert!(again.status.success() && again.stdout.is_empty());
     assert!(String::from_utf8_lossy(&again.stderr).contains("going on from the position file"));
 }
+
+#[test]
+fn a_position_file_that_is_a_link_stays_one_even_before_its_target_exists() {
+    let shell = Shell::with_streams(&["s"]);
+    for release in ["first", "second", "third"] {
+        let folder = shell.folder.path().join(release);
+        std::fs::create_dir(&folder).unwrap();
+        std::os::unix::fs::symlink("../kept", folder.join("position")).unwrap();
+        shell.pipe(release, "write s");
+        assert_eq!(shell.run(&format!("read s --position-file {release}/position")), release);
+    }
+}

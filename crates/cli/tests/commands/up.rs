@@ -1,11 +1,12 @@
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
-use anabranch_processes::{Port, wait_for};
+use anabranch_processes::{Plan, Port, Role, wait_for};
 
-use crate::shell::{Running, Shell, numbers};
+use crate::shell::{BINARY, Running, Shell, numbers};
 
 fn up(shell: &Shell, hosts: usize) -> Running {
     fs::write(shell.folder.path().join("small.toml"), "[log-server]\nbudget = '512MiB'").unwrap();
@@ -99,4 +100,46 @@ fn a_busy_port_is_a_clear_error() {
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = taken.local_addr().unwrap();
     Shell::at(address).fails("", &format!("up --listen {address}"), "choose another port with --listen");
+}
+
+#[test]
+fn a_cluster_is_whole_with_fewer_hosts_than_before_and_then_with_more() {
+    let port = Port::reserve().unwrap();
+    let shell = Shell::at(port.address());
+    for hosts in [2, 1, 2] {
+        let mut up = up(&shell, hosts);
+        assert_eq!(shell.json("status")[0]["hosts"].as_array().unwrap().len(), hosts);
+        shell.run("node wait");
+        assert!(!shell.run("status").contains("drain"));
+        signal("INT", up.0.id());
+        assert!(up.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn the_printed_commands_can_be_pasted_whatever_the_folders_are_called() {
+    let (port, odd) = (Port::reserve().unwrap(), "Ann's $work;touch RAN;*");
+    let shell = Shell::at(port.address());
+    let program = shell.folder.path().join(format!("{odd}.bin"));
+    std::os::unix::fs::symlink(BINARY, &program).unwrap();
+    let mut command = shell.command(&format!("up --secure --hosts 1 --listen {}", shell.hosts));
+    command.arg0(program).args(["--data-dir", odd]).env("ANABRANCH_BUDGET", "512MiB");
+    let mut up = Running(command.spawn().unwrap());
+    let printed = up.lines().skip_while(|line| !line.starts_with("  ")).take_while(|line| !line.is_empty());
+    let script = Vec::from_iter(printed).join("\n");
+    let pasted = Command::new("sh").args(["-ec", &script]).current_dir(&shell.folder).output().unwrap();
+    assert!(
+        pasted.status.success() && String::from_utf8_lossy(&pasted.stdout).contains("hello"),
+        "{pasted:?}"
+    );
+    assert!(!shell.folder.path().join("RAN").exists());
+}
+
+#[test]
+fn no_node_draws_a_port_that_another_has_been_given() {
+    let (folder, seed) = (tempfile::tempdir().unwrap(), fastrand::get_seed());
+    let first_hosts = vec![Port::reserve().unwrap().address()];
+    fastrand::seed(seed);
+    let plan = Plan { hosts: 1, first_hosts, ..Plan::new(BINARY, folder.path()) };
+    plan.flag(Role::LogServer, "--budget=512MiB").start().unwrap();
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use anabranch_client::StreamSettings;
 use anabranch_drills::{Load, Shape, Site};
-use anabranch_processes::{Role, wait_for};
+use anabranch_processes::{Plan, Role, wait_for};
 use anyhow::{Result, ensure};
 
 use crate::BINARY;
@@ -26,4 +26,24 @@ fn a_node_that_needs_a_new_boot_restarts_within_its_own_process() -> Result<()> 
     ensure!(host.process.ended()?.is_none(), "{}", host.last_words());
     load.stop(&site)?.check(&site)?;
     Ok(())
+}
+
+#[test]
+fn a_node_restarts_as_the_program_that_it_was_though_its_file_has_been_installed_again() -> Result<()> {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let installed = folder.path().join("anabranch");
+    fs::hard_link(BINARY, &installed)?;
+    let mut site = Site::start(BINARY, |plan| Plan { binary: installed.clone(), ..plan })?;
+    site.create_stream("events", StreamSettings::default())?;
+    fs::remove_file(&installed)?;
+    fs::hard_link(BINARY, &installed)?;
+    site.restart(&[Role::Registry, Role::LogServer])?;
+    let host = site.cluster.node(Role::Host, 0);
+    let about = |id, what| fs::read_to_string(format!("/proc/{id}/{what}")).unwrap_or_default();
+    wait_for("the restart, under the same name", || {
+        ensure!(host.process.ended()?.is_none(), "{}", host.last_words());
+        let id = host.process.id();
+        Ok((about(id, "environ").contains("RESTARTED") && about(id, "comm") == "anabranch\n").then_some(()))
+    })?;
+    site.create_stream("later", StreamSettings::default()).map(drop)
 }

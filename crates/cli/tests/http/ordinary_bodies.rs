@@ -25,3 +25,18 @@ fn json_and_batches_are_read_however_they_were_saved_and_a_lone_event_stays_exac
         api.succeeds("DELETE /s", "");
     }
 }
+
+#[test]
+fn no_setting_is_taken_from_a_value_of_another_type_or_dropped_for_a_typo() {
+    let site = site();
+    let api = Api::at(&site, 0);
+    for setting in [
+        json!({"retain_for_s": false}),
+        json!({"retain_for_s": "60"}),
+        json!({"retain_bytes": false}),
+        json!({"retain_bytes": 0.5}),
+        json!({"autoscale": {"min_segments": 1, "max_segments": 2, "events_per_s": 9, "react": 60}}),
+    ] {
+        api.fails("POST", json!({"name": "s", "settings": setting}).to_string(), 400, "refused");
+    }
+}

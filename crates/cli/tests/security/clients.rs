@@ -2,13 +2,14 @@
 
 use std::process::Command;
 
-use anabranch_client::{AbortReason, Error, Resource, Right, Sequence, TxnStatus};
+use anabranch_client::{AbortReason, Error, Resource, Right, Sequence, TxnStatus, WorkerOptions};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::control::FreeClient;
 use anabranch_wire::calls::events::GetRoutes;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Result, ensure};
 use serde_json::Value;
+use strum::IntoEnumIterator;
 
 use crate::raw::Request;
 use crate::rig::{AN_HOUR, BINARY, HUNG_AFTER, Rig, connect, contents};
@@ -178,5 +179,70 @@ fn a_client_that_most_hosts_turn_away_as_full_works_through_the_other() -> Resul
             assert_eq!(contents(&client, name).await?.len(), 100);
         }
         Ok(())
+    })
+}
+
+#[test]
+fn freeing_a_client_removes_its_workers_from_other_clients_groups() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        let mut running = Vec::new();
+        for name in ["ann", "bob", "cy"] {
+            let token = rig.token(name, RIGHTS).await?;
+            let stream = connect(&rig.bearing(&token), &rig.hosts()).await?.stream("s").await?;
+            let options =
+                WorkerOptions { name: Some(name.into()), member_timeout: HUNG_AFTER, ..Default::default() };
+            running.push((token.hash().id(), stream.worker("g", options).await?));
+        }
+        rig.root.revoke_token(running[1].0).await?;
+        client_command(rig, "free bob")?;
+        let left = rig.root.group("g").await?.members;
+        assert_eq!(Vec::from_iter(left.iter().map(|it| it.name.as_str())), ["ann", "cy"]);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_name_that_no_client_has_is_not_freed() -> Result<()> {
+    Rig::secure(async |rig| {
+        assert!(client_command(rig, "free typo --groups").unwrap_err().to_string().contains("client typo"));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_token_that_is_given_for_a_name_is_neither_printed_nor_logged() -> Result<()> {
+    Rig::secure(async |rig| {
+        let token = rig.token("ann", RIGHTS).await?.reveal();
+        rig.stream(&token).await?;
+        for node in &rig.cluster.nodes {
+            assert!(
+                !std::fs::read_to_string(&node.log)?.contains(&token),
+                "it is in the log of {}",
+                node.name
+            );
+        }
+        assert!(!format!("{:?}", client_command(rig, &format!("free {token}"))).contains(&token));
+        Ok(())
+    })
+}
+
+#[test]
+fn no_quota_keeps_an_administrator_from_changing_it_back() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (ann, ops) = (rig.token("ann", RIGHTS).await?, rig.token("ops", &[(Right::Admin, "")]).await?);
+        let all = |limit| Vec::from_iter(Resource::iter().map(|resource| (resource, limit)));
+        rig.root.set_quotas(None, &all(Some(0))).await?;
+        let (host, settings) =
+            (rig.hosts().remove(0), PeerSettings { cluster: None, rpc_timeout: HUNG_AFTER });
+        let is_turned_away = async |token| {
+            let peer = Peer::new(&rig.bearing(token), host.clone(), settings);
+            peer.call(&GetRoutes).await.is_err_and(|it| it.to_string().contains("the host is full"))
+        };
+        while !is_turned_away(&ann).await {
+            Backoff::default().wait(&rig.env).await;
+        }
+        assert!(!is_turned_away(&ops).await);
+        Ok(connect(&rig.bearing(&ops), &[host]).await?.set_quotas(None, &all(None)).await?)
     })
 }

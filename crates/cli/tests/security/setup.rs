@@ -233,3 +233,28 @@ fn the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_toke
         Ok(())
     })
 }
+
+#[test]
+fn a_token_in_the_environment_is_never_passed_over_for_one_in_a_file_unless_a_flag_says_so() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (ann, ops) =
+            (rig.token("ann", &[(Right::Write, "")]).await?, rig.token("ops", &[(Right::Admin, "")]).await?);
+        for (name, text) in
+            [("ann", ann.reveal()), ("ops", ops.reveal()), ("s.toml", "token-file = 'ops'".into())]
+        {
+            fs::write(rig.cluster.launcher.folder.join(name), text)?;
+        }
+        for (script, complaint) in [
+            ("anabranch token list --config s.toml", Some("this token of ann lacks")),
+            ("ANABRANCH_TOKEN_FILE=ops anabranch token list", Some("different tokens")),
+            ("ANABRANCH_TOKEN_FILE=ann anabranch token list", Some("this token of ann lacks")),
+            ("ANABRANCH_TOKEN= anabranch token list --config s.toml", None),
+            ("ANABRANCH_TOKEN_FILE=absent anabranch token list --token-file ops", None),
+        ] {
+            let output = rig.shell(script).env("ANABRANCH_TOKEN", ann.reveal()).output()?;
+            let said = String::from_utf8(output.stderr)?;
+            assert!(complaint.map_or(output.status.success(), |it| said.contains(it)), "{script}: {said}");
+        }
+        Ok(())
+    })
+}
