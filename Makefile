@@ -193,8 +193,8 @@ tools:
 	@scripts/require minio || echo "The audit will leave out the real S3 server."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
-FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls objects registry-calls \
-	released-records table-calls table-requests texts times tls-records values backups
+FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls names objects registry-calls \
+	released-records settings table-calls table-requests texts times tls-records values backups
 FUZZ_SECONDS = 300
 HOST = $(shell rustc --print host-tuple)
 COVERAGE = level=4 inline-8bit-counters pc-table trace-compares

@@ -14,10 +14,12 @@ mod frames;
 pub mod gateway;
 mod http;
 mod journal;
+mod names;
 mod objects;
 mod released_records;
 mod rig;
 mod servers;
+mod settings;
 mod texts;
 mod times;
 mod tls_records;
@@ -38,9 +40,11 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("http", http::requests),
     ("journal", journal::files),
     ("log-server-calls", servers::log_server_calls),
+    ("names", names::names),
     ("objects", objects::blocks_and_pages),
     ("registry-calls", servers::registry_calls),
     ("released-records", released_records::records),
+    ("settings", settings::settings),
     ("table-calls", clients::tables::calls),
     ("table-requests", http::tables::requests),
     ("texts", texts::texts),

@@ -42,6 +42,17 @@ pub fn mistype(dice: &mut Dice, valid: &[&str]) -> String {
     String::from_utf8_lossy(&text).into()
 }
 
+/// As [`mistype`], but a piece may come hundreds of times, which passes limits on lengths, digits and depths.
+pub fn garble(dice: &mut Dice, valid: &[&str]) -> String {
+    let mut text = Vec::from_iter(mistype(dice, valid).chars());
+    if dice.one_in(4) {
+        let start = dice.below(text.len() + 1);
+        let piece = text[start..text.len().min(start + dice.below(4))].repeat(dice.pick(&[1, 20, 200, 1100]));
+        text.splice(start..start, piece);
+    }
+    String::from_iter(text)
+}
+
 /// Its lines, up to the first error, must not depend on how it arrives.
 fn file(dice: &mut Dice) {
     let mut bytes = dice.pick::<&[u8]>(&[b"", b"\xef\xbb\xbf", b"\xff\xfe", b"\xfe\xff"]).to_vec();

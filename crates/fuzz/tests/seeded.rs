@@ -99,6 +99,16 @@ fn no_text_name_or_beacon_is_misread() {
 }
 
 #[test]
+fn no_name_id_location_or_line_of_json_is_misread() {
+    attack("names", 20_000);
+}
+
+#[test]
+fn no_flag_or_settings_file_makes_a_parser_panic() {
+    attack("settings", 2000);
+}
+
+#[test]
 fn no_time_or_duration_overflows() {
     attack("times", 20_000);
 }
