@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::error::exception;
+use crate::error::{exception, keywords};
 use crate::event::{bytes, since_1970};
 use crate::number::{Number, seconds, timestamp};
 use crate::process::{Local, Process};
@@ -53,7 +53,11 @@ impl ConnectOptions {
 }
 
 #[pyfunction]
-pub fn connect(py: Python<'_>, addresses: &str, options: ConnectOptions) -> PyResult<Call> {
+pub fn connect(
+    py: Python<'_>,
+    addresses: &str,
+    #[pyo3(from_py_with = keywords)] options: ConnectOptions,
+) -> PyResult<Call> {
     let addresses: Vec<Address> =
         addresses.split(',').map(|text| text.trim().parse()).collect::<Result<_>>().map_err(exception)?;
     let (env, settings) = (&Process::current(py)?.env, options.settings()?);
@@ -73,7 +77,12 @@ impl Client {
 
 #[pymethods]
 impl Client {
-    fn create_stream(&self, name: String, segments: Number<u32>, options: StreamOptions) -> PyResult<Call> {
+    fn create_stream(
+        &self,
+        name: String,
+        segments: Number<u32>,
+        #[pyo3(from_py_with = keywords)] options: StreamOptions,
+    ) -> PyResult<Call> {
         let (client, settings) = (self.0.get()?.clone(), options.settings()?);
         Ok(Call::new(async move { client.create_stream(&name, segments.0, settings).await.map(Stream::new) }))
     }

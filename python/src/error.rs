@@ -1,7 +1,9 @@
 //! Errors as the exceptions in `anabranch.errors`. Each is a subclass of the one for its kind.
 
 use anabranch_client::{Error, ErrorKind, is_trouble};
-use pyo3::{PyErr, import_exception};
+use pyo3::exceptions::PyTypeError;
+use pyo3::import_exception;
+use pyo3::prelude::*;
 
 import_exception!(anabranch.errors, AbortedError);
 import_exception!(anabranch.errors, DeniedError);
@@ -33,4 +35,14 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::Refused, error) if is_trouble(&error) => RefusedByStoreError::new_err(message),
         (ErrorKind::Refused, _) => RefusedError::new_err(message),
     }
+}
+
+/// Takes a call's keyword arguments. The derived error names the one that is wrong, and leaves the reason to its cause.
+pub fn keywords<'py, T: FromPyObjectOwned<'py>>(given: &Bound<'py, PyAny>) -> PyResult<T> {
+    given.extract::<T>().map_err(Into::into).map_err(|error: PyErr| match error.cause(given.py()) {
+        Some(cause) => {
+            PyTypeError::new_err(format!("{}: {}", error.value(given.py()), cause.value(given.py())))
+        }
+        None => error,
+    })
 }

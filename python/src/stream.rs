@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 
 use crate::call::Call;
 use crate::client::{Client, json};
-use crate::error::exception;
+use crate::error::{exception, keywords};
 use crate::event::{Event, bytes};
 use crate::number::{Number, seconds, timestamp};
 use crate::process::Local;
@@ -106,7 +106,11 @@ impl Stream {
         Ok(Call::new(async move { Ok(json(stream.describe().await?.summary)) }))
     }
 
-    fn configure(&self, options: StreamOptions, force: bool) -> PyResult<Call> {
+    fn configure(
+        &self,
+        #[pyo3(from_py_with = keywords)] options: StreamOptions,
+        force: bool,
+    ) -> PyResult<Call> {
         let (stream, settings) = (self.get()?, options.settings()?);
         Ok(Call::new(async move { stream.configure_with(settings, force.into()).await }))
     }
@@ -193,7 +197,7 @@ impl Stream {
         }))
     }
 
-    fn sink(&self, group: String, options: SinkArguments) -> PyResult<Call> {
+    fn sink(&self, group: String, #[pyo3(from_py_with = keywords)] options: SinkArguments) -> PyResult<Call> {
         let SinkArguments {
             slots: Number(slots),
             start,
@@ -213,7 +217,7 @@ impl Stream {
         client: &Client,
         others: Vec<PyRef<'_, Self>>,
         group: String,
-        options: StageOptions,
+        #[pyo3(from_py_with = keywords)] options: StageOptions,
     ) -> PyResult<Call> {
         let mode = match options.mode.as_str() {
             "worker" => CommitMode::Worker,

@@ -86,6 +86,6 @@ fn a_value_that_no_flag_could_have_is_refused() {
 #[test]
 fn a_huge_file_is_refused() {
     let shell = Shell::at("127.0.0.1:1");
-    std::fs::File::create(shell.folder.path().join("huge")).unwrap().set_len(65 << 20).unwrap();
+    std::fs::write(shell.folder.path().join("huge"), "#".repeat(65 << 20)).unwrap();
     shell.fails_with(&[2], "", "status --config huge", "larger than 64 MiB");
 }
