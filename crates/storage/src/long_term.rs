@@ -59,7 +59,10 @@ pub trait LongTerm: Send + Sync + 'static {
 
     /// Succeeds if the object exists, even if it cannot be read. A missing object is `Error::NotFound`.
     async fn require(&self, name: &str) -> Result<()> {
-        self.get(name, 0..1).await.map(drop)
+        match self.volume_of(name).await? {
+            Some(_) => Ok(()),
+            None => self.get(name, 0..1).await.map(drop),
+        }
     }
 
     /// Every object whose name starts with `prefix`, or else an error. It includes what a killed process left

@@ -181,11 +181,11 @@ impl Leader {
         match job {
             _ if self.salvage.is_some() => {}
             Job::Commit(txn) => self.decide_now(txn),
+            Job::Retain(stream) => self.retain(stream),
             // These are asked for again and again.
             _ if self.require_log().is_err() => {}
             Job::ShareOut(group) => self.propose_any(self.state().groups.admit_share_out(group)),
             Job::Autoscale(stream) => self.autoscale(stream),
-            Job::Retain(stream) => self.retain(stream),
             Job::Forget(stream) => self.forget_segments(stream),
             Job::Compact(stream) => passes::begin_if_due(self, stream),
         }

@@ -36,9 +36,12 @@ impl InFlightCalls {
         self.out.is_empty()
     }
 
+    pub fn oldest(&self) -> Option<Instant> {
+        self.out.first_key_value().map(|(_, (sent, _))| sent.at)
+    }
+
     pub fn may_pipeline(&self, now: Instant) -> bool {
-        let is_prompt =
-            self.out.first_key_value().is_some_and(|(_, (sent, _))| now < sent.at + FOLLOWED_AFTER);
+        let is_prompt = self.oldest().is_some_and(|sent| now < sent + FOLLOWED_AFTER);
         is_prompt && self.out.len() <= MOST_PIPELINED
     }
 

@@ -27,8 +27,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
         C::GetBase(_) | C::GetCompactionWork(_) | C::GetRequestReport(_) => None,
 
-        // Without security anyone may delete a stream.
-        C::DeleteStream(_) if !is_secure => Some(SpaceClass::Administration),
+        // Without security anyone may delete a stream, or shorten its retention.
+        C::DeleteStream(_) | C::ConfigureStream(_) if !is_secure => Some(SpaceClass::Administration),
         _ if is_administrator && !adds_to_state(call) => Some(SpaceClass::Administration),
         _ => Some(SpaceClass::Control),
     }

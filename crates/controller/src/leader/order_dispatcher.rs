@@ -11,6 +11,7 @@
 //! that they are withheld before it has any of them, and that they are released before any is sent.
 //!
 //! A container whose log is full cannot answer. If a deletion is withheld, or is behind calls that wait, it is asked again, urgently.
+//! Now and then it is for truncations too (`stuck_truncations`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use super::in_flight_calls::{InFlightCall, InFlightCalls, Sent};
 use super::linger::Departure;
 use super::replicated_state::ReplicatedState;
 use super::route::{Route, insist};
+use super::stuck_truncations::StuckTruncations;
 use super::{ControllerContext, Event, Events};
 use crate::policy::Pace;
 use crate::state::{Progress, Queue, Record, State};
@@ -88,6 +90,7 @@ struct OrderSender {
     called: Option<Instant>,
     /// Of the orders that have become durable since the last call.
     departure: Option<Departure>,
+    truncations: StuckTruncations,
 }
 
 impl OrderDispatcher {
@@ -251,6 +254,7 @@ impl OrderDispatcher {
         order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
         order_sender.was_in_vain = progress.is_none() && state.queues.accepted(container) < order_sender.sent;
         let sent = order_sender.obeying.end(call_in_flight);
+        order_sender.truncations.note_answer(sent.at);
         order_sender.was_in_vain &= !sent.is_pipelined;
         order_sender.has_gap |= answer.through < sent.last_order;
         (progress, sent.at)
@@ -284,6 +288,11 @@ impl OrderDispatcher {
             {
                 continue;
             }
+            if let Some(called) = order_sender.obeying.oldest()
+                && order_sender.asked_urgently_at != Some(order_sender.heard(queue))
+            {
+                order_sender.truncations.look(queue, called, self.context.settings.rpc_timeout, now);
+            }
             match order_sender.orders_due(queue, now) {
                 Some(due) if due > now => later = later.into_iter().chain([due]).min(),
                 Some(_) if wait.is_some() => return wait,
@@ -305,6 +314,7 @@ impl OrderDispatcher {
                         (order_sender.logged.clone(), order_sender.must_ask_urgently(queue));
                     if is_urgent {
                         order_sender.asked_urgently_at = Some(order_sender.heard(queue));
+                        order_sender.truncations.note_urgent_call(now);
                     }
                     let request = ApplyOrders {
                         leader: self.leader,
@@ -358,7 +368,8 @@ impl OrderSender {
         let is_withheld = self.is_in_step.is_none() && queue.withholds_reclaim();
         let unsent = self.sent.max(queue.accepted()).next()..=self.durable;
         let is_behind = !self.obeying.is_empty() && unsent.contains(&queue.last_reclaim());
-        (is_withheld || is_behind) && self.asked_urgently_at != Some(self.heard(queue))
+        (is_withheld || is_behind || self.truncations.are_urgent())
+            && self.asked_urgently_at != Some(self.heard(queue))
     }
 
     fn heard(&self, queue: &Queue) -> (Option<bool>, OrderNumber) {

@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use anabranch_ledger::SpaceClass;
 use anabranch_model::StreamId;
 use anabranch_wire::encryption::MasterKey;
 
 use super::backlog::Job;
+use super::full_log_retention::FullLogRetention;
 use super::{Leader, passes, zones_of};
 use crate::policy::SegmentPlacer;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
@@ -15,12 +17,19 @@ pub struct PeriodicTasks {
     swept: Uptime,
     sampled: Uptime,
     retained: Uptime,
+    full_log: FullLogRetention,
 }
 
 impl PeriodicTasks {
     pub fn new(state: &State, now: Instant) -> Self {
         let uptime = state.clock.uptime;
-        Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime }
+        Self {
+            next_tick: now,
+            swept: uptime,
+            sampled: uptime,
+            retained: uptime,
+            full_log: FullLogRetention::default(),
+        }
     }
 }
 
@@ -81,6 +90,12 @@ impl Leader {
             self.even_out_load();
             self.shed_load();
         }
+        let is_full = self.journal.is_full();
+        if self.periodic_tasks.full_log.on_tick(is_full, now, self.now, settings.retention_interval) {
+            for stream in self.journal.state().streams.iter().filter(|it| it.has_events_to_expire()) {
+                self.backlog.add_job(stream.owner(), Job::Retain(stream.id()));
+            }
+        }
         if lap(&mut self.periodic_tasks.retained, settings.retention_interval, now).is_some() {
             self.enforce_retention();
             if self.state().transactions.unfinished() > 0 {
@@ -136,12 +151,25 @@ impl Leader {
         if self.backups.is_holding(self.now) {
             return self.context.env.count("retention_held_for_backup");
         }
-        let (state, rpc_timeout) = (self.state(), self.context.settings.retention_patience);
-        if let Some(record) =
-            state.streams.get(id).ok().and_then(|it| state.admit_retain(it, self.uptime, rpc_timeout))
+        let (state, patience) = (self.state(), self.context.settings.retention_patience);
+        let Ok(stream) = state.streams.get(id) else { return };
+        let mut record = state.admit_retain(stream, self.uptime, patience);
+        if record.is_none() && self.journal.is_full() && self.context.env.level().is_finalised() {
+            let time_since = |then| self.periodic_tasks.full_log.time_since(then, self.now);
+            record = state.admit_retain_ahead(stream, time_since);
+        }
+        if let Some(record) = record
+            && self.has_room_to_retain()
         {
             self.context.env.count("retention_enforced");
             self.propose(record);
         }
+    }
+
+    fn has_room_to_retain(&mut self) -> bool {
+        self.require_log().is_ok()
+            || (self.has_quorum
+                && self.journal.require_room(SpaceClass::Administration).is_ok()
+                && self.periodic_tasks.full_log.may_use_reserve(self.now))
     }
 }

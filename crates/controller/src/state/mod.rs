@@ -169,6 +169,11 @@ pub enum Record {
     NamePart(NamePart),
     /// A commit has counted the transaction's parts, so it is aborted unless they can all be told apart.
     CountParts(TxnId),
+    /// As [`Record::Retain`], but the head passes so many milestones, though the clock has stopped short of their age.
+    RetainAhead {
+        stream: StreamId,
+        milestones: usize,
+    },
 }
 
 /// What a record did that someone may be waiting for.
@@ -250,7 +255,8 @@ impl State {
             }
             Record::Compaction(stream, step) => self.step_compaction(stream, step),
             Record::BackupFolder(folder) => self.backup_folders.note(folder),
-            Record::Retain(stream) => self.retain(stream),
+            Record::Retain(stream) => self.retain(stream, 0),
+            Record::RetainAhead { stream, milestones } => self.retain(stream, milestones),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
 
             Record::Begin(request, owner) => self.begin(request, owner, false),

@@ -123,6 +123,11 @@ impl Stream {
         !self.retained.truncated || self.retained.expired(self.settings.retention, now) > 0
     }
 
+    /// The same, at any time to come, without another cut.
+    pub fn has_events_to_expire(&self) -> bool {
+        !self.retained.truncated || !self.retained.milestones.is_empty()
+    }
+
     pub(super) fn head_places(&self) -> usize {
         self.retained.head.offsets.len()
     }
@@ -256,6 +261,25 @@ impl State {
         (!(may_wait && self.may_need_expired(stream))).then(|| Record::Retain(stream.id()))
     }
 
+    /// For events that are past their age only by `time_since`, since the clock has stopped on a full log. No group can commit
+    /// meanwhile, so the head passes none.
+    pub fn admit_retain_ahead(
+        &self,
+        stream: &Stream,
+        time_since: impl Fn(Uptime) -> Duration,
+    ) -> Option<Record> {
+        let age = stream.settings.retention.age.filter(|_| stream.retained.truncated)?;
+        let mut steps_left = MAX_STEPS;
+        let milestones = stream.retained.milestones.partition_point(|milestone| {
+            time_since(milestone.at) >= age && {
+                let cut = self.streams.position_of(stream, milestone);
+                let mut positions = self.groups.positions_in(stream.id());
+                !positions.any(|committed| self.streams.is_behind(committed, &cut, &mut steps_left))
+            }
+        });
+        (milestones > 0).then(|| Record::RetainAhead { stream: stream.id(), milestones })
+    }
+
     /// Whether some group has yet to commit events that lie before the head. If that is too much work to find out, it
     /// is taken to be so, which only delays the truncation a little.
     pub(super) fn may_need_expired(&self, stream: &Stream) -> bool {
@@ -271,14 +295,15 @@ impl State {
 
     /// For a stream without retention. What lies before its present head cannot wait any longer.
     pub(super) fn move_head(&mut self, id: StreamId, head: Milestone) {
-        self.retain(id);
+        self.retain(id, 0);
         let retained = &mut self.streams.stream_mut(id).retained;
         (retained.head, retained.truncated) = (head, false);
         retained.drop_milestones();
         self.streams.follow_head(id);
     }
 
-    pub(super) fn retain(&mut self, id: StreamId) {
+    /// The head passes at least so many milestones.
+    pub(super) fn retain(&mut self, id: StreamId, milestones: usize) {
         let stream = self.streams.get(id).expect("an admitted record names a stream that exists");
         let mut truncated_bytes = 0;
         for (segment, offset) in self.streams.before_head(stream) {
@@ -288,7 +313,7 @@ impl State {
         }
         let Stream { settings, retained, expired, .. } = self.streams.stream_mut(id);
         expired.note_truncated_before(retained.head.epoch, self.clock.uptime);
-        let expired = retained.expired(settings.retention, self.clock.uptime);
+        let expired = retained.expired(settings.retention, self.clock.uptime).max(milestones);
         retained.truncated = expired == 0;
         retained.truncated_bytes += truncated_bytes;
         for head in retained.milestones.drain(..expired) {

@@ -12,7 +12,6 @@ use futures::future::{pending, ready};
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 #[test]
-#[should_panic(expected = "no progress towards tiering")] // Known bug 636
 fn tiering_goes_on_after_a_takeover_though_the_newest_object_cannot_be_read() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, tiering_soon(), 3).await;

@@ -196,7 +196,6 @@ fn other_streams_outlast_a_stuck_merge() {
 
 /// A backup fails at events that it cannot read, so an earlier one has all of their segment.
 #[test]
-#[should_panic(expected = "no progress towards tiering")] // Known bug 636
 fn other_streams_outlast_an_unreadable_object() {
     World::run(0, async |world| {
         let cluster @ OldCluster { rig, faulty, .. } = &OldCluster::start(&world).await;
@@ -231,7 +230,6 @@ fn streams_outlast_full_storage_while_the_logs_have_room() {
 
 /// No write is promised then. But retention must go on, since it is what ends the fault.
 #[test]
-#[should_panic(expected = "no progress towards the objects' deletion")] // Known bug 637
 fn events_expire_from_full_storage_though_another_stream_has_filled_the_logs() {
     World::run(0, async |world| {
         let cluster @ OldCluster { rig, faulty, expiring, .. } = &OldCluster::start(&world).await;

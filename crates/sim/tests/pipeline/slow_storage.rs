@@ -34,11 +34,16 @@ struct Load {
 }
 
 impl Load {
-    async fn start(world: &World, mut tuning: Tuning) -> Self {
+    async fn start(world: &World, tuning: Tuning) -> Self {
+        Self::start_after(world, tuning, async |_| {}).await
+    }
+
+    async fn start_after(world: &World, mut tuning: Tuning, prepare: impl AsyncFnOnce(&Rig)) -> Self {
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, BUDGET_BYTES / 64);
         (tuning.host.object_bytes, tuning.host.memory_bytes) = (256 << 10, 4 << 20);
         (tuning.host.bulk_window_bytes, tuning.controller.log.max_unacknowledged_bytes) = (8 << 10, 16 << 10);
         let (rig, rounds) = (Arc::new(Rig::start(world, tuning, 6).await), Arc::<AtomicU64>::default());
+        prepare(&rig).await;
         let (writer, counter) = (rig.clone(), rounds.clone());
         let write = async move {
             loop {
@@ -372,14 +377,40 @@ fn require_objects_to_go_though_the_reserve_is_used_up(age: Option<Duration>) {
     });
 }
 
+/// Each round of retention then logs something, and gives the log no room back.
 #[test]
-#[should_panic(expected = "no progress towards the objects' deletion")] // Known bug 637
+fn events_that_expire_all_through_an_outage_leave_room_to_recover() {
+    const AGE: Duration = Duration::from_secs(1500);
+    World::run(0, async |world| {
+        let load = Load::start_after(&world, Tuning::default(), async |rig| {
+            let settings =
+                StreamSettings { retention: Retention { age: Some(AGE), bytes: None }, autoscale: None };
+            let mut writer = rig.client.create_stream("old", 3, settings).await.unwrap().writer();
+            for key in 0..1000 {
+                writer.write(key.to_string(), "event").await.unwrap().await.unwrap();
+                world.sleep(SECOND).await;
+            }
+        })
+        .await;
+        load.stop_storage().await;
+        load.require_full_log().await;
+        load.use_up_the_reserve().await;
+        // The next leader has no cuts of its own, and knows no container to be in step.
+        load.rig.leader().await.crash();
+        let before = world.count("retention_enforced");
+        world.sleep(AGE).await;
+        let rounds = world.count("retention_enforced") - before;
+        assert!((2..30).contains(&rounds) && world.count("object_deleted") > 0, "{rounds} rounds");
+        load.require_recovery().await;
+    });
+}
+
+#[test]
 fn a_deletion_frees_storage_though_the_reserve_is_used_up() {
     require_objects_to_go_though_the_reserve_is_used_up(None);
 }
 
 #[test]
-#[should_panic(expected = "no progress towards the objects' deletion")] // Known bug 637
 fn retention_frees_storage_though_the_reserve_is_used_up() {
     require_objects_to_go_though_the_reserve_is_used_up(Some(200 * SECOND));
 }

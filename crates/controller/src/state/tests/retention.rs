@@ -122,3 +122,27 @@ fn age_limit_waits_for_a_group_until_a_limit_of_bytes_is_reached_too() {
     (0..4).for_each(|_| assert_eq!(round(&mut story, stream), []));
     assert_eq!(round(&mut story, stream), [(segment, 100)]);
 }
+
+#[test]
+fn events_age_while_the_clock_has_stopped_but_the_head_then_passes_no_group() {
+    let (mut story, stream) = retaining(Retention { age: Some(100 * ROUND), bytes: None });
+    let (segment, member) = (story.segments(stream)[0].id, story.member(stream, "ann"));
+    (0..4).for_each(|_| assert_eq!(round(&mut story, stream), []));
+    let head_after = |story: &mut Story, stopped: Duration| {
+        let time_since = |then| story.state.clock.uptime.since(then) + stopped;
+        if let Some(record) = story.state.admit_retain_ahead(story.stream(stream), time_since) {
+            story.apply(record);
+        }
+        head(story, stream)
+    };
+    assert_eq!(head_after(&mut story, 200 * ROUND), [(segment, 0)]);
+
+    let from = story.share(&member).position;
+    let to = Position { places: vec![Place { offset: Offset(300), ..from.places[0] }], ..from };
+    let writer = story.begin();
+    story.commit(writer, &[], &[Advance { member, from, to }]).unwrap();
+    assert_eq!(head_after(&mut story, 96 * ROUND), [(segment, 0)]);
+    assert_eq!(head_after(&mut story, 98 * ROUND), [(segment, 200)]);
+    assert_eq!(round(&mut story, stream), [(segment, 200)]);
+    assert_eq!(head_after(&mut story, 200 * ROUND), [(segment, 300)]);
+}

@@ -226,6 +226,10 @@ impl Core {
         has_room && !self.machine.is_halted()
     }
 
+    pub fn is_log_full(&self) -> bool {
+        self.machine.log().is_full()
+    }
+
     /// See [`Replicated::note_scan`].
     pub fn note_scan(&mut self) {
         self.machine.note_scan();

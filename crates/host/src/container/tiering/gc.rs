@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::SpaceClass;
+use anabranch_ledger::{ReserveBackoff, SpaceClass};
 use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
 
 use super::foreign::pending_acceptance;
@@ -32,6 +32,7 @@ pub(crate) async fn collect(container: Arc<Container>) {
         rounds_until_listing: 0,
         has_put_off: false,
         unbroken_since: None,
+        reserve: ReserveBackoff::default(),
     };
     loop {
         container.env.sleep(container.settings.collect_interval).await;
@@ -60,6 +61,7 @@ struct Collector<'a> {
     has_put_off: bool,
     /// As of the last round that knew it.
     unbroken_since: Option<OwnerEpoch>,
+    reserve: ReserveBackoff,
 }
 
 /// For every stream, the numbers of the objects that have been recorded and that nothing refers to, in order.
@@ -81,6 +83,7 @@ fn gaps(whole: Range<u64>, ranges: &[Range<u64>]) -> impl Iterator<Item = Range<
 impl Collector<'_> {
     async fn round(&mut self) -> Result<()> {
         let container = self.container;
+        self.hurry_for_operator();
         let (mut unused, mut in_use) = (Unused::new(), Vec::new());
         for (stream, mut references) in container.inspect(References::of_every_stream) {
             container.open_pages_of(stream, &mut references).await.ok();
@@ -173,11 +176,35 @@ impl Collector<'_> {
         }
     }
 
+    /// A stream's deletion, or a claim of the storage, frees storage at once even on a full log.
+    fn hurry_for_operator(&mut self) {
+        let lacks_a_stream = |state: &State| self.unused.keys().any(|it| !state.shelves().contains_key(it));
+        let since = self.container.makers.unbroken_since();
+        if self.container.inspect(lacks_a_stream) || (since.is_some() && since < self.unbroken_since) {
+            self.reserve.reset();
+        }
+    }
+
+    /// Garbage is found in state that is ahead of the log, so that state must be durable before anything is deleted.
+    async fn make_state_durable(&mut self) -> Result<()> {
+        let container = self.container;
+        loop {
+            if !container.serving()?.is_log_full() {
+                self.reserve.reset();
+            }
+            if self.reserve.take_turn(container.env.now()) {
+                return container.durably(SpaceClass::Reclaim, |_| Ok(())).await;
+            }
+            container.env.sleep(container.settings.collect_interval).await;
+            self.hurry_for_operator();
+        }
+    }
+
     /// Returns the last failure, having tried them all.
     async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
         let container = self.container;
         if !names.is_empty() {
-            container.durably(SpaceClass::Control, |_| Ok(())).await?;
+            self.make_state_durable().await?;
             container.manifest_updates.await_done(container.manifest_updates.ask()).await;
         }
         let mut outcome = Ok(());
