@@ -384,3 +384,7 @@ pub const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a host goes by a changelog's name, which says who may use it. That bounds how long a freed client, if it is
 /// given a new token, can reach state that has passed to another. Each lookup names many segments, and is usually local.
 pub const CHANGELOG_NAME_LIFETIME: Duration = Duration::from_secs(10);
+
+/// Each hole among a stream's objects takes room in snapshots and manifests. So the fewest objects that are worth a new one double
+/// with every so many holes of the stream, or of the container.
+pub const HOLES_PER_DOUBLING: (usize, usize) = (128, 1024);

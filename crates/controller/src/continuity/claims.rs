@@ -88,7 +88,12 @@ async fn carry_out(
                 env.count("claim_granted");
                 let lowered = (session, OwnerEpoch(0));
                 tracker.leadership.send_modify(|it| it.iter_mut().for_each(|it| it.own_value = lowered));
-                break;
+                // That holds only in this session, which may end before the log servers have been told.
+                findings
+                    .wait_for(|it| it.session != session)
+                    .await
+                    .map(drop)
+                    .expect("the tracker holds the sender");
             }
             Some(ClaimOutcome::Opposed) => {
                 tracing::error!(

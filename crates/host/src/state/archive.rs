@@ -57,6 +57,12 @@ impl Archived {
         self.page().map_or(0, |page| page.level)
     }
 
+    /// A page lies in an object that is no older than any which it refers to.
+    pub fn newest_object(&self) -> ObjectNumber {
+        let (Holder::Events { object, .. } | Holder::Page(PageRef { object, .. })) = self.holder;
+        object
+    }
+
     pub fn oldest_object(&self) -> ObjectNumber {
         match self.holder {
             Holder::Events { object, .. } => object,

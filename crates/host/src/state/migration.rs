@@ -27,6 +27,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .reverted("MarkUpdate", "displaces_others", |new: Displacement| {
             (new != Displacement::All).then_some(new == Displacement::Acknowledged)
         })
+        .added("TieringQueue", "holes")
         .build_reversible(OLDEST_LEVEL)
 });
 

@@ -194,6 +194,11 @@ pub(crate) enum Record {
         stream: StreamId,
         object: ObjectNumber,
     },
+    /// Replaces [`TieringQueue::holes`] with more.
+    Holes {
+        stream: StreamId,
+        holes: Vec<std::ops::Range<u64>>,
+    },
 }
 
 impl StateMachine for State {
@@ -223,6 +228,9 @@ impl StateMachine for State {
             Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),
             Record::PagesSorted { stream, name, pages } => self.note_sorted((stream, name), pages),
             Record::Maker(maker) => self.makers.add(maker),
+            Record::Holes { stream, holes } => {
+                _ = self.shelves.entry(stream).and_modify(|it| it.holes = holes)
+            }
             Record::ForgetMakers(numbers) => self.makers.forget(&numbers),
             Record::AcceptForeign(acceptance) => self.makers.accept(acceptance),
             Record::Listed { .. } => {}

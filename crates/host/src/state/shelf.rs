@@ -1,7 +1,8 @@
 //! One stream's way into long-term storage: what it has waiting in the log, and the objects made so far.
 //!
 //! An object holds one stream's bytes, and objects are numbered without gaps. So retention frees a prefix of the
-//! numbers, and nothing need be remembered about any single object. Only detours free their objects in any order.
+//! numbers, and nothing need be remembered about any single object. Detours free their objects in any order, and
+//! transactions can leave *holes*: unused objects that follow one in use.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -21,6 +22,8 @@ pub(crate) struct TieringQueue {
     next_object: ObjectNumber,
     /// Each maker that has made objects, with the first that it made.
     makers: Vec<(ObjectNumber, MakerNumber)>,
+    /// The numbers of objects that nothing refers to, though a page of the index may span them. In order.
+    pub holes: Vec<Range<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]

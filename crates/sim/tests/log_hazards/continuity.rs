@@ -172,6 +172,17 @@ fn a_claim_counts_though_half_of_the_log_servers_are_gone_and_the_leader_has_out
 }
 
 #[test]
+fn a_claim_counts_though_the_registry_restarts_during_its_challenge() {
+    on_seeds(2, async |rig| {
+        power_cut(rig).await;
+        DeletionClaim::make(&registry_on(&rig.world, "registry"), false).await.unwrap();
+        rig.world.sleep(2 * SECOND).await;
+        restart_all(rig, &["registry"]);
+        require_unbroken_since(rig, 0).await;
+    });
+}
+
+#[test]
 fn a_claim_from_before_a_break_does_not_count() {
     on_seeds(2, async |rig| {
         DeletionClaim::make(&registry_on(&rig.world, "registry"), true).await.unwrap();

@@ -444,3 +444,63 @@ fn many_small_appends_go_on_though_they_are_more_than_the_index_holds() {
 fn many_small_appends_go_on_without_the_registry_while_the_log_has_room() {
     make_many_small_appends(true);
 }
+
+async fn require_size_below(rig: &Rig, limit_bytes: u64) {
+    let is_small = async || {
+        let bytes = agreed_size(rig, &rig.stream).await;
+        (bytes < limit_bytes).then_some(()).ok_or(format!("{bytes} bytes are stored"))
+    };
+    rig.deployment.require("collection", is_small).await;
+}
+
+/// The index is paged out over the deleted objects, and a new owner then looks for all that it needs.
+async fn require_none_missed_by_the_next_owner(rig: &Rig) {
+    make_objects(rig, 4, 10).await;
+    rig.deployment.hosts()[0].lose_power();
+    rig.deployment.hosts()[0].start();
+    make_objects(rig, 4, 10).await;
+    rig.await_tiering().await;
+    assert_eq!(rig.world.count("objects_missing"), 0);
+}
+
+#[test]
+fn an_aborted_transactions_objects_go_from_among_those_that_are_kept() {
+    World::run(0, async |world| {
+        let rig = start(&world).await;
+        for _ in 0..2 {
+            make_objects(&rig, 3, 10).await;
+            let mut aborted = rig.client.begin(AGES).await.unwrap();
+            for _ in 0..10 {
+                rig.fill_with(&mut aborted, 10, 1000).await.unwrap();
+                world.sleep(SECOND).await;
+            }
+            assert!(agreed_size(&rig, &rig.stream).await > 80_000);
+            aborted.abort().await.unwrap();
+            require_size_below(&rig, 60_000).await;
+        }
+        require_none_missed_by_the_next_owner(&rig).await;
+        assert_eq!(rig.audit().await, 140);
+    });
+}
+
+#[test]
+fn an_open_transaction_keeps_no_expired_objects_but_its_own() {
+    World::run(0, async |world| {
+        let rig = start(&world).await;
+        let mut open = rig.client.begin(AGES).await.unwrap();
+        open.write(&rig.stream, "key", "the oldest").await.unwrap();
+        open.flush().await.unwrap();
+        world.sleep(2 * SECOND).await;
+        make_objects(&rig, 20, 1000).await;
+        let retention = Retention { age: Some(SECOND), bytes: None };
+        rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+        require_size_below(&rig, 1000).await;
+
+        rig.stream.configure(StreamSettings::default()).await.unwrap();
+        open.commit().await.unwrap();
+        require_none_missed_by_the_next_owner(&rig).await;
+        let mut reader = rig.stream.reader(Default::default()).await.unwrap();
+        let batch = reader.next_batch().await.unwrap().unwrap();
+        assert_eq!(batch.into_iter().next().unwrap().event.payload()[..], *b"the oldest");
+    });
+}

@@ -17,6 +17,7 @@ use anabranch_ledger::{ReserveBackoff, SpaceClass};
 use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
 
 use super::foreign::pending_acceptance;
+use super::holes::Holes;
 use super::object::ObjectName;
 use super::object_check::unlisted;
 use super::object_set::ObjectSet;
@@ -72,7 +73,7 @@ fn set_of(unused: &Unused) -> ObjectSet {
 }
 
 /// What `ranges`, which are in order, leave of `whole`.
-fn gaps(whole: Range<u64>, ranges: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
+pub(super) fn gaps(whole: Range<u64>, ranges: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
     let first = ranges.partition_point(|it| it.end <= whole.start);
     let within = ranges[first..].iter().take_while(move |it| it.start < whole.end);
     let starts = [whole.start].into_iter().chain(within.clone().map(|it| it.end));
@@ -85,8 +86,12 @@ impl Collector<'_> {
         let container = self.container;
         self.hurry_for_operator();
         let (mut unused, mut in_use) = (Unused::new(), Vec::new());
-        for (stream, mut references) in container.inspect(References::of_every_stream) {
+        let mut holes = container.inspect(Holes::of);
+        for (stream, mut references) in container.inspect(|state| References::find(state, true)) {
             container.open_pages_of(stream, &mut references).await.ok();
+            if let Some(spans) = references.spans.take() {
+                holes.record_new(container, stream, spans, references.next, &mut references.holes);
+            }
             let used = references.in_use();
             unused.insert(stream, gaps(0..references.next.0, &used).collect());
             in_use.extend(used.into_iter().map(|numbers| (stream, numbers)));
@@ -294,13 +299,14 @@ impl Container {
             match self.page(stream, page).await {
                 Ok(items) => references.note(&items, head),
                 Err(_) if self.inspect(|state| !state.shelves().contains_key(&stream)) => {
-                    references.oldest = ObjectNumber(0);
+                    (references.oldest, references.spans) = (ObjectNumber(0), None);
                     return Ok(());
                 }
                 Err(error) => {
                     tracing::warn!(container = %self.id, %stream, %error, "keeping old objects, since an index page cannot be read");
                     self.env.count("index_page_unreadable");
                     perhaps = perhaps.min(page.oldest);
+                    references.note_span(page.oldest, page.object);
                     if !error.is_refusal() {
                         outcome = Err(error);
                     }
@@ -322,9 +328,12 @@ pub(crate) fn has_objects(state: &State) -> bool {
 
 /// What one stream refers to, as far as is known without opening pages.
 struct References {
-    /// Retention frees a stream's oldest events first, so all from this one up to `next` count as in use.
+    /// Retention frees a stream's oldest events first, so all from this one up to `next` count as in use, but for the `holes`.
     oldest: ObjectNumber,
     next: ObjectNumber,
+    holes: Vec<Range<u64>>,
+    /// All that may be referred to, in no order. Only a search for new holes needs these.
+    spans: Option<Vec<Range<u64>>>,
     /// Detours end in any order, and are in no index. So each of their objects is kept only for its own sake.
     of_detours: BTreeSet<ObjectNumber>,
     /// Those that are partly truncated, each with its segment's head. They must be opened, or they would keep all that
@@ -333,13 +342,18 @@ struct References {
 }
 
 impl References {
-    /// In one pass, since a client can give a container both many streams and many runs.
     fn of_every_stream(state: &State) -> BTreeMap<StreamId, Self> {
-        let shelves = state.shelves().iter();
-        let none = |next| Self { oldest: next, next, of_detours: BTreeSet::new(), cut_pages: Vec::new() };
-        let mut all = BTreeMap::from_iter(
-            shelves.map(|(&stream, tiering_queue)| (stream, none(tiering_queue.next_object()))),
-        );
+        Self::find(state, false)
+    }
+
+    /// In one pass, since a client can give a container both many streams and many runs.
+    fn find(state: &State, wants_spans: bool) -> BTreeMap<StreamId, Self> {
+        let mut all = BTreeMap::from_iter(state.shelves().iter().map(|(&stream, tiering_queue)| {
+            let (next, holes) = (tiering_queue.next_object(), tiering_queue.holes.clone());
+            let (of_detours, cut_pages) = Default::default();
+            let spans = (wants_spans && stream != DETOURS).then(Vec::new);
+            (stream, Self { oldest: next, next, holes, spans, of_detours, cut_pages })
+        }));
         for segment in state.segments_with_hidden() {
             all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
         }
@@ -349,6 +363,9 @@ impl References {
                 DETOURS => it.of_detours.extend(run.tiered.iter().map(|extent| extent.within)),
                 _ => it.oldest = it.oldest.min(first.within),
             }
+            if wants_spans {
+                run.tiered.iter().for_each(|extent| it.note_span(extent.within, extent.within));
+            }
         }
         all
     }
@@ -356,13 +373,23 @@ impl References {
     /// In order.
     fn in_use(&self) -> Vec<Range<u64>> {
         let older = self.of_detours.range(..self.oldest).map(|it| it.0..it.0 + 1);
-        older.chain(std::iter::once(self.oldest.0..self.next.0)).collect()
+        older.chain(gaps(self.oldest.0..self.next.0, &self.holes)).collect()
+    }
+
+    fn note_span(&mut self, ObjectNumber(first): ObjectNumber, ObjectNumber(last): ObjectNumber) {
+        let Some(spans) = &mut self.spans else { return };
+        match spans.last_mut().filter(|it| (it.start..=it.end).contains(&first)) {
+            Some(span) => span.end = span.end.max(last + 1),
+            None => spans.push(first..last + 1),
+        }
     }
 
     fn note(&mut self, items: &[Archived], head: Offset) {
         for item in items.iter().filter(|item| item.end() > head) {
             let cut_page = item.page().filter(|_| item.start < head);
-            self.oldest = self.oldest.min(cut_page.map_or(item.oldest_object(), |page| page.object));
+            let oldest = cut_page.map_or(item.oldest_object(), |page| page.object);
+            self.oldest = self.oldest.min(oldest);
+            self.note_span(oldest, item.newest_object());
             self.cut_pages.extend(cut_page.map(|page| (page, head)));
         }
     }

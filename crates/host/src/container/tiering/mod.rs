@@ -8,6 +8,7 @@
 
 pub mod foreign;
 pub mod gc;
+mod holes;
 pub mod inventory;
 pub mod listings;
 pub mod manifest;
