@@ -196,13 +196,13 @@ fn divide_budget(settings: &Settings, manifest: &Manifest, present_bytes: u64) -
     while files_in(enough_bytes) < least_files {
         enough_bytes = least_files * file_bytes + overhead_bytes(enough_bytes);
     }
-    if enough_bytes > budget_bytes {
+    if enough_bytes > budget_bytes && !settings.is_budget_default {
         return Err(Error::Invalid(format!(
             "a budget of {budget_bytes} bytes is too small for {least_files} journal files of {file_bytes} and their \
              manifests; raise it to at least {enough_bytes}"
         )));
     }
-    Ok((manifest_bytes(budget_bytes / file_bytes), files_in(budget_bytes) as usize))
+    Ok((manifest_bytes(enough_bytes / file_bytes), files_in(enough_bytes) as usize))
 }
 
 async fn settle_lineage(

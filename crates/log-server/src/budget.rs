@@ -94,6 +94,13 @@ impl Budget {
         }
     }
 
+    /// Only a finished file is ever freed, and owners stop writing a little before their room ends.
+    pub fn lets_data_finish_a_file(&self, journal: &Journal) -> bool {
+        let file_bytes = journal.geometry().file_bytes;
+        journal.files.count() >= FILES_TO_RECYCLE as usize
+            || self.room(journal).total_bytes >= file_bytes + file_bytes / NEARLY_EMPTY_SHARE
+    }
+
     pub fn allows_another_file(&self, journal: &Journal) -> bool {
         journal.files.count() < self.max_files
     }

@@ -14,6 +14,8 @@ pub struct Settings {
     pub address: Address,
     /// The most that its folder may hold.
     pub budget_bytes: u64,
+    /// Nobody chose the budget, so it is raised to the least that the journal's files need.
+    pub is_budget_default: bool,
     /// The size of a new journal's files, or `None` to suit the budget. It does not limit an entry's size.
     pub file_bytes: Option<u64>,
     /// It does not start unless the budget has room for this many. Under four, truncation might free nothing.
@@ -35,6 +37,7 @@ impl Settings {
             zone: None,
             address,
             budget_bytes,
+            is_budget_default: false,
             file_bytes: None,
             least_files: Self::LEAST_FILES,
             accepts_stale_registry: false,

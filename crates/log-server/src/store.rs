@@ -294,6 +294,10 @@ impl Store {
         is_copied
     }
 
+    pub fn lets_data_finish_a_file(&self) -> bool {
+        self.budget.lets_data_finish_a_file(&self.journal)
+    }
+
     pub fn wants_file(&self) -> bool {
         let needed =
             self.needs_file || self.budget.disk_is_full || self.budget.is_short_of_files(&self.journal);

@@ -86,6 +86,12 @@ pub async fn allocate_files(shared: &Shared) -> io::Result<Infallible> {
                     tracing::warn!("the file system is full, so the journal cannot grow to its budget");
                 }
                 shared.update(|state| state.store.note_allocated(None));
+                // Owners go at the pace of their fullest server, but go on without one that has stopped.
+                if !shared.state.lock().store.lets_data_finish_a_file() {
+                    return Err(io::Error::other(format!(
+                        "it is too full to be of use; make room for at least three journal files of {file_bytes} bytes"
+                    )));
+                }
                 shared.env.sleep(FULL_DISK_RETRY).await;
             }
             Err(error) => return Err(error),

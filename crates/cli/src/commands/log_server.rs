@@ -33,7 +33,7 @@ pub struct Settings {
     #[arg(long, value_name = "FOLDER")]
     data_dir: PathBuf,
 
-    /// The most that the folder may hold. By default, a quarter of the free disk, between 256MB and 16GB
+    /// The most that the folder may hold. By default, a quarter of the free disk, between 256MB and 16GB, and enough for eight files
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     budget: Option<u64>,
 
@@ -66,6 +66,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             zone: settings.zone.clone(),
             address: settings.node.advertised(&*listener)?,
             budget_bytes: settings.budget.unwrap_or(default_budget_bytes),
+            is_budget_default: settings.budget.is_none(),
             file_bytes: settings.journal_file_size,
             least_files: anabranch_log_server::Settings::LEAST_FILES,
             accepts_stale_registry: settings.accept_stale_registry,

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tokio::runtime::Builder;
 
+use super::own_storage;
 use crate::connection::DEFAULT_HOSTS;
 use crate::node::run_until_stopped;
 use crate::output::{LogFormat, joined, shell_word};
@@ -109,11 +110,21 @@ pub fn run(settings: &Settings) -> Result<()> {
         stdout().write_all(settings.greeting(&hosts, &urls, &registry, &exports).as_bytes()).ok();
         std::future::pending::<Result<Infallible>>().await
     };
+    let is_own =
+        own_storage::is_within_its_parent(&folder.join(Role::FileStore.node_name(0))).unwrap_or(false);
+    let claim = async |env: Env| -> Result<Infallible> {
+        if !is_own {
+            return std::future::pending().await;
+        }
+        let env = env.with_tls(certs.as_deref().map(NodeCerts::load).transpose()?);
+        Ok(own_storage::keep_claimed(&registry.parse::<anabranch_registry::Location>()?.connect(&env)).await)
+    };
     run_until_stopped(Builder::new_current_thread(), std::num::NonZeroUsize::MIN, async |env| {
         tokio::select! {
             biased;
             failed = keep_running(&env, &mut cluster) => failed,
             failed = greet(env.clone()) => failed,
+            failed = claim(env.clone()) => failed,
         }
     })?;
     drop(cluster);

@@ -58,6 +58,28 @@ fn ctrl_c_stops_every_node_and_the_data_is_there_again_even_with_fewer_hosts() {
 }
 
 #[test]
+fn a_stream_that_is_deleted_after_a_restart_leaves_the_storage() {
+    let port = Port::reserve().unwrap();
+    let shell = Shell::at(port.address());
+    let storage = shell.folder.path().join("anabranch-data/file-store-0");
+    let has_objects = || {
+        fs::read_dir(&storage)
+            .unwrap()
+            .any(|it| it.unwrap().file_name().to_string_lossy().contains("+stream-"))
+    };
+    let mut first = up(&shell, 1);
+    shell.run("stream create s");
+    shell.pipe("event", "write s");
+    wait_for("an object", || Ok(has_objects().then_some(()))).unwrap();
+    signal("INT", first.0.id());
+    assert!(first.0.wait().unwrap().success());
+
+    let _second = up(&shell, 1);
+    shell.run("stream delete s");
+    wait_for("the object's deletion", || Ok((!has_objects()).then_some(()))).unwrap();
+}
+
+#[test]
 fn a_node_that_dies_is_reported_and_restarted() {
     let port = Port::reserve().unwrap();
     let shell = Shell::at(port.address());

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anabranch_model::{LedgerNumber, Lsn};
 use anabranch_wire::calls::log_server::{Entry, GetReplicaStatus, LogStart, SpaceClass, Stored};
+use anabranch_world::World;
 
-use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, with_server};
+use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, Rig, start_registry, with_server};
 
 const CONTROL: Pen = Pen { space_class: SpaceClass::Control, ..PEN };
 const RECLAIM: Pen = Pen { space_class: SpaceClass::Reclaim, ..PEN };
@@ -127,6 +128,35 @@ fn a_full_file_system_is_only_a_smaller_budget_with_its_own_reserve() {
         let end = rig.fill(PEN, reclaim).await;
         assert!(end > data * 3 / 2);
         assert_eq!(rig.read(PEN, 0..end).await, PEN.entries(0..end));
+    });
+}
+
+#[test]
+fn a_server_stops_if_its_disk_is_too_full_for_a_file_ever_to_be_finished() {
+    for (files, stops) in [(1, true), (2, true), (3, false)] {
+        World::run(3, |world| async move {
+            let mut rig = Rig::new(&world, "server", "registry");
+            start_registry(&rig.registry_node);
+            rig.disk.set_capacity(Some(files * FILE_BYTES + FILE_BYTES / 2));
+            rig.start().await;
+            rig.send(QUIET, QUIET.entry(0)).await.ok();
+            let survey = GetReplicaStatus { snapshot_bytes: 100, ..GetReplicaStatus::of(QUIET.log) };
+            rig.peer.call(&survey).await.ok();
+            let reason = world.env().timeout(Duration::from_secs(10), rig.stopped()).await;
+            assert_eq!(reason.is_some(), stops, "with {files} files");
+            assert!(reason.is_none_or(|it| it.to_string().contains("too full")));
+        });
+    }
+}
+
+#[test]
+fn a_default_budget_that_has_shrunk_still_fits_the_journal() {
+    with_server(8, async |rig| {
+        rig.store(PEN, 0..5).await;
+        (rig.settings.budget_bytes, rig.settings.is_budget_default) = (3 * FILE_BYTES, true);
+        assert!(rig.power_cycle().await);
+        rig.store(PEN, 5..10).await;
+        assert_eq!(rig.survey(PEN, 0).await.room.budget_bytes, rig.settings.least_files * FILE_BYTES);
     });
 }
 

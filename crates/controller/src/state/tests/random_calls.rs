@@ -32,6 +32,7 @@ macro_rules! kinds {
 kinds! {
     Clock Placement Progress RequestIdsIssued Request CreateStream ConfigureStream DeleteStream OpenStream PlanScale Scale
     CreateTrackedStream
+    RetainAhead
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
     ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
@@ -310,6 +311,7 @@ impl Caller {
             }
             0 | 1 => stream.admit_seals().or(state.admit_open(id)).or(state.admit_adoption(id, &bounds)),
             2 => state.admit_retention_cut(stream, &bounds),
+            4 if let Some(record) = state.admit_retain_ahead(stream, |_| Duration::MAX) => Some(record),
             3 | 4 => state.admit_retain(stream, state.clock.uptime, 5 * SECOND),
             5 => {
                 let memory = SegmentMemory { usual: Duration::ZERO, least: Duration::ZERO };
