@@ -32,7 +32,7 @@ cargo run --profile sim -p anabranch-sim -- restore --seed 71002520 --seeds 20 -
 | f03598af | `restore`: 71002025 | The storm asked for a token before its only host was listening. | The simulator, fixed |
 | f66b026a | `restore`: 71002527, 71004351, 71005293, 71010197 | A replaced owner said that an object was missing. That is the storm's last check, so every balance was right. | [Bug 312](bugs/312-false-alarm-of-a-replaced-owner.md), open |
 | f66b026a | `stateful`: 71003860 | Objects were held, though one controller had kept running. | [Bug 313](bugs/313-break-despite-a-running-standby.md), open |
-| f66b026a | `restore`: 71011458 | Objects stayed held after a claim was granted. | [Bug 314](bugs/314-claim-granted-in-an-ended-session.md), open |
+| f66b026a | `restore`: 71011458 | Objects stayed held after a claim was granted. | [Bug 314](bugs/314-claim-granted-in-an-ended-session.md), since fixed |
 | f66b026a | `restore`: 71011423 | No backup was completed in the 150 s after the storm. | [Bug 315](bugs/315-no-backup-on-a-tiny-log.md), open |
 | f66b026a | `restore`: 71011711 | The restored site's controllers waited for proof of where their log ends. | Probably the simulator, and not fixed: see below |
 

@@ -1,11 +1,13 @@
-# Bug 716: a flood stops for five seconds when storage first slows
+# Bug 716: a flood stopped for five seconds when storage first slowed
 
-**Open.** No event is lost.
+**Found by** `slow_storage_slows_writers_evenly_and_stops_none`, after other fixes had shifted its draws. The flood's rate in its first five periods of 5 s was 32, 2.8, 1.0, 0 and 0.8 MB/s, and the test allows no zero. No event was lost.
 
-**Found by** `slow_storage_slows_writers_evenly_and_stops_none`, after other fixes had shifted its draws. The flood's rate in its first five periods of 5 s was 32, 2.8, 1.0, 0 and 0.8 MB/s, and the test allows no zero. No fix had touched the throttle.
+**Cause.** The first uploads take half a minute, and [the allowed rate falls far](../cost-under-overload.md#slow-storage) meanwhile. One call holds the appends of all a client's writers to a container. The throttle let those through one by one, but the call was answered only after the last.
 
-**Likely cause,** from reading and not traced. The first uploads take half a minute, and [the allowed rate falls far](../cost-under-overload.md#slow-storage) meanwhile. An append waits until the throttle has saved up its whole size, and one may hold the events of all of a container's writers.
+**Fix.** Two seconds after the throttle has let a call's first append through, the rest are sent back as throttled. The same periods now have 32, 2.9, 1.1, 0.5 and 0.3 MB/s.
 
-**Fix.** None has been tried.
+The first guess was that one append was too large to save up for. But each writer has its own, which here held one event.
 
-**Test.** The same one, with its seed and limits, is expected to fail on that requirement alone. Its other two now come first, so they still count. Other draws may hide the bug again, so then find a seed that shows it.
+**Test.** The same one, with its seed and limits, was expected to fail, and passes.
+
+**Cost.** While a throttle is that slow, a client sends the rest of such a call again, once in two seconds at most.

@@ -162,6 +162,9 @@ pub const SHORTEST_HORIZON: Duration = Duration::from_secs(2);
 pub const UPLOADS_PER_HORIZON: u32 = 4;
 /// But in this time at most. What is left then lasts for minutes, and storage that takes longer has stopped.
 pub const LONGEST_HORIZON: Duration = Duration::from_secs(8);
+/// A call may hold many writers' appends. If the throttle takes longer over them, the rest are sent back, so that the first are
+/// answered. A shorter time would have them sent more often.
+pub const LONGEST_HELD_ANSWER: Duration = Duration::from_secs(2);
 /// Of a throttled log's rate, this is reserved for writers. The rest keeps stages and pulls moving.
 pub const WRITERS_SHARE: f64 = 0.75;
 /// While a pull is waiting, it may have half of the rate, and the other half is shared as usual.

@@ -252,7 +252,6 @@ fn writers_keep_their_usual_rate_through_an_overload_that_they_did_not_cause() {
 
 /// Writers offer ten times what storage takes. The budgets are those of a small cluster, and objects have their usual size.
 #[test]
-#[should_panic(expected = "the flood stopped")] // Known bug 716
 fn slow_storage_slows_writers_evenly_and_stops_none() {
     const STORAGE_BYTES_PER_S: u64 = 5_000_000;
     World::run(0, async |world| {

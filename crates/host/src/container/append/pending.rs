@@ -4,6 +4,7 @@
 //! nothing can be left unanswered.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_model::{Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 
-use crate::tuning::PENDING_OVERHEAD_BYTES;
+use crate::tuning::{LONGEST_HELD_ANSWER, PENDING_OVERHEAD_BYTES};
 
 pub(crate) struct Pending {
     pub append: Append,
@@ -49,6 +50,15 @@ impl Slot {
         self.fill(Outcome::Failed(error));
     }
 
+    pub fn note_passed_throttle(&self, now: Instant) {
+        self.answer.lock().begun.get_or_insert(now);
+    }
+
+    /// Whether it has for too long kept the writers of its call's earlier appends from hearing of those.
+    pub fn holds_up_answer(&self, now: Instant) -> bool {
+        self.answer.lock().begun.is_some_and(|begun| now >= begun + LONGEST_HELD_ANSWER)
+    }
+
     /// Passes on the time at the host that the append was relayed to.
     pub fn raise_clock(&self, stamp: Timestamp) {
         let mut answer = self.answer.lock();
@@ -69,6 +79,8 @@ pub(crate) struct Answer<Deliver: FnMut(Written) + ?Sized = dyn FnMut(Written) +
     outcomes: SmallVec<[Option<Outcome>; 1]>,
     stamp: Timestamp,
     later_stamps: Vec<(u32, Timestamp)>,
+    /// When the throttle first let one of its appends through.
+    begun: Option<Instant>,
     deliver: Deliver,
 }
 
@@ -84,6 +96,7 @@ impl Answer {
             outcomes: smallvec![None; appends],
             stamp,
             later_stamps: Vec::new(),
+            begun: None,
             deliver,
         }))
     }

@@ -449,12 +449,23 @@ impl Core {
         for stream in Vec::from_iter(self.admission.unopened().filter(|&it| !self.state().is_closed(it))) {
             self.admission.take_unopened(stream).into_iter().for_each(|pending| _ = self.take_in(pending));
         }
+        let is_limiting = self.throttle.is_limiting();
+        let is_throttled = |class| is_limiting && class == Class::Writers;
         while let Some((turn, pending)) = self.admission.pop(|class, next| {
             let (machine, throttle, window, limits) =
                 (&self.machine, &self.throttle, &self.window, &self.limits);
             Capacity { machine, throttle, window, writers_share: &self.writers_share, limits }
                 .has_room_for(class, next)
+                || (is_throttled(class) && next.slot.holds_up_answer(now))
         }) {
+            if is_throttled(turn.class) {
+                if pending.slot.holds_up_answer(now) {
+                    pending.slot.fail(Error::Throttled);
+                    self.admission.charge(turn, 0);
+                    continue;
+                }
+                pending.slot.note_passed_throttle(now);
+            }
             let stored_bytes = self.admit(turn.class, pending);
             self.admission.charge(turn, stored_bytes);
         }
