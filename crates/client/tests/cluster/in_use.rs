@@ -54,6 +54,16 @@ fn a_joins_source_is_deleted_only_by_force() {
 }
 
 #[test]
+fn the_only_source_of_a_group_with_state_is_deleted_only_by_force() {
+    run(1, async |cluster| {
+        let (input, _) = streams(&cluster).await;
+        count_and_stop(&cluster, &["in"]).await;
+        assert_refused(input.delete().await, "group counts would be deleted, with its keyed state");
+        input.delete_with(Force::Yes).await.unwrap();
+    });
+}
+
+#[test]
 fn a_changelogs_reader_goes_only_by_force_and_then_once() {
     run(1, async |cluster| {
         let ((input, _), client) = (streams(&cluster).await, cluster.client("admin").await);

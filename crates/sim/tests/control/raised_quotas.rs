@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anabranch_client::{Client, Grant, Principal, Right};
 use anabranch_model::{Error, Resource};
+use anabranch_registry::QuotaStore;
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_world::{Conditions, World};
@@ -41,5 +42,21 @@ fn a_raised_quota_holds_from_the_first_moment_of_each_leader_and_host() {
             world.sleep(10 * SECOND).await;
         }
         till.renew(txn, 2 * DAY).await.unwrap();
+    });
+}
+
+#[test]
+fn a_store_that_has_caught_up_has_the_registrys_quotas() {
+    World::run(0, async |world| {
+        world.set_tls(Credential::node());
+        let deployment = Deployment::start(&world, Tuning::default()).await;
+        let raised = [(Resource::TransactionSeconds, Some(3 * DAY.as_secs()))];
+        deployment.client().await.set_quotas(None, &raised).await.unwrap();
+        let store = QuotaStore::follow(&world.env(), deployment.registry());
+        let defaults = store.table();
+        store.catch_up().await;
+        let table = store.table();
+        assert_ne!(table, defaults);
+        assert_eq!(*table, store.get().await.unwrap().table);
     });
 }
