@@ -157,7 +157,7 @@ impl Stream {
             .map_err(pyo3::exceptions::PyValueError::new_err)?;
         Ok(Call::new(async move {
             let writer = match generation {
-                Some(generation) => stream.resume_writer(&name, generation.within(stream.id())?).await,
+                Some(generation) => stream.resume_writer_in(&name, generation).await,
                 None => stream.named_writer(&name).await,
             };
             writer.map(|it| NamedWriter::new(GenerationInStream(stream.id(), it.generation()), it))

@@ -9,7 +9,8 @@ use anabranch_model::formats::BACKUP;
 use anabranch_model::{Level, Result};
 use anabranch_platform::{Env, not_finalised};
 use anabranch_schema::{Changes, Migration, Versions};
-use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
+use anabranch_wire::calls::backup::{AccessRecords, WriterEvent, WriterFact};
+use anabranch_wire::input_digest::EventSample;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +32,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     .reads::<Index>("Index")
     .reads::<AccessRecords>("list((text, bytes))")
     .reads::<Vec<WriterEvent>>("list(WriterEvent)")
+    .reverted("WriterFact", "FirstEvent", |_: EventSample| Some(WriterFact::Inputs(Default::default())))
     .build_reversible(Level(1))
 });
 

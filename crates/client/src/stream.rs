@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    Compaction, ContainerId, Error, KeyRange, Position, Result, Segment, StreamId, StreamMap, StreamName,
-    StreamSettings, Timestamp, WriterGeneration,
+    Compaction, ContainerId, Error, GenerationInStream, KeyRange, Position, Result, Segment, StreamId,
+    StreamMap, StreamName, StreamSettings, Timestamp, WriterGeneration,
 };
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, Scale,
@@ -69,10 +69,28 @@ impl Stream {
         NamedWriter::open(&self.0.outlet, map, Name::find(&self.0.map_cache, name).await?.open().await?).await
     }
 
-    /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten.
+    /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten. One that a
+    /// restore has lost begins again with no events, once the name has no other use.
     pub async fn resume_writer(&self, name: &str, generation: WriterGeneration) -> Result<NamedWriter> {
-        let (map, name) = (self.map().await?, Name::find(&self.0.map_cache, name).await?);
-        NamedWriter::open(&self.0.outlet, map, name.resume(generation)).await
+        self.resume_writer_in(name, GenerationInStream(self.id(), generation)).await
+    }
+
+    /// As [`Stream::resume_writer`], for a generation that may be of another stream with this one's name.
+    pub async fn resume_writer_in(&self, name: &str, given: GenerationInStream) -> Result<NamedWriter> {
+        let find = || Name::find(&self.0.map_cache, name);
+        let open = |generation| async move {
+            NamedWriter::open(&self.0.outlet, self.map().await?, find().await?.resume(generation)).await
+        };
+        if given.0 == self.id() {
+            match open(given.1).await {
+                Err(Error::WriterForgotten) => {}
+                opened => return opened,
+            }
+        }
+        match find().await?.meaning(given).await? {
+            meaning if GenerationInStream(self.id(), meaning) == given => Err(Error::WriterForgotten),
+            heir => open(heir).await,
+        }
     }
 
     /// Frees what the store remembers of a named writer, and stops any process that still has it open. The name starts
@@ -83,7 +101,12 @@ impl Stream {
 
     /// As [`Stream::forget_writer`], but it spares any later generation.
     pub async fn forget_writer_generation(&self, name: &str, generation: WriterGeneration) -> Result<()> {
-        Name::find(&self.0.map_cache, name).await?.forget(Some(generation)).await
+        self.forget_writer_in(name, GenerationInStream(self.id(), generation)).await
+    }
+
+    /// The same, for a generation that may be of another stream with this one's name.
+    pub async fn forget_writer_in(&self, name: &str, given: GenerationInStream) -> Result<()> {
+        Name::find(&self.0.map_cache, name).await?.forget(Some(given)).await
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader> {

@@ -16,7 +16,7 @@ pub use crate::container::backup::objects::{BackupObject, Uploader, cluster_fold
 pub use crate::container::backup::seed::{ContainerSeed, SeedContext};
 use crate::container::backup::{copy_events, follow_writers, seed};
 use crate::server::Host;
-pub use crate::state::{SavedWriter, visible_stream};
+pub use crate::state::{SavedWriter, SavedWriters, visible_stream};
 
 pub(crate) fn take_call(host: &Arc<Host>, call: BackupCall) {
     match call {

@@ -21,6 +21,7 @@ static VERSIONS: Versions = Versions::new(REGISTRY, &[&RELEASED, &RELEASE_0_1]);
 static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     reading_kinds(Changes::since(include_str!("../../../formats/released/registry-7.schema")))
         .added("Restoration", "folder")
+        .added("Restoration", "gaps")
         .added("RollCall", "folder")
         // A node that has no cluster yet repeats the call in its answer, where no one reads this.
         .dispensable("RollCall", "folder")

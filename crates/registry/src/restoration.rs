@@ -3,7 +3,7 @@
 //! `anabranch restore` writes this before it creates the cluster, so no log of that cluster can begin empty. A host reads it
 //! as it starts, and so does an owner that finds its log new.
 
-use anabranch_model::{ClusterId, ContainerId, LogId, Result, Timestamp};
+use anabranch_model::{ClusterId, ContainerId, Gap, LogId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Record, Registry, Swap};
@@ -21,6 +21,8 @@ pub struct Restoration {
     /// A promoted cluster's objects stay in the folder that the backup named. That name cannot be the cluster's id, since
     /// a copy of the location has it too.
     pub folder: Option<ClusterId>,
+    /// For containers that have no seed. Release 0.2.0 recorded none.
+    pub gaps: Vec<Gap>,
 }
 
 impl Record for Restoration {

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 use anabranch_model::formats::OLDEST_LEVEL;
 use anabranch_schema::Changes;
 
+use crate::calls::backup::WriterFact;
+use crate::input_digest::EventSample;
 use crate::protocol::Translator;
 
 pub static RELEASED: Option<&LazyLock<Translator>> = Some(&TRANSLATOR);
@@ -20,6 +22,13 @@ fn changes() -> Changes {
         .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")
         .dispensable("PartContents", "intact_from")
+        .added("events::Registration", "is_restored")
+        .dispensable("events::Registration", "is_restored")
+        .added("events::Registration", "meaning")
+        .added("events::Registration", "inherited")
+        .dispensable("events::Registration", "inherited")
+        // Inputs of version 0 say nothing.
+        .reverted("WriterFact", "FirstEvent", |_: EventSample| Some(WriterFact::Inputs(Default::default())))
         .added("SetCompaction", "replaces")
         .dispensable("SetCompaction", "replaces")
         .added("SetCompaction", "force")

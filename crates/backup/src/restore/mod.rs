@@ -172,6 +172,7 @@ impl Restore {
             containers: seeds.containers(),
             nonce: target.env.secret(),
             folder: self.folder_for(&backup),
+            gaps: seeds.gaps,
         };
         self.plant(from.folder.unwrap_or(cluster), from.nonce, seeds.logs).await?;
 

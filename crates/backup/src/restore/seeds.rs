@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_controller::{Catalog, ControllerSeed};
-use anabranch_host::backup::{ContainerSeed, SeedContext, visible_stream};
-use anabranch_model::{ClusterId, ContainerId, Error, IdGap, LogId, Result};
+use anabranch_host::backup::{ContainerSeed, SavedWriters, SeedContext, visible_stream};
+use anabranch_model::{ClusterId, ContainerId, Error, Gap, LogId, Result};
 use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 
 use crate::contents::Contents;
 use crate::index::Backup;
 use crate::target::Target;
-use crate::writers::{Folded, fold};
+use crate::writers::{Gaps, fold};
 
 pub struct Seeds {
     /// The controller's, and then each container's from the first on.
     pub logs: Vec<(LogId, Vec<u8>)>,
     pub access: Option<AccessRecords>,
+    /// For containers that come later.
+    pub gaps: Vec<Gap>,
 }
 
 impl Seeds {
@@ -42,12 +44,13 @@ impl Seeds {
         access: Option<AccessRecords>,
     ) -> Result<Self> {
         let catalog = Catalog::decode(&backup.at_cut()?.cut)?;
-        let ControllerSeed { encoded, segments, newest_segment } =
+        let ControllerSeed { encoded, segments, newest_segment, skipped_streams } =
             catalog.restore(backup.index.source, cluster);
 
         let placed =
             Vec::from_iter(segments.iter().map(|it| (it.segment.container, it.stream, it.segment.id)));
-        let Folded { mut writers, highest_generation } = fold(news, &placed);
+        let gaps = Gaps::new(&news, skipped_streams, cluster);
+        let mut writers = fold(news, &placed);
         let homes = BTreeSet::from_iter(placed.iter().map(|&(container, stream, _)| (container, stream)));
         let mut containers = BTreeMap::<_, ContainerSeed>::new();
         segments
@@ -59,16 +62,15 @@ impl Seeds {
             }
         }
 
-        let next_generation = IdGap::NAMES.skip(highest_generation, cluster);
-        let context = SeedContext { uploaders: contents.runs.clone(), newest_segment, next_generation };
+        let context = SeedContext { uploaders: contents.runs.clone(), newest_segment };
         let count = containers.keys().last().map_or(0, |it| it.0 + 1).max(contents.containers);
         let mut logs = vec![(LogId::Controller, encoded)];
         for id in (0..count).map(ContainerId) {
-            let writers = writers.remove(&id).unwrap_or_default();
+            let writers = SavedWriters { gaps: gaps.of(id), ..writers.remove(&id).unwrap_or_default() };
             let seed = ContainerSeed { writers, ..containers.remove(&id).unwrap_or_default() };
             logs.push((LogId::Container(id), seed.encode(&context)?));
         }
-        Ok(Self { logs, access })
+        Ok(Self { logs, access, gaps: gaps.of_others })
     }
 
     pub fn containers(&self) -> u32 {

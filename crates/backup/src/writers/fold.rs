@@ -2,21 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_host::backup::SavedWriter;
+use anabranch_host::backup::{SavedWriter, SavedWriters};
 use anabranch_model::{ContainerId, SegmentId, StreamId};
 use anabranch_wire::calls::backup::{WriterEvent, WriterFact, WriterLife};
-
-#[derive(Default)]
-pub struct Folded {
-    pub writers: BTreeMap<ContainerId, Vec<(WriterLife, SavedWriter)>>,
-    pub highest_generation: u64,
-}
 
 /// `segments` are those that the backup has.
 pub fn fold(
     news: Vec<(ContainerId, Vec<WriterEvent>)>,
     segments: &[(ContainerId, StreamId, SegmentId)],
-) -> Folded {
+) -> BTreeMap<ContainerId, SavedWriters> {
+    let homes = BTreeSet::from_iter(segments.iter().map(|&(container, stream, _)| (container, stream)));
+    let mut folded = BTreeMap::<_, SavedWriters>::new();
     let (mut all, mut registered) = (BTreeMap::<_, SavedWriter>::new(), BTreeSet::new());
     // A generation that is over in one container is over in all, or the name would be left half forgotten.
     let mut oldest_living = BTreeMap::new();
@@ -37,26 +33,27 @@ pub fn fold(
                 WriterFact::Stored { numbers, .. } => saved.stored.extend(numbers),
                 WriterFact::Enlisted(other, anchor) => saved.enlisted.push((other, anchor)),
                 WriterFact::Inputs(inputs) if inputs.version > saved.inputs.version => saved.inputs = inputs,
-                WriterFact::Inputs(_) | WriterFact::EarlierForgotten => {}
+                WriterFact::FirstEvent(sample) => saved.first_event = Some(sample),
+                WriterFact::Heir { client, lost } if homes.contains(&(container, life.stream)) => {
+                    folded.entry(container).or_default().heirs.push((life, client, lost));
+                }
+                WriterFact::Inputs(_) | WriterFact::Heir { .. } | WriterFact::EarlierForgotten => {}
             }
         }
     }
 
-    let homes = BTreeSet::from_iter(segments.iter().map(|&(container, stream, _)| (container, stream)));
     let anchors = BTreeSet::from_iter(segments.iter().map(|&(.., segment)| segment));
     registered.retain(|(container, life): &(ContainerId, WriterLife)| {
         homes.contains(&(*container, life.stream))
             && life.generation >= oldest_living[&(life.stream, life.name)]
     });
-    let highest_generation = oldest_living.values().map(|it| it.0).max().unwrap_or(0);
-    let mut folded = Folded { highest_generation, ..Folded::default() };
     for ((container, life), mut saved) in all.into_iter().filter(|(key, _)| registered.contains(key)) {
         saved
             .enlisted
             .retain(|(other, anchor)| registered.contains(&(*other, life)) && anchors.contains(anchor));
         saved.enlisted.sort_unstable_by_key(|&(other, anchor)| (other, std::cmp::Reverse(anchor)));
         saved.enlisted.dedup_by_key(|(other, _)| *other);
-        folded.writers.entry(container).or_default().push((life, saved));
+        folded.entry(container).or_default().living.push((life, saved));
     }
     folded
 }

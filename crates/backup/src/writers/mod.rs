@@ -5,6 +5,7 @@
 
 mod divide;
 mod fold;
+mod gaps;
 #[cfg(test)]
 mod tests;
 
@@ -16,8 +17,9 @@ use anabranch_client::Client;
 use anabranch_model::{ContainerId, Error, Offset, Result, SegmentId, StreamId, codec};
 use anabranch_wire::calls::backup::{FeedPosition, FollowWriters, WriterEvent, WriterLife};
 pub use divide::Extent;
-pub use fold::{Folded, fold};
+pub use fold::fold;
 use futures::future::try_join_all;
+pub use gaps::Gaps;
 
 use crate::contents::Attachment;
 use crate::index::SavedFeed;
@@ -164,7 +166,7 @@ impl Feed {
             self.saved_bytes += codec::encoded_bytes(&event);
             match event {
                 WriterEvent::Pages { stream, segment, range } => self.pages.push((stream, segment, range)),
-                WriterEvent::Writer(..) => self.saved.newest.push(event),
+                WriterEvent::Writer(..) | WriterEvent::Gap(_) => self.saved.newest.push(event),
             }
         }
     }

@@ -14,14 +14,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    ClientId, ContainerId, Epoch, Error, OpeningId, Result, Segment, SegmentId, Sequence, WriterGeneration,
-    WriterId, WriterName,
+    ClientId, ContainerId, Epoch, Error, GenerationInStream, OpeningId, Result, Segment, SegmentId, Sequence,
+    WriterGeneration, WriterId, WriterName,
 };
 use anabranch_wire::calls::control::{GetSegments, History};
 use anabranch_wire::calls::events::{
     ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
 };
-use anabranch_wire::input_digest::{InputDigest, RecordedInputs};
+use anabranch_wire::input_digest::{EventSample, InputDigest, RecordedInputs};
 use anabranch_wire::used_numbers::Series;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub struct Named {
     /// Each has given its [anchor](Registration::anchor).
     registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<SegmentId>>>>,
     pub(super) enlisted: Enlisted,
+    /// As [`Registration::inherited`].
+    inherited: Mutex<BTreeMap<ContainerId, EventSample>>,
 }
 
 impl Name {
@@ -75,19 +77,44 @@ impl Name {
 
     /// Joins a generation without asking. Getting its marks fails if it is over.
     pub fn resume(self, generation: WriterGeneration) -> Named {
-        let (registered, enlisted) = Default::default();
-        Named { name: self, generation, registered, enlisted }
+        let (registered, enlisted, inherited) = Default::default();
+        Named { name: self, generation, registered, enlisted, inherited }
+    }
+
+    /// The generation of this cluster that `given` means. One that a restore has lost gets an heir, if the name is free.
+    pub async fn meaning(
+        &self,
+        GenerationInStream(stream, given): GenerationInStream,
+    ) -> Result<WriterGeneration> {
+        let ask = self.query(|| async {
+            let found = self.registration(self.primary).await?;
+            if found.is_restored {
+                let adopt = WriterChange::Adopt { given: (stream, given), seen: found.revision };
+                return self.change(self.primary, adopt).await?.meaning.ok_or_else(raced);
+            }
+            match stream == self.map_cache.stream {
+                false => Err(Error::WriterForgotten),
+                true if given < found.next_generation() => Ok(given),
+                true => Err(Error::Invalid(
+                    "this cluster has neither issued that generation nor been restored from one that has; open the \
+                     writer to get its own"
+                        .into(),
+                )),
+            }
+        });
+        ask.await
     }
 
     /// Forgets every generation so far, or none later than `through`.
-    pub async fn forget(&self, through: Option<WriterGeneration>) -> Result<()> {
-        let next = self.query(|| self.registration(self.primary)).await?.next_generation();
-        if through >= Some(next) {
-            return Err(Error::Invalid(
-                "this cluster has not issued that generation; open the writer to get its own".into(),
-            ));
-        }
-        let before = through.map_or(next, WriterGeneration::next);
+    pub async fn forget(&self, through: Option<GenerationInStream>) -> Result<()> {
+        let before = match through {
+            None => self.query(|| self.registration(self.primary)).await?.next_generation(),
+            Some(given) => match self.meaning(given).await {
+                // A deleted stream's writers were forgotten with it.
+                Err(Error::WriterForgotten) => return Ok(()),
+                meaning => meaning?.next(),
+            },
+        };
         let forget_at = |place: Place| {
             let hosts = self.hosts();
             retry(hosts.retries(Some(place.0)), hosts.settings.call_deadline, move || {
@@ -114,7 +141,8 @@ impl Name {
     }
 
     async fn require_current(&self, generation: WriterGeneration) -> Result<()> {
-        generation.require_current(self.registration(self.primary).await?.generation)
+        let current = self.registration(self.primary).await?.generation;
+        (current == Some(generation)).then_some(()).ok_or(Error::WriterForgotten)
     }
 
     async fn registration(&self, (container, segment): (ContainerId, SegmentId)) -> Result<Registration> {
@@ -161,6 +189,12 @@ impl Named {
 
     pub(super) fn note_registered(&self, container: ContainerId, found: &Registration) {
         _ = self.registered.lock().entry(container).or_default().set(found.anchor);
+        self.inherited.lock().extend(found.inherited.map(|sample| (container, sample)));
+    }
+
+    /// Some events of the generation, if it came from a backup. They are known once its marks are.
+    pub fn inherited(&self) -> Vec<EventSample> {
+        self.inherited.lock().values().copied().collect()
     }
 
     /// Tries once, and gives the anchor. The error is for an append that was waiting, so it never says that the outcome is unknown.

@@ -8,6 +8,7 @@
 //! the id of one that was lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{
@@ -51,6 +52,7 @@ pub struct ControllerSeed {
     /// In the order of their ids.
     pub segments: Vec<CatalogSegment>,
     pub newest_segment: SegmentId,
+    pub skipped_streams: Range<StreamId>,
 }
 
 impl State {
@@ -131,6 +133,7 @@ impl Catalog {
             TxnId(IdGap::TRANSACTIONS.skip(txn.0, cluster)),
             CommitNumber(IdGap::TRANSACTIONS.skip(commit.0, cluster)),
         );
+        let first_lost = streams.last_stream().next();
         let mut state = State { clock, streams, groups, ancestry, transactions, ..State::default() };
         state.requests.begin_after_restore(cluster);
         state.drop_unfinished_work(cluster);
@@ -147,6 +150,7 @@ impl Catalog {
             encoded: codec::encode_versioned(CONTROLLER_LOG.version, &state),
             segments: describe_segments(&state.streams, &Cut { positions: Vec::new() }),
             newest_segment: state.streams.last_segment(),
+            skipped_streams: first_lost..state.streams.last_stream().next(),
         }
     }
 }

@@ -114,7 +114,11 @@ impl Container {
                 WriterChange::Fence { term, .. } => named.counter((stream, name), term.opening),
                 _ => None,
             };
-            Ok(Registration { counter, ..core.state().registration((stream, name)) })
+            let meaning = match change {
+                WriterChange::Adopt { given, .. } => named.meaning((stream, name), given)?,
+                _ => None,
+            };
+            Ok(Registration { counter, meaning, ..core.state().registration((stream, name)) })
         })
         .await
     }

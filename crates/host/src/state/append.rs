@@ -9,11 +9,13 @@
 use std::cmp::Ordering;
 
 use anabranch_model::{
-    CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
+    CallerId, ClientId, Error, Event, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
     SegmentId, Sequence, ShadowId, StreamId, Timestamp, WriterId,
 };
 use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
+use anabranch_wire::input_digest::EventSample;
 use anabranch_wire::voucher::Voucher;
+use bytes::Bytes;
 
 use super::marks::{Displacement, MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
@@ -126,6 +128,20 @@ impl State {
             check_events(events, keys, saw)?;
         }
         Ok(verdict)
+    }
+
+    /// The record that goes with an append which is to be stored, if that is a generation's first here.
+    pub fn first_event(&self, append: &Append, events: &Bytes) -> Option<Record> {
+        let Source::Writer(Sequenced { writer: WriterId::Named(name, _), first, .. }) = append.source else {
+            return None;
+        };
+        let stream = self.segment(append.segment).ok()?.stream;
+        let event = self
+            .marks
+            .named
+            .lacks_first_event((stream, name))
+            .then(|| Event::split_from(&mut events.clone()));
+        Some(Record::FirstEvent { stream, name, sample: EventSample::of(first, &event?.ok()?) })
     }
 
     /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions

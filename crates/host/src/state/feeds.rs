@@ -29,7 +29,7 @@ struct Feed {
 }
 
 impl Feeds {
-    pub(super) fn record(&mut self, event: impl Fn() -> Option<WriterEvent>) {
+    pub(super) fn record<E: IntoIterator<Item = WriterEvent>>(&mut self, event: impl Fn() -> E) {
         let feeds = self.0.get_mut();
         if !feeds.is_empty() {
             feeds.retain(|_, feed| {

@@ -28,6 +28,8 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
             (new != Displacement::All).then_some(new == Displacement::Acknowledged)
         })
         .added("TieringQueue", "holes")
+        .added("NamedWriters", "heirs")
+        .added("named::Writer", "first_event")
         .build_reversible(OLDEST_LEVEL)
 });
 

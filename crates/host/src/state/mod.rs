@@ -39,6 +39,7 @@ use anabranch_schema::Migration;
 use anabranch_wire::calls::control::Identified;
 use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
+use anabranch_wire::input_digest::EventSample;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::unchecked;
@@ -49,8 +50,8 @@ pub(crate) use self::archive::{
 pub(crate) use self::holdings::{Holdings, Limits};
 pub(crate) use self::makers::{Acceptance, Maker, MakerNumber, Makers, NewMaker, Provenance, Series};
 use self::marks::Marks;
-pub use self::marks::SavedWriter;
 pub(crate) use self::marks::{Expiry, NumberPage, PageSort, SortStep, SortedPages};
+pub use self::marks::{SavedWriter, SavedWriters};
 use self::merges::{Pull, Step};
 pub(crate) use self::number_pages::is_hidden;
 pub use self::number_pages::visible_stream;
@@ -199,6 +200,12 @@ pub(crate) enum Record {
         stream: StreamId,
         holes: Vec<std::ops::Range<u64>>,
     },
+    /// A named writer has stored its first event in this container.
+    FirstEvent {
+        stream: StreamId,
+        name: WriterName,
+        sample: EventSample,
+    },
 }
 
 impl StateMachine for State {
@@ -223,6 +230,10 @@ impl StateMachine for State {
                 self.marks.named.change(client, (stream, name), change);
                 self.feeds.record(|| self.marks.named.describe_change(client, (stream, name), change));
                 self.truncate_number_pages(stream);
+            }
+            Record::FirstEvent { stream, name, sample } => {
+                self.marks.named.note_first_event((stream, name), sample);
+                self.feeds.record(|| self.marks.named.describe_first_event((stream, name)));
             }
             Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),
             Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use anabranch_model::{KeyRange, Offset, Result, Segment, SegmentId, StreamId, Timestamp, WritersRevision};
-use anabranch_wire::calls::backup::WriterLife;
+use anabranch_model::{KeyRange, Offset, Result, Segment, SegmentId, StreamId, Timestamp};
 use anabranch_wire::calls::control::CatalogSegment;
 
-use super::marks::SavedWriter;
+use super::marks::SavedWriters;
 use super::{Archived, Makers, SegmentState, State, TieringQueue};
 
 impl State {
@@ -53,10 +52,8 @@ impl State {
         times.for_each(|(end, latest)| segment.times.add(latest, segment.head.0..end.0));
     }
 
-    /// `next` is the first generation that this cluster may issue.
-    pub fn restore_writers(&mut self, writers: Vec<(WriterLife, SavedWriter)>, next: u64) -> Result<()> {
-        writers.into_iter().try_for_each(|(life, saved)| self.marks.named.restore(life, saved))?;
-        self.marks.named.skip_revisions_to(WritersRevision(next));
+    pub fn restore_writers(&mut self, writers: SavedWriters) -> Result<()> {
+        self.marks.named.restore(writers)?;
         self.truncate_all_number_pages();
         Ok(())
     }

@@ -149,7 +149,7 @@ impl Batch {
         let mut acks = Vec::new();
         let skipped = if let Some((name, generation)) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
-            let mut writer = target.take_writer(stream, name, generation.within(stream.id())?, first).await?;
+            let mut writer = target.take_writer(stream, name, *generation, first).await?;
             let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);
@@ -161,7 +161,7 @@ impl Batch {
                 return Err(Error::Interrupted(reason.into()).into());
             }
             let skipped = writer.counts().skipped - skipped_before;
-            target.keep_writer(stream, name, writer, last);
+            target.keep_writer(stream, name, *generation, writer, last);
             skipped
         } else {
             let mut writer = stream.writer();

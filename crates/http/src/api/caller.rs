@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anabranch_client::{Client, NamedWriter, Settings, Stream};
 use anabranch_model::{
-    Error, Result, Right, Sequence, StreamId, StreamName, TokenHash, WriterGeneration, WriterId, WriterName,
+    Error, GenerationInStream, Result, Right, Sequence, StreamId, StreamName, TokenHash, WriterName,
 };
 use anabranch_platform::Env;
 use axum::extract::{FromRequestParts, Path};
@@ -56,7 +56,7 @@ pub struct Caller {
 }
 
 /// Each with the last number that it wrote.
-type IdleWriters = Recent<(StreamId, WriterId), (NamedWriter, Sequence)>;
+type IdleWriters = Recent<(StreamId, (WriterName, GenerationInStream)), (NamedWriter, Sequence)>;
 
 impl Caller {
     /// Asks for something whose reply may be very large, when few others of this caller's are on their way.
@@ -160,21 +160,28 @@ impl Target {
         &self,
         stream: &Stream,
         name: &str,
-        generation: WriterGeneration,
+        generation: GenerationInStream,
         first: Sequence,
     ) -> Answer<NamedWriter> {
-        let id = WriterId::Named(WriterName::of(name), generation);
+        let id = (WriterName::of(name), generation);
         let idle = self.caller.writers.lock().pop(&(stream.id(), id));
         match idle {
             Some((writer, last)) if last < first => {
                 writer.require_not_forgotten_before(first).await.map(|()| writer).map_err(Failure::harmless)
             }
-            _ => stream.resume_writer(name, generation).await.map_err(Failure::harmless),
+            _ => stream.resume_writer_in(name, generation).await.map_err(Failure::harmless),
         }
     }
 
-    pub fn keep_writer(&self, stream: &Stream, name: &str, writer: NamedWriter, last: Sequence) {
-        let id = WriterId::Named(WriterName::of(name), writer.generation());
+    pub fn keep_writer(
+        &self,
+        stream: &Stream,
+        name: &str,
+        generation: GenerationInStream,
+        writer: NamedWriter,
+        last: Sequence,
+    ) {
+        let id = (WriterName::of(name), generation);
         let weight = stream.known_map().segments.len().div_ceil(SEGMENTS_PER_WRITER)
             + writer.used_numbers_bytes() / USED_NUMBERS_BYTES_PER_WRITER;
         self.caller.writers.lock().put((stream.id(), id), (writer, last), weight);

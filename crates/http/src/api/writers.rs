@@ -4,7 +4,7 @@
 //! request that appends or forgets says which generation of the writer it means, and only opening begins a new one.
 
 pub use anabranch_model::GenerationInStream as Generation;
-use anabranch_model::{Error, Right};
+use anabranch_model::Right;
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -43,11 +43,6 @@ pub async fn forget(
     Parameters(Forget { writer, generation }): Parameters<Forget>,
 ) -> Answer<StatusCode> {
     target.require(Right::Write)?;
-    let stream = target.open().await?;
-    match generation.within(stream.id()) {
-        // A deleted stream's writers were forgotten with it.
-        Err(Error::WriterForgotten) => {}
-        generation => stream.forget_writer_generation(&writer, generation?).await?,
-    }
+    target.open().await?.forget_writer_in(&writer, generation).await?;
     Ok(StatusCode::NO_CONTENT)
 }

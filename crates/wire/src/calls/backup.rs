@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use anabranch_model::{
-    Checksum, ClientId, ContainerId, Offset, SegmentId, StreamId, Timestamp, WriterGeneration, WriterName,
+    Checksum, ClientId, ContainerId, Gap, Offset, SegmentId, StreamId, Timestamp, WriterGeneration,
+    WriterName,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::events::Stretch;
 use super::registry::Versioned;
-use crate::input_digest::RecordedInputs;
+use crate::input_digest::{EventSample, RecordedInputs};
 use crate::used_numbers::{Series, UsedNumbers};
 
 crate::service! {
@@ -89,6 +90,27 @@ pub enum WriterEvent {
         segment: SegmentId,
         range: Range<Offset>,
     },
+    /// What an earlier restore has skipped.
+    Gap(Gap),
+}
+
+/// No name has this hash.
+const NO_NAME: WriterName = WriterName([0; 16]);
+
+impl WriterEvent {
+    /// Says that the container has issued every generation below `next`, so those that the feed lacks are over. It takes
+    /// a form that release 0.2.0 saves, and passes over.
+    pub fn issued(next: WriterGeneration) -> Self {
+        Self::Writer(
+            WriterLife { stream: StreamId(0), name: NO_NAME, generation: next },
+            WriterFact::EarlierForgotten,
+        )
+    }
+
+    pub fn as_issued(&self) -> Option<WriterGeneration> {
+        let Self::Writer(life, _) = self else { return None };
+        (*self == Self::issued(life.generation)).then_some(life.generation)
+    }
 }
 
 /// One generation of a name in one stream.
@@ -118,6 +140,13 @@ pub enum WriterFact {
     Inputs(RecordedInputs),
     /// Every earlier generation has been forgotten.
     EarlierForgotten,
+    /// It stands for a generation that a restore has lost. That stays true once it is over.
+    Heir {
+        client: ClientId,
+        lost: (StreamId, WriterGeneration),
+    },
+    /// The first event that it stored in this container.
+    FirstEvent(EventSample),
 }
 
 /// Asks for the registry's records of tokens and quotas.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::control::Identified;
 use crate::encryption::IssuedTicket;
-use crate::input_digest::{InputDigest, RecordedInputs};
+use crate::input_digest::{EventSample, InputDigest, RecordedInputs};
 pub use crate::routes::Routes;
 use crate::used_numbers::{Gaps, Series, UsedNumbers};
 use crate::voucher::{Voucher, WritePermit};
@@ -334,6 +334,12 @@ pub struct Registration {
     pub counter: Option<Counter>,
     /// In the name's primary container, what its latest inputs have held.
     pub inputs: RecordedInputs,
+    /// Whether any generation may have been lost in a restore.
+    pub is_restored: bool,
+    /// In answer to [`WriterChange::Adopt`], the generation that is meant.
+    pub meaning: Option<WriterGeneration>,
+    /// If the generation came from a backup, the first event that it stored in this container.
+    pub inherited: Option<EventSample>,
 }
 
 impl Registration {
@@ -373,6 +379,9 @@ pub enum WriterChange {
     /// Tells the primary what some numbers are about to mean. Nothing happens unless the name's inputs are still at the
     /// version that the caller has `seen`, so a late copy does nothing.
     RecordInput { generation: WriterGeneration, seen: u64, input: InputDigest },
+    /// Asks the primary which of its generations the `given` one means. If a restore has lost that, and the name is free,
+    /// the next generation is registered as its heir, on the same condition as any registration.
+    Adopt { given: (StreamId, WriterGeneration), seen: WritersRevision },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

@@ -7,7 +7,6 @@ use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{ClusterId, ContainerId, Error, LogId, Result, SegmentId, StreamId, codec};
 use anabranch_platform::Backoff;
 use anabranch_registry::Restoration;
-use anabranch_wire::calls::backup::WriterLife;
 use anabranch_wire::calls::control::CatalogSegment;
 use bytes::Bytes;
 
@@ -15,7 +14,7 @@ use super::copy::StreamCopy;
 use super::objects::{Uploader, open_file};
 use crate::container::ContainerContext;
 use crate::state::migration::VERSIONS;
-use crate::state::{MakerNumber, Makers, SavedWriter, State, is_hidden};
+use crate::state::{MakerNumber, Makers, SavedWriters, State, is_hidden};
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
 
 #[derive(Default)]
@@ -23,7 +22,7 @@ pub struct ContainerSeed {
     /// In the order of their ids.
     pub segments: Vec<CatalogSegment>,
     pub copies: BTreeMap<StreamId, StreamCopy>,
-    pub writers: Vec<(WriterLife, SavedWriter)>,
+    pub writers: SavedWriters,
 }
 
 /// What all the containers of a restored cluster are told.
@@ -31,7 +30,6 @@ pub struct SeedContext {
     /// All that may have left objects in the cluster's folder. Those that no copy needs are collected as garbage.
     pub uploaders: BTreeSet<Uploader>,
     pub newest_segment: SegmentId,
-    pub next_generation: u64,
 }
 
 impl ContainerSeed {
@@ -60,7 +58,7 @@ impl ContainerSeed {
         if let Some(((_, id), _)) = uncopied.into_iter().find(|(_, kept)| !kept.is_empty()) {
             return Err(lacking(id));
         }
-        state.restore_writers(self.writers, context.next_generation)?;
+        state.restore_writers(self.writers)?;
         Ok(codec::encode_versioned(CONTAINER_LOG.version, &state))
     }
 }
@@ -91,7 +89,15 @@ pub(crate) async fn read(
     cluster: ClusterId,
     log: LogId,
 ) -> Result<Option<Bytes>> {
-    let restoration = Restoration::of(&context.registry, cluster).await?;
-    let Some(name) = restoration.and_then(|it| it.seed_of(log)) else { return Ok(None) };
+    let Some(restoration) = Restoration::of(&context.registry, cluster).await? else { return Ok(None) };
+    let Some(name) = restoration.seed_of(log) else {
+        // A container that is newer than the restore must skip the same generations.
+        let (mut state, gaps) = (State::default(), restoration.gaps);
+        if gaps.is_empty() {
+            return Ok(None);
+        }
+        state.restore_writers(SavedWriters { gaps, ..SavedWriters::default() })?;
+        return Ok(Some(codec::encode_versioned(CONTAINER_LOG.version, &state).into()));
+    };
     open_file(&name, &anabranch_storage::get_whole(&*context.storage, &name).await?).map(Some)
 }

@@ -371,6 +371,11 @@ impl Core {
             self.throttle.spend(class, events.len());
             let before_bytes = flying_bytes(&self.machine);
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
+            if self.env.level().is_finalised()
+                && let Some(first) = self.state().first_event(&append, &events)
+            {
+                self.propose(first, SpaceClass::Data);
+            }
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
                 self.writers_share.on_writer_stored(stored_bytes);

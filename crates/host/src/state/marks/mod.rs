@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 use self::anonymous::AnonymousWriters;
 pub(crate) use self::anonymous::Expiry;
 use self::named::NamedWriters;
-pub use self::named::SavedWriter;
+pub use self::named::{SavedWriter, SavedWriters};
 pub(crate) use self::old_numbers::{NumberPage, SortedPages};
 pub(crate) use self::page_sort::{PageSort, SortStep};
 

@@ -7,6 +7,7 @@
 //! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers, or
 //! among its old ones.
 
+mod heirs;
 mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,11 +17,12 @@ use anabranch_model::{
     WriterGeneration, WriterName, WritersRevision,
 };
 use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
-use anabranch_wire::input_digest::RecordedInputs;
+use anabranch_wire::input_digest::{EventSample, RecordedInputs};
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub use self::saved::SavedWriter;
+use self::heirs::Heirs;
+pub use self::saved::{SavedWriter, SavedWriters};
 use super::by_stream::ByStream;
 use super::counters::Counters;
 use super::old_numbers::{NumberPage, NumberSearch, OldNumbers, SortedPages};
@@ -54,6 +56,7 @@ pub(crate) struct NamedWriters {
     all_forgotten_at: WritersRevision,
     /// Apart from the writers, since few names have any.
     inputs: BTreeMap<Key, RecordedInputs>,
+    heirs: Heirs,
     /// The names that have enough old numbers for a page.
     #[serde(skip)]
     due: BTreeSet<Key>,
@@ -73,6 +76,7 @@ struct Writer {
     streak: Streak,
     term: Term,
     enlisted: Vec<(ContainerId, SegmentId)>,
+    first_event: Option<EventSample>,
 }
 
 impl NamedWriters {
@@ -106,7 +110,30 @@ impl NamedWriters {
             enlisted: writer.map(|it| it.enlisted.clone()).unwrap_or_default(),
             counter: None,
             inputs: self.inputs.get(&key).cloned().unwrap_or_default(),
+            is_restored: !self.heirs.gaps.is_empty(),
+            meaning: None,
+            inherited: writer
+                .filter(|it| self.heirs.is_inherited(it.generation))
+                .and_then(|it| it.first_event),
         }
+    }
+
+    /// As [`Heirs::meaning`].
+    pub fn meaning(&self, key: Key, given: (StreamId, WriterGeneration)) -> Result<Option<WriterGeneration>> {
+        let current = self.writers.get(&key).map(|it| it.generation);
+        self.heirs.meaning(key, given, (current, self.next_generation()))
+    }
+
+    fn next_generation(&self) -> WriterGeneration {
+        WriterGeneration(self.revision.0)
+    }
+
+    pub fn lacks_first_event(&self, key: Key) -> bool {
+        self.writers.get(&key).is_some_and(|writer| writer.first_event.is_none())
+    }
+
+    pub(in crate::state) fn note_first_event(&mut self, key: Key, sample: EventSample) {
+        self.modify(key, |writer| writer.first_event = Some(sample));
     }
 
     pub fn term(&self, key: Key) -> Term {
@@ -241,6 +268,11 @@ impl NamedWriters {
         let current = |generation| writer.filter(|writer| writer.generation == generation);
         let (generation, seen) = match change {
             WriterChange::Register { generation, seen } => (generation, seen),
+            WriterChange::Adopt { given, .. } if self.meaning(key, given)?.is_some() => return Ok(false),
+            WriterChange::Adopt { seen, .. } => {
+                self.heirs.require_room(client, limit)?;
+                (self.next_generation(), seen)
+            }
             WriterChange::Forget { .. } => return Ok(true),
             WriterChange::Flushed { generation, opening, through, .. } => {
                 let flushed = writer.filter(|writer| writer.generation == generation);
@@ -292,9 +324,15 @@ impl NamedWriters {
                     streak,
                     term,
                     enlisted,
+                    first_event: None,
                 };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
+            }
+            WriterChange::Adopt { given, seen } => {
+                let generation = self.next_generation();
+                self.heirs.add(client, key, given, generation);
+                return self.change(client, key, WriterChange::Register { generation, seen });
             }
             WriterChange::Flushed { opening, through, used, .. } => {
                 return self.modify(key, |writer| {
@@ -384,12 +422,14 @@ impl NamedWriters {
     }
 
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
+        self.heirs.remove_if(|of, _| of == stream);
         for (key, writer) in Vec::from_iter(self.writers.remove_stream(stream)) {
             self.release(key, &writer);
         }
     }
 
     pub(super) fn drop_client(&mut self, client: ClientId) {
+        self.heirs.remove_if(|_, of| of == client);
         let mut dropped = Vec::new();
         self.writers.remove_if(|writer| writer.client == client, |key, writer| dropped.push((key, writer)));
         dropped.iter().for_each(|(key, writer)| self.release(*key, writer));

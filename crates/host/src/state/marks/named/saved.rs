@@ -2,10 +2,13 @@
 //!
 //! Terms, marks and counters are left out. They concern only openings, and no opening outlives its cluster.
 
-use anabranch_model::{ClientId, ContainerId, Offset, Result, SegmentId, WriterId, WritersRevision, codec};
+use anabranch_model::{
+    ClientId, ContainerId, Gap, Offset, Result, SegmentId, StreamId, WriterGeneration, WriterId,
+    WritersRevision, codec,
+};
 use anabranch_wire::calls::backup::{WriterEvent, WriterFact, WriterLife};
 use anabranch_wire::calls::events::WriterChange;
-use anabranch_wire::input_digest::RecordedInputs;
+use anabranch_wire::input_digest::{EventSample, RecordedInputs};
 use anabranch_wire::used_numbers::{Series, UsedNumbers};
 use bytes::Bytes;
 
@@ -21,12 +24,23 @@ pub struct SavedWriter {
     pub stored: Vec<Series>,
     pub enlisted: Vec<(ContainerId, SegmentId)>,
     pub inputs: RecordedInputs,
+    pub first_event: Option<EventSample>,
+}
+
+/// All that one container is to know of named writers.
+#[derive(Debug, Default)]
+pub struct SavedWriters {
+    pub living: Vec<(WriterLife, SavedWriter)>,
+    /// As in [`WriterFact::Heir`].
+    pub heirs: Vec<(WriterLife, ClientId, (StreamId, WriterGeneration))>,
+    /// The last is that of this restore.
+    pub gaps: Vec<Gap>,
 }
 
 impl MarkUpdate {
     pub(in crate::state) fn describe(
         &self,
-        stream: anabranch_model::StreamId,
+        stream: StreamId,
         segment: SegmentId,
         end: Offset,
     ) -> Option<WriterEvent> {
@@ -40,7 +54,7 @@ impl MarkUpdate {
 
 impl NamedWriters {
     pub(in crate::state) fn describe_all(&self) -> impl Iterator<Item = WriterEvent> {
-        self.writers.iter().flat_map(|(&key @ (stream, name), writer)| {
+        let living = self.writers.iter().flat_map(|(&key @ (stream, name), writer)| {
             let (numbers, old_numbers) = (writer.used.clone().into(), codec::encode(&writer.old).into());
             let life = WriterLife { stream, name, generation: writer.generation };
             [WriterFact::Registered(writer.client), WriterFact::Used { numbers, old_numbers }]
@@ -52,8 +66,16 @@ impl NamedWriters {
                         .map(|&(container, anchor)| WriterFact::Enlisted(container, anchor)),
                 )
                 .chain(self.inputs.get(&key).cloned().map(WriterFact::Inputs))
+                .chain(writer.first_event.map(WriterFact::FirstEvent))
                 .map(move |fact| WriterEvent::Writer(life, fact))
-        })
+        });
+        living.chain(self.heirs.describe()).chain([WriterEvent::issued(self.next_generation())])
+    }
+
+    pub(in crate::state) fn describe_first_event(&self, key @ (stream, name): Key) -> Option<WriterEvent> {
+        let writer = self.writers.get(&key)?;
+        let life = WriterLife { stream, name, generation: writer.generation };
+        Some(WriterEvent::Writer(life, WriterFact::FirstEvent(writer.first_event?)))
     }
 
     /// For a change that has just been made.
@@ -62,32 +84,54 @@ impl NamedWriters {
         client: ClientId,
         key @ (stream, name): Key,
         change: WriterChange,
-    ) -> Option<WriterEvent> {
-        let (generation, fact) = match change {
-            WriterChange::Register { generation, .. } => (generation, WriterFact::Registered(client)),
-            WriterChange::Forget { before } => (before, WriterFact::EarlierForgotten),
+    ) -> Vec<WriterEvent> {
+        let of = |generation, fact| WriterEvent::Writer(WriterLife { stream, name, generation }, fact);
+        match change {
+            WriterChange::Register { generation, .. } => vec![of(generation, WriterFact::Registered(client))],
+            WriterChange::Adopt { given: lost, .. } => {
+                let heir = self.writers.get(&key).expect("it has just been registered").generation;
+                vec![of(heir, WriterFact::Registered(client)), of(heir, WriterFact::Heir { client, lost })]
+            }
+            WriterChange::Forget { before } => {
+                vec![of(before, WriterFact::EarlierForgotten), WriterEvent::issued(self.next_generation())]
+            }
             WriterChange::Enlist { generation, container, segment, .. } => {
-                (generation, WriterFact::Enlisted(container, segment))
+                vec![of(generation, WriterFact::Enlisted(container, segment))]
             }
             WriterChange::RecordInput { generation, .. } => {
-                (generation, WriterFact::Inputs(self.inputs.get(&key)?.clone()))
+                vec![of(generation, WriterFact::Inputs(self.inputs[&key].clone()))]
             }
-            WriterChange::Flushed { .. } | WriterChange::Fence { .. } => return None,
-        };
-        Some(WriterEvent::Writer(WriterLife { stream, name, generation }, fact))
+            WriterChange::Flushed { .. } | WriterChange::Fence { .. } => Vec::new(),
+        }
     }
 
-    pub(in crate::state) fn restore(&mut self, life: WriterLife, saved: SavedWriter) -> Result<()> {
+    pub(in crate::state) fn restore(
+        &mut self,
+        SavedWriters { living, heirs, gaps }: SavedWriters,
+    ) -> Result<()> {
+        let next = gaps.last().expect("a restore leaves a gap").generations.end;
+        self.heirs.gaps = gaps;
+        for (WriterLife { stream, name, generation }, client, lost) in heirs {
+            self.heirs.add(client, (stream, name), lost, generation);
+        }
+        living.into_iter().try_for_each(|(life, saved)| self.restore_one(life, saved))?;
+        self.revision = self.revision.max(WritersRevision(next.0));
+        Ok(())
+    }
+
+    fn restore_one(&mut self, life: WriterLife, saved: SavedWriter) -> Result<()> {
         let (WriterLife { stream, name, generation }, seen) = (life, self.revision);
-        let (SavedWriter { client, used, stored, enlisted, inputs }, key) = (saved, (stream, name));
+        let (SavedWriter { client, used, stored, enlisted, inputs, first_event }, key) =
+            (saved, (stream, name));
         self.change(client, key, WriterChange::Register { generation, seen });
+        self.heirs.inherit(client, key, generation);
         if let Some((numbers, old_numbers)) = used {
             let decoded = codec::decode(&old_numbers)?;
             self.modify_pages(key, |old| *old = decoded);
             self.modify(key, |writer| writer.used = *numbers);
         }
         self.modify(key, |writer| {
-            writer.enlisted = enlisted;
+            (writer.enlisted, writer.first_event) = (enlisted, first_event);
             // No acknowledgement will come for these, so they go to the history at once.
             for series in stored {
                 writer.used.add(series);
@@ -96,10 +140,5 @@ impl NamedWriters {
         });
         self.inputs.extend((inputs.version > 0).then_some((key, inputs)));
         Ok(())
-    }
-
-    /// A name's next generation is the revision, so it then differs from all that the backup's cluster has issued.
-    pub(in crate::state) fn skip_revisions_to(&mut self, revision: WritersRevision) {
-        self.revision = self.revision.max(revision);
     }
 }

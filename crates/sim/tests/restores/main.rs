@@ -1,12 +1,14 @@
 //! What befalls a restored cluster only rarely. The `restore` scenario has the storms.
 
+mod generations;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
 use anabranch_client::{Client, Compactor, Position, ReadOptions, Start, Stream};
-use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret, Sequence, WriterGeneration};
+use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret};
 use anabranch_registry::{Restoration, RestoreNonce, Tokens};
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_sim::{Cluster, Credential};
@@ -394,7 +396,7 @@ fn a_registry_that_is_bound_to_a_copy_refuses_a_promotion_of_the_same_backup() {
         let saved = back_up(&old, &client).await;
         let (site, restore) = restore_of(&old, &saved, true).await;
         let (source, backup) = (old.cluster.id, (saved.name.number, saved.name.time));
-        let bound = Restoration { source, backup, containers: 1, nonce: 1, folder: None };
+        let bound = Restoration { source, backup, containers: 1, nonce: 1, folder: None, gaps: Vec::new() };
         bound.record(&site.registry(), site.cluster.id).await.unwrap();
         let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
         assert!(
@@ -416,6 +418,7 @@ fn a_registry_that_is_bound_to_one_backup_refuses_another() {
             containers: 1,
             nonce: 1,
             folder: None,
+            gaps: Vec::new(),
         };
         bound.record(&site.registry(), site.cluster.id).await.unwrap();
         let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
@@ -596,37 +599,6 @@ fn an_index_that_was_changed_behind_its_checksum_causes_no_panic() {
 }
 
 #[test]
-fn a_generation_that_began_after_the_backup_is_not_called_forgotten() {
-    for segments in [1, 4] {
-        World::run(1, async |world| {
-            let (old, client, _) = start(&world).await;
-            let stream = client.create_stream("tills", segments, Default::default()).await.unwrap();
-            pay(&stream, "monday").await;
-            let backup = back_up(&old, &client).await;
-            stream.forget_writer("till").await.unwrap();
-            let tuesday = pay(&stream, "tuesday").await;
-
-            let (_site, client) = promote(&old, &backup, 1).await;
-            let stream = client.stream("tills").await.unwrap();
-            let resumed = stream.resume_writer("till", tuesday).await.map(drop);
-            assert!(
-                matches!(&resumed, Err(Error::Invalid(why)) if why.contains("forget the writer")),
-                "{resumed:?}"
-            );
-            stream.forget_writer_generation("till", tuesday).await.unwrap();
-            let replay = pay(&stream, "tuesday").await;
-            assert_eq!(keys_from(&stream, Start::Head).await.unwrap().len(), 2);
-
-            // Another restored cluster's generation may be higher than all of this one's.
-            assert!(
-                stream.forget_writer_generation("till", WriterGeneration(replay.0 + 1000)).await.is_err()
-            );
-            stream.resume_writer("till", replay).await.unwrap();
-        });
-    }
-}
-
-#[test]
 fn a_request_of_the_original_does_nothing_in_a_restored_cluster() {
     World::run(1, async |world| {
         let (mut site, mut client, _) = start(&world).await;
@@ -649,30 +621,6 @@ fn a_request_of_the_original_does_nothing_in_a_restored_cluster() {
             }
         }
     });
-}
-
-#[test]
-#[should_panic(expected = "the replay was skipped")] // Known bug 407
-fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
-    World::run(1, async |world| {
-        let (old, client, stream) = start(&world).await;
-        pay(&stream, "monday").await;
-        let backup = back_up(&old, &client).await;
-        stream.forget_writer("till").await.unwrap();
-        pay(&stream, "tuesday").await;
-
-        let (_site, client) = promote(&old, &backup, 1).await;
-        let stream = client.stream("payments").await.unwrap();
-        pay(&stream, "tuesday").await;
-        assert_eq!(keys_from(&stream, Start::Head).await.unwrap().len(), 2, "the replay was skipped");
-    });
-}
-
-/// Writes a day's first payment.
-async fn pay(stream: &Stream, day: &str) -> WriterGeneration {
-    let mut till = stream.named_writer("till").await.unwrap();
-    till.write(Sequence(1), day, "event").await.unwrap().await.unwrap();
-    till.generation()
 }
 
 #[test]

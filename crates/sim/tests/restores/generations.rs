@@ -1,0 +1,139 @@
+//! A till numbers each day's payments from 1, and forgets its name between days.
+
+use anabranch_client::NamedWriter;
+use anabranch_model::{GenerationInStream, Sequence};
+
+use super::*;
+
+async fn send(stream: &Stream, till: Result<NamedWriter>, day: &str) -> Result<GenerationInStream> {
+    let mut till = till?;
+    till.write(Sequence(1), day, "event").await?.await?;
+    Ok(GenerationInStream(stream.id(), till.generation()))
+}
+
+async fn pay(stream: &Stream, day: &str) -> Result<GenerationInStream> {
+    send(stream, stream.named_writer("till").await, day).await
+}
+
+async fn pay_afresh(stream: &Stream, day: &str) -> GenerationInStream {
+    stream.forget_writer("till").await.unwrap();
+    pay(stream, day).await.unwrap()
+}
+
+async fn replay(stream: &Stream, day: &str, generation: GenerationInStream) -> Result<()> {
+    send(stream, stream.resume_writer_in("till", generation).await, day).await.map(drop)
+}
+
+async fn days(stream: &Stream) -> String {
+    let mut keys = keys_from(stream, Start::Head).await.unwrap();
+    keys.sort();
+    String::from_utf8(keys.join(&b' ')).unwrap()
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(outcome: Result<T>, remedy: &str) {
+    assert!(matches!(&outcome, Err(Error::Invalid(why)) if why.contains(remedy)), "{outcome:?}");
+}
+
+#[test]
+fn each_lost_generation_is_replayed_once_and_no_forgotten_one_returns() {
+    for (segments, kind) in [(1, Kind::Single), (4, Kind::Standby)] {
+        World::run(1, async |world| {
+            let old = Deployment::start(&world, tuning(2)).await;
+            let client = old.client().await;
+            let stream = client.create_stream("tills", segments, Default::default()).await.unwrap();
+            let mut run = Run::start(&client, &target(&old), kind, &Progress::default()).await.unwrap();
+            if kind == Kind::Standby {
+                run.back_up().await.unwrap();
+            }
+            let (sun, mon) = (pay_afresh(&stream, "sun").await, pay_afresh(&stream, "mon").await);
+            let backup = run.back_up().await.unwrap().backup;
+            let (tue, wed) = (pay_afresh(&stream, "tue").await, pay_afresh(&stream, "wed").await);
+
+            let (site, client) = promote(&old, &backup, 1).await;
+            let stream = client.stream("tills").await.unwrap();
+            assert_refused(replay(&stream, "tue", tue).await, "forget the writer");
+            assert_refused(stream.forget_writer_in("till", tue).await, "forget the writer");
+            replay(&stream, "mon", mon).await.unwrap();
+            stream.forget_writer_in("till", mon).await.unwrap();
+            for over in [sun, mon] {
+                assert_eq!(replay(&stream, "over", over).await, Err(Error::WriterForgotten));
+            }
+            replay(&stream, "tue", tue).await.unwrap();
+            replay(&stream, "tue", tue).await.unwrap();
+            assert_refused(replay(&stream, "wed", wed).await, "forget the writer");
+
+            // The replay goes on after a move.
+            storage(&site)
+                .delete(site.backend.objects().keys().find(|it| it.starts_with("backups/")).unwrap())
+                .await
+                .unwrap();
+            let (_site, client) = promote(&site, &back_up(&site, &client).await, 1).await;
+            let stream = client.stream("tills").await.unwrap();
+            for (day, generation) in [("tue", tue), ("wed", wed)] {
+                replay(&stream, day, generation).await.unwrap();
+                stream.forget_writer_in("till", generation).await.unwrap();
+            }
+            for over in [sun, mon, tue, wed] {
+                assert_eq!(replay(&stream, "over", over).await, Err(Error::WriterForgotten));
+            }
+            assert_eq!(days(&stream).await, "mon sun tue wed");
+        });
+    }
+}
+
+#[test]
+fn generations_of_a_lost_stream_are_replayed_once_into_its_replacement() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        let (backup, mut lost) = (back_up(&old, &client).await, Vec::new());
+        stream.delete().await.unwrap();
+        for name in ["payments", "a", "b", "c"] {
+            let stream = client.create_stream(name, 1, Default::default()).await.unwrap();
+            lost.push((name, pay_afresh(&stream, "tue").await, pay_afresh(&stream, "wed").await));
+        }
+
+        // Some of these hosts' containers have no seed.
+        let (_site, client) = promote(&old, &backup, 3).await;
+        world.sleep(10 * SECOND).await;
+        let stream = client.stream("payments").await.unwrap();
+        assert_refused(replay(&stream, "tue", lost[0].1).await, "replace the stream");
+        stream.delete().await.unwrap();
+        for (name, tue, wed) in lost {
+            let stream = client.create_stream(name, 1, Default::default()).await.unwrap();
+            replay(&stream, "tue", tue).await.unwrap();
+            assert_refused(replay(&stream, "wed", wed).await, "forget the writer");
+            stream.forget_writer_in("till", tue).await.unwrap();
+            for _ in 0..2 {
+                send(&stream, stream.resume_writer("till", wed.1).await, "wed").await.unwrap();
+            }
+            assert_eq!(days(&stream).await, "tue wed");
+        }
+    });
+}
+
+#[test]
+fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
+    for segments in [1, 4] {
+        World::run(1, async |world| {
+            let (old, client, _) = start(&world).await;
+            let stream = client.create_stream("tills", segments, Default::default()).await.unwrap();
+            pay_afresh(&stream, "mon").await;
+            let backup = back_up(&old, &client).await;
+            pay_afresh(&stream, "tue").await;
+
+            let (_site, client) = promote(&old, &backup, 1).await;
+            let stream = client.stream("tills").await.unwrap();
+            let mut till = stream.named_writer("till").await.unwrap();
+            for number in [1, 2] {
+                assert_refused(
+                    till.write(Sequence(number), "tue", "event").await.map(drop),
+                    "forget the writer",
+                );
+            }
+            pay(&stream, "mon").await.unwrap();
+            pay_afresh(&stream, "tue").await;
+            assert_eq!(days(&stream).await, "mon tue");
+        });
+    }
+}
