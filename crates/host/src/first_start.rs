@@ -3,7 +3,7 @@
 
 use anabranch_model::{ClusterId, LogId, NodeName, Result};
 use anabranch_registry::first_start::{AWAITING_INIT, HostAnswer, RollCall};
-use anabranch_registry::{Registry, Restoration};
+use anabranch_registry::{Registry, Restoration, SeedFolder};
 use anabranch_storage::LongTerm;
 
 use crate::backup::cluster_folder;
@@ -20,12 +20,20 @@ pub(crate) async fn await_cluster(
         return Ok(cluster);
     }
     registry.report_no_cluster(AWAITING_INIT.into());
-    registry.answer_roll_calls(name, |call| answer(storage, call)).await
+    registry.answer_roll_calls(name, |call| answer(registry, storage, call)).await
 }
 
-async fn answer(storage: &dyn LongTerm, RollCall { cluster, seeds, folder, .. }: RollCall) -> HostAnswer {
+async fn answer(
+    registry: &Registry,
+    storage: &dyn LongTerm,
+    RollCall { cluster, seeds, .. }: RollCall,
+) -> HostAnswer {
     let Some(nonce) = seeds else { return look_for_clusters(storage).await };
-    let seed = cluster_folder(folder.unwrap_or(cluster)) + &Restoration::seed_name(LogId::Controller, nonce);
+    let folder = match registry.get_patiently::<SeedFolder>(&nonce).await {
+        Ok(found) => found.map_or(cluster, |it| it.value.0),
+        Err(error) => return HostAnswer::CannotList(error.to_string()),
+    };
+    let seed = cluster_folder(folder) + &Restoration::seed_name(LogId::Controller, nonce);
     storage
         .require(&seed)
         .await

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, Error, LedgerNumber, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
-use anabranch_registry::first_start::{HostAnswer, LogServerAnswer, RollCall, Waiting};
+use anabranch_registry::first_start::{HostAnswer, LogServerAnswer, RollCall};
 use anabranch_registry::records::{Founding, Ledger, LogRecord, LogServerRecord, Member};
 
 use crate::FailureDomains;
@@ -61,18 +61,16 @@ impl Init {
         self.run_with_seeds(env, registry, None, waiting, async { Ok(()) }).await
     }
 
-    /// A restore gives the nonce of its `seeds`, and a promotion their folder. No cluster is then created until a host
-    /// has found them.
+    /// A restore gives the nonce of its `seeds`. No cluster is then created until a host has found them.
     /// `last_step` runs once the nodes have answered, and no cluster is created if it fails.
     pub async fn run_with_seeds(
         &self,
         env: &Env,
         registry: &Registry,
-        seeds: Option<(u64, Option<ClusterId>)>,
+        seeds: Option<u64>,
         waiting: impl Fn(String),
         last_step: impl Future<Output = Result<()>>,
     ) -> Result<Initialised> {
-        let (seeds, folder) = (seeds.map(|it| it.0), seeds.and_then(|it| it.1));
         for round in 0.. {
             // Listed first, so that these cannot be the logs of a cluster that someone else is creating.
             let logs = registry.list_patiently::<LogRecord>().await;
@@ -86,7 +84,7 @@ impl Init {
                 ));
             }
             let attendance =
-                self.call_roll(env, registry, RollCall { cluster: self.id, round, seeds, folder }).await?;
+                self.call_roll(env, registry, RollCall { cluster: self.id, round, seeds }).await?;
             let (members, needed) = (self.first_members(&attendance.servers), quorum(self.copies));
             if members.len() < needed {
                 waiting(format!("log servers on {needed} machines; {} have answered", members.len()));
@@ -142,13 +140,12 @@ impl Init {
     }
 
     async fn count_answers(&self, registry: &Registry, call: RollCall) -> Result<Attendance> {
-        let waiting = registry.list_patiently::<Waiting<LogServerAnswer>>().await?.entries;
+        let waiting = registry.answers_to::<LogServerAnswer>(call).await?;
         let (expected, mut servers) = (waiting.len(), Vec::new());
         // A slow server may always be a round behind.
-        let is_recent =
-            |to: &RollCall| to.cluster == call.cluster && to.round >= call.round.saturating_sub(1);
+        let is_recent = |to: &RollCall| to.round >= call.round.saturating_sub(1);
         for (name, record) in waiting {
-            match record.value.0.filter(|(to, _)| is_recent(to)) {
+            match record.0.filter(|(to, _)| is_recent(to)) {
                 Some((_, LogServerAnswer::Unused(server))) => servers.push(server),
                 Some((_, LogServerAnswer::BelongsTo(cluster))) => {
                     let evidence = format!("log server {name} belongs to cluster {cluster}");
@@ -166,9 +163,8 @@ impl Init {
     }
 
     async fn find_storage_doubt(&self, registry: &Registry, call: RollCall) -> Result<Option<String>> {
-        let hosts = registry.list_patiently::<Waiting<HostAnswer>>().await?.entries.into_iter();
-        let is_asked = |to: &RollCall| (to.cluster, to.seeds) == (self.id, call.seeds);
-        let answers = hosts.filter_map(|(name, it)| Some((name, it.value.0.filter(|it| is_asked(&it.0))?.1)));
+        let hosts = registry.answers_to::<HostAnswer>(call).await?.into_iter();
+        let answers = hosts.filter_map(|(name, it)| Some((name, it.0?.1)));
         let mut doubt = Some("none has answered".to_owned());
         for (host, answer) in answers {
             match answer {

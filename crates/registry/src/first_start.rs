@@ -6,12 +6,15 @@
 //! The cluster's id and the controller's first ledger are one record. So every backup that has the id has a ledger, whose
 //! takeover needs witnesses, and any earlier backup starts nothing.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::formats::STORED;
-use anabranch_model::{BootId, ClusterId, LogId, NodeName, OwnerEpoch, Result};
+use anabranch_model::{BootId, ClusterId, Error, Level, LogId, NodeName, OwnerEpoch, Result};
 use anabranch_platform::HealthReport;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{Cluster, Founding, LogRecord, LogServerRecord, Owner};
+use crate::registry::path;
 use crate::tuning::REQUEST_TIMEOUT;
 use crate::{Record, Registry, Swap, Watched};
 
@@ -23,8 +26,6 @@ pub struct RollCall {
     pub round: u64,
     /// For a restore, the nonce of its seeds, which hosts then look for.
     pub seeds: Option<u64>,
-    /// As [`crate::Restoration::folder`].
-    pub folder: Option<ClusterId>,
 }
 
 impl RollCall {
@@ -33,6 +34,20 @@ impl RollCall {
 
 impl Record for RollCall {
     const FOLDER: &str = "init/";
+    const PRECEDES_CLUSTER: bool = true;
+    type Key = str;
+}
+
+/// A node writes this before its first answer to each caller. Those of release 0.2.0 write none.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AnsweringBuild {
+    /// The call's cluster and seeds.
+    caller: (ClusterId, Option<u64>),
+    level: Level,
+}
+
+impl Record for AnsweringBuild {
+    const FOLDER: &str = "answering-builds/";
     type Key = str;
 }
 
@@ -160,19 +175,54 @@ impl Registry {
     {
         let keep_answering = async {
             let (mut calls, mut last) = (self.follow_one::<RollCall>(RollCall::KEY), None);
+            let (key, mut shown) = (path::<Waiting<Answer>>(name), None);
             loop {
                 let call = *last.insert(next_roll_call(&mut calls, last).await);
-                if let Err(error) = self.put(name, &Waiting(Some((call, answer(call).await)))).await {
-                    return error;
+                let build = AnsweringBuild {
+                    caller: (call.cluster, call.seeds),
+                    level: self.env.level().build.level,
+                };
+                if shown.replace(build) != Some(build) {
+                    self.put(key.as_str(), &build).await?;
                 }
+                self.put(name, &Waiting(Some((call, answer(call).await)))).await?;
             }
         };
         // An answer may take any time, and `init` need not have waited for it.
         tokio::select! {
             biased;
             cluster = self.cluster() => cluster,
-            error = keep_answering => Err(error),
+            failure = keep_answering => failure,
         }
+    }
+
+    /// Each waiting node's last answer, if that was to the maker of this call.
+    ///
+    /// It fails if one has answered that could not run in the cluster which this build would create.
+    pub async fn answers_to<Answer>(&self, call: RollCall) -> Result<Vec<(String, Waiting<Answer>)>>
+    where
+        Waiting<Answer>: Record<Key = NodeName>,
+    {
+        let (caller, own) = ((call.cluster, call.seeds), self.env.level().build);
+        let waiting = self.list_patiently::<Waiting<Answer>>().await?.entries;
+        let builds = BTreeMap::from_iter(self.list_patiently::<AnsweringBuild>().await?.entries);
+        let mut answers = Vec::new();
+        for (name, record) in waiting {
+            let answer = record.value.0.filter(|(to, _)| (to.cluster, to.seeds) == caller);
+            let build = builds.get(&format!("{}{name}", Waiting::<Answer>::FOLDER));
+            let is_fit = build.is_some_and(|it| {
+                it.value.level >= own.level && (it.value.caller == caller || it.revision > record.revision)
+            });
+            if answer.is_some() && !is_fit {
+                return Err(Error::Invalid(format!(
+                    "no cluster has been created, since node {name} runs a release before {}; upgrade the waiting \
+                     nodes, or use their release's command",
+                    own.release
+                )));
+            }
+            answers.push((name, Waiting(answer)));
+        }
+        Ok(answers)
     }
 }
 

@@ -36,6 +36,8 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<RollCall>();
     kinds.add::<crate::Restoration>();
     kinds.add::<crate::RestoreNonce>();
+    kinds.add::<crate::SeedFolder>();
+    kinds.add::<crate::first_start::AnsweringBuild>();
     kinds.add::<crate::Security>();
     kinds.add::<Waiting<LogServerAnswer>>();
     kinds.add::<Waiting<HostAnswer>>();

@@ -42,7 +42,7 @@ pub use mark_history::MarkHistory;
 pub use marks::{MarkTotal, Marks};
 pub use quotas::QuotaStore;
 pub use registry::{Record, Registry};
-pub use restoration::{Restoration, RestoreNonce};
+pub use restoration::{Restoration, RestoreNonce, SeedFolder};
 pub use security::Security;
 pub use tokens::{Gossip, MergedAccess, Tokens};
 pub use upgrade::{FoundCluster, ReleasedCluster};

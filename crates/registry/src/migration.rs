@@ -22,9 +22,6 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
     reading_kinds(Changes::since(include_str!("../../../formats/released/registry-7.schema")))
         .added("Restoration", "folder")
         .added("Restoration", "gaps")
-        .added("RollCall", "folder")
-        // A node that has no cluster yet repeats the call in its answer, where no one reads this.
-        .dispensable("RollCall", "folder")
         .build_reversible(OLDEST_LEVEL)
 });
 
@@ -82,7 +79,8 @@ pub(crate) fn decode<R: Record>(bytes: &[u8]) -> Result<R> {
 
 /// Until an upgrade is finalised, every kind of record that the last release knows is written as it would be by that.
 pub(crate) fn encode<R: Record>(level: &ClusterLevel, record: &R) -> Result<Vec<u8>> {
-    VERSIONS.encode(level.get(), record).map_err(not_finalised)
+    let level = if R::PRECEDES_CLUSTER { level.build.oldest_level } else { level.get() };
+    VERSIONS.encode(level, record).map_err(not_finalised)
 }
 
 #[test]

@@ -28,6 +28,8 @@ const TOMBSTONE: Bytes = Bytes::new();
 /// A kind of value, kept under `FOLDER` by its key.
 pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
     const FOLDER: &str;
+    /// It is written before there is a cluster, whose level would say which releases must be able to read it.
+    const PRECEDES_CLUSTER: bool = false;
     type Key: Display + Sync + ?Sized;
 }
 

@@ -76,12 +76,23 @@ impl Restoration {
     }
 }
 
+/// Where hosts look for the seeds of a [roll call](crate::first_start::RollCall): as [`Restoration::folder`], and under the
+/// seeds' nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeedFolder(pub ClusterId);
+
+impl Record for SeedFolder {
+    const FOLDER: &str = "seed-folders/";
+    type Key = u64;
+}
+
 /// Drawn by the first restore into a registry. By it, a restore that is run again knows its own earlier work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreNonce(pub u64);
 
 impl Record for RestoreNonce {
     const FOLDER: &str = "restore/";
+    const PRECEDES_CLUSTER: bool = true;
     type Key = str;
 }
 

@@ -20,7 +20,7 @@ use anabranch_ledger::{Init, Initialised};
 use anabranch_model::{ClusterId, ContainerId, Cut, Error, LogId, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
-use anabranch_registry::{Registry, Restoration, RestoreNonce, Tokens};
+use anabranch_registry::{Registry, Restoration, RestoreNonce, SeedFolder, Tokens};
 use anabranch_wire::calls::orders::Phase;
 use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use seeds::Seeds;
@@ -94,8 +94,10 @@ impl Restore {
             return Ok(self.storage.is_none() && contents.promoters.contains(&nonce));
         }
         // Its own backup may have been pruned since, but all of a location's backups give a registry the same id.
+        // Release 0.2.0 also mixed its flags into the lower half of that.
         Ok(contents.backups().any(|it| (it.number, it.time) == from.backup)
-            || Self::id_for(&Backup::find(&self.target, &contents, None).await?, nonce) == cluster)
+            || Self::id_for(&Backup::find(&self.target, &contents, None).await?, nonce).0 >> 32
+                == cluster.0 >> 32)
     }
 
     fn id_for(backup: &Backup, nonce: u64) -> ClusterId {
@@ -107,7 +109,6 @@ impl Restore {
     }
 
     async fn create(&self) -> Result<(ClusterId, Restoration)> {
-        self.registry.use_newest_formats();
         let RestoreNonce(nonce) = RestoreNonce::find_or_draw(&self.registry).await?;
         let mut verifier = Verifier::new(&self.target, &self.progress);
         let mut have_nodes_answered = false;
@@ -175,9 +176,13 @@ impl Restore {
             gaps: seeds.gaps,
         };
         self.plant(from.folder.unwrap_or(cluster), from.nonce, seeds.logs).await?;
+        if let Some(folder) = from.folder {
+            self.registry.put(&from.nonce, &SeedFolder(folder)).await?;
+        }
 
         let has_waited = AtomicBool::new(false);
         let decide = async {
+            self.registry.use_newest_formats();
             if is_in_place && !self.is_unverified && has_waited.load(Relaxed) {
                 *verifier = Verifier::new(target, &self.progress);
                 promotion::check(verifier, &contents, &backup).await?;
@@ -201,10 +206,7 @@ impl Restore {
             has_waited.store(true, Relaxed);
             self.progress.wait_for(what)
         };
-        match init
-            .run_with_seeds(&target.env, &self.registry, Some((from.nonce, from.folder)), waiting, decide)
-            .await?
-        {
+        match init.run_with_seeds(&target.env, &self.registry, Some(from.nonce), waiting, decide).await? {
             Initialised::Already(other) if other != cluster => Err(is_taken(other)),
             Initialised::Already(_) => self.require_no_other_backup(cluster, &backup).await.map(|()| cluster),
             Initialised::Created(_) => Ok(cluster),
