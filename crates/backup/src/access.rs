@@ -1,15 +1,17 @@
 //! Saves a secure cluster's tokens and quotas. Events never wait long for those: without the registry, the hosts' copies serve.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Instant;
 
 use anabranch_client::Client;
 use anabranch_model::{Checksum, Result};
-use anabranch_registry::MergedAccess;
+use anabranch_registry::{MergedAccess, Tokens};
 use anabranch_wire::calls::backup::{Access, AccessRecords, GetAccess, GetKnownAccess};
 use bytes::Bytes;
 
 use crate::contents::Attachment;
+use crate::index::Backup;
 use crate::migration::encode;
 use crate::target::Target;
 use crate::tuning::{ACCESS_REFRESH, ACCESS_TIMEOUT};
@@ -99,13 +101,40 @@ impl SavedAccess {
     }
 }
 
-/// The records that a restore puts into its registry.
-pub fn to_import(mut records: AccessRecords) -> AccessRecords {
-    if records.pop_if(|(key, _)| key == UNCONFIRMED).is_some() {
+/// The records that a restore puts into its registry: those `saved` by its backup, with the revocations of later ones.
+pub async fn to_import(target: &Target, backup: &Backup, mut saved: AccessRecords) -> Result<AccessRecords> {
+    if !is_confirmed(&mut saved) {
         tracing::warn!(
             "this backup was taken without the registry, so it may lack the last changes to tokens and quotas; check \
              them with `anabranch token list` and `anabranch client quota`"
         );
     }
-    records
+    let mut tried = BTreeSet::new();
+    // A standby may replace its newest backups meanwhile.
+    while let Some(name) =
+        target.contents().await?.backups().rfind(|it| *it > backup.name && !tried.contains(it))
+    {
+        tried.insert(name);
+        let read = async {
+            let Some(later) = Backup::read(target, name).await? else { return Ok(None) };
+            later.read_access(target).await
+        };
+        match read.await {
+            Ok(Some(mut later)) => {
+                let is_whole = is_confirmed(&mut later);
+                return Tokens::with_revocations(&target.env, saved, later, is_whole);
+            }
+            Ok(None) => {}
+            Err(error) if error.is_refusal() => {
+                tracing::warn!(%error, "a later backup cannot be read, so tokens that only it has as revoked work again")
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(saved)
+}
+
+/// It takes the mark off.
+fn is_confirmed(records: &mut AccessRecords) -> bool {
+    records.pop_if(|(key, _)| key == UNCONFIRMED).is_none()
 }

@@ -198,8 +198,8 @@ impl Restore {
             cut::save(self.storage.as_ref().unwrap_or(target), cluster, &from, backup.summary()?.cut).await?;
             from.clone().record(&self.registry, cluster).await?;
             self.require_no_other_backup(cluster, &backup).await?;
-            Tokens::import_with_quotas(&self.registry, access::to_import(seeds.access.unwrap_or_default()))
-                .await
+            let Some(saved) = seeds.access else { return Ok(()) };
+            Tokens::import_with_quotas(&self.registry, access::to_import(target, &backup, saved).await?).await
         };
         let init = Init { id: cluster, copies: self.copies, shares_storage: true };
         let waiting = |what| {

@@ -1,6 +1,9 @@
 //! Takes tokens and quotas out of a registry for a backup, and puts them into another.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::{Error, Result};
+use anabranch_platform::Env;
 use anabranch_wire::calls::backup::AccessRecords;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,6 +21,25 @@ impl Tokens {
             let entries = registry.backend.list(folder).await?.entries;
             records
                 .extend(entries.into_iter().map(|(key, it)| (key, it.value)).filter(|it| !it.1.is_empty()));
+        }
+        Ok(records)
+    }
+
+    /// Revokes each token that a `later` export has as revoked. If that `is_whole`, a token that it lacks has ended too.
+    pub fn with_revocations(
+        env: &Env,
+        mut records: AccessRecords,
+        later: AccessRecords,
+        is_whole: bool,
+    ) -> Result<AccessRecords> {
+        let later = BTreeMap::from_iter(later);
+        for (key, value) in records.iter_mut().filter(|(key, _)| key.starts_with(TokenRecord::FOLDER)) {
+            let found = later.get(key).map(|it| migration::decode::<TokenRecord>(it)).transpose()?;
+            if found.map_or(is_whole, |it| it.description.revoked) {
+                let mut token: TokenRecord = migration::decode(value)?;
+                token.description.revoked = true;
+                *value = migration::encode(env.level(), &token)?.into();
+            }
         }
         Ok(records)
     }

@@ -644,7 +644,6 @@ fn shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again()
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works again")] // Known bug 640
 fn a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked() {
     World::run(1, async |world| {
         world.set_tls(Credential::node());
