@@ -37,7 +37,8 @@ fn key(node: &NodeBuild) -> String {
 
 pub(crate) struct OwnBuild {
     node: NodeBuild,
-    registered: OnceCell<()>,
+    /// With how often security had changed by then.
+    registered: OnceCell<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,20 +65,25 @@ impl Registry {
     pub(crate) async fn adopt_level(&self, cluster: &Cluster) -> Result<()> {
         self.accept(cluster)?;
         let Some(own) = &self.own_build else { return Ok(()) };
-        own.registered.get_or_try_init(|| self.register_build(&own.node)).await.copied()
+        own.registered.get_or_try_init(|| self.register_build(&own.node)).await.map(drop)
+    }
+
+    /// For a node that has found its cluster. See [`Security`].
+    pub fn security_changes(&self) -> u32 {
+        self.own_build.as_ref().and_then(|it| it.registered.get()).copied().unwrap_or(0)
     }
 
     fn accept(&self, cluster: &Cluster) -> Result<()> {
         require_runnable(cluster, self.env.level().build).map(|()| self.env.level().raise(cluster.level))
     }
 
-    async fn register_build(&self, node: &NodeBuild) -> Result<()> {
+    async fn register_build(&self, node: &NodeBuild) -> Result<u32> {
         self.put(key(node).as_str(), &BuildRecord { node: node.clone(), is_forgotten: false }).await?;
         loop {
             let Versioned { value: cluster, revision } = self.cluster_record().await?;
             self.accept(&cluster)?;
             if cluster.raising_to <= Some(node.build.level) {
-                return Security::require_unchanged(self).await;
+                return Security::admit_node(self).await;
             }
             self.swap(Cluster::KEY, Some(revision), &Cluster { raising_to: None, ..cluster }).await?;
         }

@@ -108,7 +108,7 @@ impl RestoreNonce {
     }
 }
 
-pub(crate) async fn first_of<R: Record>(registry: &Registry, key: &R::Key, own: R) -> Result<R> {
+async fn first_of<R: Record>(registry: &Registry, key: &R::Key, own: R) -> Result<R> {
     Ok(match registry.swap(key, None, &own).await? {
         Swap::Conflict(Some(first)) => first.value,
         Swap::Written(_) | Swap::Conflict(None) => own,

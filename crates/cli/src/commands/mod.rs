@@ -23,6 +23,7 @@ mod stream;
 mod token;
 mod txn;
 mod up;
+mod up_security;
 mod upgrade;
 mod write;
 

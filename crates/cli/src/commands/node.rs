@@ -66,6 +66,7 @@ enum Command {
     /// Lets a stopped cluster's nodes start with --certs where they had none, or the other way round
     ///
     /// Named writers then start afresh, so whatever they replay is stored again. Let them finish first.
+    /// Until an upgrade is finalised, their old numbers are kept, and return if security is changed back.
     SetSecurity {
         #[arg(value_parser = ["on", "off"])]
         setting: String,
@@ -212,7 +213,7 @@ fn set_security(args: &ClientArgs, setting: &str, registry: &RegistryArgs) -> Re
             registry.find_cluster().await?.is_some(),
             "the registry holds no cluster; check --registry"
         );
-        Security { is_on: setting == "on" }.set(&registry).await?;
+        Security::set(&registry, setting == "on").await?;
         record_command(env, &registry, &format!("node set-security {setting}")).await;
         output.confirm(
             &json!({ "security": setting }),

@@ -11,7 +11,7 @@ use anabranch_client::{Client, Credentials, Grant, NodeRole, Principal, Right, S
 use anabranch_model::Address;
 use anabranch_platform::{Backoff, Env, RealDisk};
 use anabranch_processes::{Cluster, Launcher, Plan, Role};
-use anabranch_registry::{FoundCluster, Registry, Security, Tokens};
+use anabranch_registry::{FoundCluster, Security};
 use anabranch_tls::{CA_FILE, NodeCerts, write_private};
 use anabranch_wire::calls::orders::Phase;
 use anyhow::{Context, Result, ensure};
@@ -19,6 +19,7 @@ use clap::Args;
 use tokio::runtime::Builder;
 
 use super::own_storage;
+use super::up_security::LastStart;
 use crate::connection::DEFAULT_HOSTS;
 use crate::node::run_until_stopped;
 use crate::output::{LogFormat, joined, shell_word};
@@ -84,7 +85,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     let folder = &settings.data_dir;
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
-    let mut cluster = settings.plan()?.start_with(|launcher, certs| settings.prepare(launcher, certs))?;
+    let last_start = LastStart::of(folder);
+    let mut cluster =
+        settings.plan()?.start_with(|launcher, certs| settings.prepare(launcher, certs, last_start))?;
     if let Some(backups) = &settings.from_backup {
         ensure!(
             cluster.launcher.restore_command(backups).status()?.success(),
@@ -134,33 +137,22 @@ pub fn run(settings: &Settings) -> Result<()> {
 
 impl Settings {
     /// Only the registry and the file store are running.
-    fn prepare(&self, launcher: &Launcher, certs: Option<&Path>) -> Result<()> {
+    fn prepare(&self, launcher: &Launcher, certs: Option<&Path>, last_start: LastStart) -> Result<()> {
         let certs = certs.map(NodeCerts::load).transpose()?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             let env = Env::real().with_tls(certs);
             let registry = launcher.registry.parse::<anabranch_registry::Location>()?.connect(&env);
-            if !matches!(FoundCluster::in_registry(&registry).await?, FoundCluster::None) {
-                self.settle_security(&registry).await?;
+            match FoundCluster::in_registry(&registry).await? {
+                FoundCluster::None => {}
+                _ if self.change_security => {
+                    // That fails for a cluster of release 0.1.0, which is not finalised either.
+                    registry.find_cluster().await.ok();
+                    Security::set(&registry, self.secure).await?;
+                }
+                _ => last_start.require_same(&registry, &self.data_dir, self.secure).await?,
             }
             super::upgrade::upgrade_if_released(&env, &registry, launcher, self.finalise).await
         })
-    }
-
-    async fn settle_security(&self, registry: &Registry) -> Result<()> {
-        let wanted = Security { is_on: self.secure };
-        if self.change_security {
-            return Ok(wanted.set(registry).await?);
-        }
-        // Earlier releases kept no record, but their secure folders all have an administrator's token.
-        let implied = Security { is_on: !Tokens::list(registry).await?.is_empty() };
-        ensure!(
-            implied.or_recorded(registry).await? == wanted,
-            "the cluster in {} has been run {} --secure, so start it in that way. To change that, add --change-security; \
-             whatever a named writer then replays is stored again",
-            self.data_dir.display(),
-            if self.secure { "without" } else { "with" }
-        );
-        Ok(())
     }
 
     fn listens_as_usual(&self) -> bool {

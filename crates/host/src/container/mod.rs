@@ -173,6 +173,9 @@ impl Container {
         let (epoch, obeyed, log) = (machine.log().epoch(), machine.state().results(), machine.log());
         let (progress, fetches) = (log.watch(), Fetches::new(log.reader()));
         let mut core = Core::new(id, machine, &env, &settings, &rounds.beat, voucher_key.subscribe(), quotas);
+        if !is_read_only && core.state().marks().named.security_changes() < registry.security_changes() {
+            core.propose(Record::SecurityChanged(registry.security_changes()), SpaceClass::Reclaim);
+        }
         Self {
             id,
             epoch,

@@ -200,6 +200,8 @@ pub(crate) enum Record {
         stream: StreamId,
         holes: Vec<std::ops::Range<u64>>,
     },
+    /// Security has been turned on or off, so often in all. Every named writer is forgotten.
+    SecurityChanged(u32),
     /// A named writer has stored its first event in this container.
     FirstEvent {
         stream: StreamId,
@@ -230,6 +232,11 @@ impl StateMachine for State {
                 self.marks.named.change(client, (stream, name), change);
                 self.feeds.record(|| self.marks.named.describe_change(client, (stream, name), change));
                 self.truncate_number_pages(stream);
+            }
+            Record::SecurityChanged(changes) => {
+                self.marks.named.note_security_changes(changes);
+                self.feeds.end_all();
+                self.truncate_all_number_pages();
             }
             Record::FirstEvent { stream, name, sample } => {
                 self.marks.named.note_first_event((stream, name), sample);

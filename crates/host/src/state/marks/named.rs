@@ -57,6 +57,8 @@ pub(crate) struct NamedWriters {
     /// Apart from the writers, since few names have any.
     inputs: BTreeMap<Key, RecordedInputs>,
     heirs: Heirs,
+    /// All the writers are from after so many changes of security.
+    security_changes: u32,
     /// The names that have enough old numbers for a page.
     #[serde(skip)]
     due: BTreeSet<Key>,
@@ -426,6 +428,16 @@ impl NamedWriters {
         for (key, writer) in Vec::from_iter(self.writers.remove_stream(stream)) {
             self.release(key, &writer);
         }
+    }
+
+    pub fn security_changes(&self) -> u32 {
+        self.security_changes
+    }
+
+    pub(in crate::state) fn note_security_changes(&mut self, changes: u32) {
+        let clients = BTreeSet::from_iter(self.writers.values().map(|writer| writer.client));
+        clients.into_iter().for_each(|client| self.drop_client(client));
+        self.security_changes = changes;
     }
 
     pub(super) fn drop_client(&mut self, client: ClientId) {
