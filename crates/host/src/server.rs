@@ -58,7 +58,7 @@ pub(crate) struct Host {
     pub tickets: Option<Tickets>,
     pub forwarder: Arc<Forwarder>,
     pub probes: Probes,
-    peers: PeerSettings,
+    pub peers: PeerSettings,
 }
 
 /// Serves until the process ends. Fails only if the registry refuses it, `storage` is not the cluster's, or it

@@ -16,7 +16,6 @@ use anabranch_model::{BootId, ClusterId, NodeName, Result};
 use anabranch_platform::{Env, HealthReport};
 use anabranch_registry::records::{LEAST_QUORUM, LogServerRecord, LostDisk};
 use anabranch_registry::{Marks, Registry};
-use anabranch_wire::calls::log_server::MakeMark;
 use anabranch_wire::rpc::{PeerSettings, Peers};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,9 +25,6 @@ use crate::rejoin::is_declared_lost;
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// How often, and how far apart, a server that answers is asked before the list of servers is read again.
-const ASKS: usize = 5;
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// A server that runs makes a mark well within this.
 const USUAL_WAIT: Duration = Duration::from_secs(5);
 
@@ -50,16 +46,8 @@ pub async fn await_witnesses(
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());
-    let makes_mark = async |LogServerRecord { name, address, identity, .. }: &LogServerRecord| {
-        for _ in 0..ASKS {
-            let mark = peers.node(name, address).expect_boot(identity.boot).call(&MakeMark).await.ok()?;
-            if before.of(name).is_none_or(|before| mark > before.number) {
-                return Some(name.clone());
-            }
-            env.sleep(ASK_AGAIN_AFTER).await;
-        }
-        None
-    };
+    let makes_mark =
+        async |it: &LogServerRecord| before.are_passed_by(env, &peers, it).await.then(|| it.name.clone());
     let (mut witnesses, mut last_awaited) = (BTreeSet::new(), Vec::new());
     loop {
         let servers = named_servers(registry).await?.into_values();

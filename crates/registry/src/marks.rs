@@ -5,13 +5,20 @@
 //! nothing, and is a witness by the sum that it last saw, which a busy one publishes as the [`MarkTotal`].
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anabranch_model::{NodeName, Result};
-use anabranch_wire::calls::log_server::ConfirmedMarks;
+use anabranch_platform::Env;
+use anabranch_wire::calls::log_server::{ConfirmedMarks, MakeMark};
+use anabranch_wire::rpc::Peers;
 use serde::{Deserialize, Serialize};
 
-use crate::records::{JournalMark, stale_registry};
+use crate::records::{JournalMark, LogServerRecord, stale_registry};
 use crate::{Listing, Record, Registry, Revision};
+
+/// How often, and how far apart, a server that answers is asked for a new mark.
+const ASKS: usize = 5;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// The sum of all marks' numbers. One server reads them all and writes this, so that the others need only watch it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +65,19 @@ impl Marks {
 
     pub fn total(&self) -> u64 {
         self.0.values().fold(0, |total, mark| total.saturating_add(mark.number.0))
+    }
+
+    /// Whether the server soon has a later mark than these on its disk. It then refuses any registry from before they were read.
+    pub async fn are_passed_by(&self, env: &Env, peers: &Peers, server: &LogServerRecord) -> bool {
+        let LogServerRecord { name, address, identity, .. } = server;
+        for _ in 0..ASKS {
+            match peers.node(name, address).expect_boot(identity.boot).call(&MakeMark).await {
+                Ok(mark) if self.of(name).is_none_or(|before| mark > before.number) => return true,
+                Ok(_) => env.sleep(ASK_AGAIN_AFTER).await,
+                Err(_) => break,
+            }
+        }
+        false
     }
 
     /// Fails if these lack something that the registry had `confirmed` to `server` before they were read.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_model::{Error, Principal, Result, Secret};
+use anabranch_model::{Error, Grant, Principal, Result, Right, Secret};
 use anabranch_registry::embedded::{self, Client, MemoryStore};
 use anabranch_registry::{Backend, Listing, Registry, Revision, Swap, Tokens, Versioned};
 use anabranch_world::World;
@@ -140,5 +140,32 @@ fn a_token_that_a_restored_registry_lacks_loses_its_connections() {
         assert!(matches!(tokens.authenticate(&token).await, Err(Error::Denied(_))));
         assert!(env.timeout(SECOND, tokens.revoked(&token)).await.is_some(), "its connections would stay");
         assert!(env.timeout(SECOND, tokens.revoked(&secret(0))).await.is_none());
+    });
+}
+
+#[test]
+fn tokens_always_fit_in_one_reply_and_those_that_have_ended_make_room() {
+    cost_of(async |world, tokens, _| {
+        let create = async |number| {
+            let grants = vec![Grant { right: Right::Read, prefix: "x".repeat(200) }; 4000];
+            let principal = Principal { client: "till".parse().unwrap(), grants };
+            let created = tokens.create(secret(TOKENS + number).hash(), principal, Some(SECOND)).await;
+            world.sleep(SECOND).await;
+            created
+        };
+        let mut created = 0;
+        while create(created).await.is_ok() {
+            created += 1;
+            assert!(created < 40, "the tokens have outgrown a reply");
+        }
+        assert!(created >= 30);
+        world.sleep(25 * 3600 * SECOND).await;
+        for number in created..created + 15 {
+            create(number).await.unwrap();
+        }
+        tokens.catch_up().await.unwrap();
+        assert!(tokens.identify(&secret(TOKENS)).await.is_err());
+        tokens.identify(&secret(TOKENS + created - 1)).await.unwrap();
+        tokens.authenticate(&secret(0)).await.unwrap();
     });
 }

@@ -207,7 +207,8 @@ impl Leader {
     pub(super) fn delete_group(&mut self, Inbound { request, responder, .. }: Inbound<DeleteGroup>) {
         // Such a caller is let through only if there is no such group, and must not supersede others' joins.
         if self.caller.as_ref().is_some_and(|caller| !caller.principal.may_read_some_stream()) {
-            return self.journal.answer_freshly(responder, Ok(()));
+            let within_rate = self.pass_over(request.request_id, &Subject::Group(request.group, None));
+            return self.journal.answer_freshly(responder, within_rate);
         }
         let DeleteGroup { request_id, group } = request;
         let subject = Subject::Group(group.clone(), None);

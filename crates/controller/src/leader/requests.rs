@@ -74,6 +74,11 @@ impl Leader {
         self.enact(admitted.map(Some)).and(outcome)
     }
 
+    /// For a request that succeeds without being recorded. It counts towards the rate all the same, since hosts log it.
+    pub(super) fn pass_over(&mut self, id: RequestId, subject: &Subject) -> Result<()> {
+        self.require_request_rate().map(|()| self.charge_request(codec::encoded_bytes(&(id, subject))))
+    }
+
     fn require_request_rate(&self) -> Result<()> {
         let paid_at =
             self.caller.as_ref().and_then(|caller| self.request_rates.get(&caller.principal.client));

@@ -263,3 +263,17 @@ fn a_client_that_reshapes_a_stream_of_anothers_making_is_charged_for_it() {
         assert_eq!(held().await, [Some(4), Some(10)]);
     });
 }
+
+#[test]
+fn a_client_that_may_read_no_stream_is_held_to_the_rate_of_administrative_requests() {
+    run(1, 1, async |cluster| {
+        let monitor = Caller::new(cluster, "monitor", &[]).await;
+        let request =
+            DeleteGroup { request_id: monitor.request_id().await, group: "g".repeat(200).parse().unwrap() };
+        let mut done = 0;
+        for _ in 0..20 {
+            done += join_all((0..500).map(|_| monitor.call(&request))).await.into_iter().flatten().count();
+        }
+        assert!((1..6000).contains(&done), "{done}");
+    });
+}

@@ -6,6 +6,7 @@
 mod export;
 mod gossip;
 mod known_access;
+mod room;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -70,6 +71,7 @@ struct IssuedToken {
     principal: Arc<Principal>,
     created: Timestamp,
     expires: Option<Timestamp>,
+    bytes: usize,
 }
 
 struct Known {
@@ -77,6 +79,8 @@ struct Known {
     registry: Registry,
     /// Some may have been revoked since.
     issued: watch::Sender<Issued>,
+    /// What those take in all.
+    bytes: Mutex<usize>,
     /// Changes whenever all of those have been replaced, which is the only way for one to go.
     relisted: watch::Sender<()>,
     /// `issued` has every write up to this one. It is `None` until the registry has been read.
@@ -93,6 +97,7 @@ impl Tokens {
                 env: env.clone(),
                 registry: registry.clone(),
                 issued: Default::default(),
+                bytes: Default::default(),
                 relisted: Default::default(),
                 revision: Default::default(),
                 gossip: Gossip::new(env, registry.clone()),
@@ -162,6 +167,7 @@ impl Tokens {
         lifetime: Option<Duration>,
     ) -> Result<()> {
         let Known { env, registry, .. } = &*self.0.known;
+        room::make_room(&self.0.known, room::bytes_of(&principal)).await?;
         let created = env.wall_clock();
         let expires = lifetime.map(|lifetime| created + lifetime);
         let description = TokenDescription { id: hash.id(), principal, created, expires, revoked: false };
@@ -238,10 +244,23 @@ impl Known {
         let revision = listing.revision;
         let records = decode_all::<TokenRecord>(listing)?.entries;
         let tokens = self.sift(records.into_iter().map(|(key, record)| (key, record.value)));
-        self.issued.send_modify(|issued| if is_whole { *issued = tokens } else { issued.extend(tokens) });
+        self.learn(tokens, is_whole);
         *self.revision.lock() = Some(revision);
         self.relisted.send_if_modified(|()| is_whole);
         Ok(())
+    }
+
+    fn learn(&self, tokens: Issued, is_whole: bool) {
+        self.issued.send_modify(|issued| {
+            let mut bytes = self.bytes.lock();
+            if is_whole {
+                (*issued, *bytes) = Default::default();
+            }
+            for (id, token) in tokens {
+                *bytes += token.bytes;
+                *bytes -= issued.insert(id, token).map_or(0, |replaced| replaced.bytes);
+            }
+        });
     }
 
     /// Returns once the token is known here, or the registry has said that there is none.
@@ -257,7 +276,7 @@ impl Known {
             self.env.sleep_until(turn).await;
             if let Some(found) = self.registry.get::<TokenRecord>(&id).await? {
                 let token = self.sift([(id.to_string(), found.value)]);
-                self.issued.send_modify(|issued| issued.extend(token));
+                self.learn(token, false);
             }
             Ok(())
         };
@@ -283,7 +302,16 @@ impl Known {
         self.gossip.note_revoked(records.iter().filter(|it| it.description.revoked).map(|it| it.hash.id()));
         let entry =
             |TokenRecord { hash, description: TokenDescription { principal, created, expires, .. } }| {
-                (hash.id(), IssuedToken { hash, principal: Arc::new(principal), created, expires })
+                (
+                    hash.id(),
+                    IssuedToken {
+                        hash,
+                        bytes: room::bytes_of(&principal),
+                        principal: Arc::new(principal),
+                        created,
+                        expires,
+                    },
+                )
             };
         records.into_iter().map(entry).collect()
     }

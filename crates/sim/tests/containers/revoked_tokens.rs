@@ -156,3 +156,20 @@ fn a_good_token_connects_and_appends_while_the_registry_is_down_for_all() {
         writer.write("card", "payment").await.unwrap().await.unwrap();
     });
 }
+
+#[test]
+fn a_confirmed_revocation_outlasts_a_registry_that_goes_back_as_every_node_restarts() {
+    run(async |scene| {
+        let Scene { rig: Rig { world, deployment, .. }, thief, .. } = scene;
+        world.sleep(60 * SECOND).await;
+        let (backup, processes) = (deployment.cluster.registry_store.copy(), deployment.cluster.processes());
+        assert_eq!(scene.revoke().await, []);
+        processes.iter().for_each(|it| it.crash());
+        deployment.cluster.registry_store.restore(&backup);
+        processes.iter().for_each(|it| it.start());
+        world.sleep(60 * SECOND).await;
+        let request = OpenStream { name: "payments".parse().unwrap() };
+        let opened = world.env().timeout(60 * SECOND, thief.call(&request)).await;
+        assert!(!matches!(opened, Some(Ok(_))), "a revoked token was honoured");
+    });
+}

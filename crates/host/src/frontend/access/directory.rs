@@ -213,7 +213,7 @@ impl Directory {
         Ok(owner)
     }
 
-    fn host(&self) -> Result<Arc<Host>> {
+    pub fn host(&self) -> Result<Arc<Host>> {
         self.host.get().and_then(Weak::upgrade).ok_or_else(unchecked)
     }
 }

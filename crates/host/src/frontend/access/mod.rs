@@ -7,12 +7,13 @@
 mod directory;
 mod fair_lock;
 mod held_right;
+mod witnesses;
 
 use std::sync::Arc;
 
 use anabranch_model::{
-    CallerId, ClientId, ContainerId, Error, Principal, Resource, Result, Right, Secret, SegmentId, TokenId,
-    codec,
+    CallerId, ClientId, ContainerId, Error, NodeName, Principal, Resource, Result, Right, Secret, SegmentId,
+    TokenId, codec,
 };
 use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
@@ -82,7 +83,7 @@ impl Access {
                 responder.finish(Tokens::list(&self.registry).await)
             }
             TokensCall::RevokeToken(Inbound { request, responder, .. }) => {
-                responder.finish(self.tokens.revoke(request.id).await);
+                responder.finish(self.revoke(request.id).await);
             }
             TokensCall::ExchangeRevocations(Inbound { request, responder, .. }) => {
                 responder.reply(&self.gossip().answer(request));
@@ -95,6 +96,12 @@ impl Access {
                 responder.finish(self.quotas.set(&request).await);
             }
         }
+    }
+
+    async fn revoke(&self, token: TokenId) -> Result<Vec<NodeName>> {
+        let untold = self.tokens.revoke(token).await?;
+        let witnessed = async { witnesses::await_witnesses(&*self.directory.host()?).await };
+        witnessed.await.map(|()| untold).map_err(Error::in_doubt)
     }
 
     async fn require(
