@@ -2,11 +2,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_client::Client;
 use anabranch_model::{Error, Result, Timestamp};
-use anabranch_platform::{Backoff, Env, HealthReport, Metric};
+use anabranch_platform::{Backoff, Env, HealthReport, Metric, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -17,7 +17,9 @@ use crate::progress::Progress;
 use crate::prune::{Keep, prune_with};
 use crate::run::{Run, Saved};
 use crate::target::Target;
-use crate::tuning::{LONGEST_RETRY_PAUSE, PROGRESS_SAVED_EVERY, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
+use crate::tuning::{
+    LONGEST_RETRY_PAUSE, PROGRESS_SAVED_EVERY, STANDBY_LISTING_WAIT, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING,
+};
 use crate::verify::Verifier;
 
 const LAG: Metric = Metric::new(
@@ -74,19 +76,26 @@ pub async fn follow(
         }));
     }
     let mut run = Run::start(&connect.await?, target, Kind::Standby, progress).await?;
-    let (mut pruning, faulty, newest) = (None, Faulty::default(), watch::Sender::new(None));
-    let _checking = env.spawn(keep_checking(target.clone(), newest.subscribe(), faulty.clone()));
+    let (mut pruning, faulty, mut newest) = (None, Faulty::default(), None);
+    let mut listings = Listings { running: None, due: env.now() };
     let superseded = watch::Sender::new(Vec::new());
     let _deleting = env.spawn(keep_deleting(target.clone(), superseded.subscribe()));
     loop {
-        run.copy_again(&std::mem::take(&mut *faulty.lock()))?;
         let next = env.now() + following.interval;
+        if let Some(newest) = &newest {
+            let mut spoilt = listings.find_missing(target, newest).await;
+            spoilt.append(&mut faulty.lock());
+            if run.copy_again(&spoilt)? {
+                // No backup is known to be whole until the next.
+                standing.lock().newest = Timestamp(0);
+            }
+        }
         match run.back_up().await {
             Ok(saved) => {
                 standing.lock().note(&saved);
                 on_saved(&saved);
                 superseded.send_replace(saved.superseded);
-                newest.send_replace(Some(Arc::new(saved.backup)));
+                newest = Some(Arc::new(saved.backup));
                 drop(making_room.take());
                 pruning.get_or_insert_with(|| {
                     env.spawn(keep_pruning(target.clone(), following.keep_for, faulty.clone()))
@@ -121,16 +130,33 @@ async fn keep_deleting(target: Target, mut superseded: watch::Receiver<Vec<Strin
     }
 }
 
-async fn keep_checking(target: Target, mut newest: watch::Receiver<Option<Arc<Backup>>>, faulty: Faulty) {
-    while newest.changed().await.is_ok() {
-        let (started, Some(backup)) = (target.env.now(), newest.borrow_and_update().clone()) else {
-            continue;
-        };
-        match Inventory::list(&target, &backup).await {
-            Ok(inventory) => faulty.lock().extend(inventory.faults(&backup).iter().map(|it| it.file)),
-            Err(error) => tracing::warn!(%error, "the standby cannot look for missing files"),
+/// Looks for missing files just before a backup, as often as a tenth of the time allows.
+struct Listings {
+    running: Option<Task<(Vec<Needed>, Instant)>>,
+    due: Instant,
+}
+
+impl Listings {
+    /// A listing that takes long goes on beside the next backups.
+    async fn find_missing(&mut self, target: &Target, backup: &Arc<Backup>) -> Vec<Needed> {
+        let (env, mut patience) = (&target.env, Duration::ZERO);
+        if self.running.is_none() && env.now() >= self.due {
+            self.running = Some(env.spawn(Self::list(target.clone(), backup.clone())));
+            patience = STANDBY_LISTING_WAIT;
         }
-        target.env.sleep(pause_after(target.env.now() - started)).await;
+        let Some(listing) = &mut self.running else { return Vec::new() };
+        let Some((missing, due)) = env.timeout(patience, listing).await else { return Vec::new() };
+        *self = Self { running: None, due };
+        missing
+    }
+
+    async fn list(target: Target, backup: Arc<Backup>) -> (Vec<Needed>, Instant) {
+        let started = target.env.now();
+        let inventory = Inventory::list(&target, &backup).await;
+        let inventory = inventory
+            .inspect_err(|error| tracing::warn!(%error, "the standby cannot look for missing files"));
+        let (faults, now) = (inventory.iter().flat_map(|it| it.faults(&backup)), target.env.now());
+        (faults.map(|it| it.file).collect(), now + pause_after(now - started))
     }
 }
 

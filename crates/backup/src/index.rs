@@ -7,6 +7,7 @@ use anabranch_host::backup::{BackupObject, StreamCopy, cluster_folder};
 use anabranch_model::{ClusterId, ContainerId, Cut, Error, Result, StreamId};
 use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 use anabranch_wire::calls::control::BackupCut;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::contents::{Attachment, Contents, IndexName};
 use crate::migration::{decode, learn_level};
 use crate::target::Target;
-use crate::tuning::CONCURRENT_FILES;
+use crate::tuning::{CONCURRENT_FILES, SAMPLED_OBJECTS, UNCHECKED_OBJECTS};
 
 pub type Copies = BTreeMap<(ContainerId, StreamId), StreamCopy>;
 
@@ -67,10 +68,44 @@ impl Backup {
 
     /// `None` if it is half-written, or has just been deleted.
     pub async fn read(target: &Target, name: IndexName) -> Result<Option<Self>> {
-        match target.read_file(&name.to_string()).await {
-            Err(Error::NotFound(_)) => Ok(None),
-            bytes => Self::decode(name, &bytes.inspect(|it| learn_level(&target.env, it))?).map(Some),
+        let backup = match target.read_file(&name.to_string()).await {
+            Err(Error::NotFound(_)) => return Ok(None),
+            bytes => Self::decode(name, &bytes.inspect(|it| learn_level(&target.env, it))?)?,
+        };
+        if backup.is_credible(target).await? {
+            return Ok(Some(backup));
         }
+        match target.has(&name.to_string()).await? {
+            true => Err(Error::Damaged(format!("{name} names far more objects than the location has"))),
+            false => Ok(None),
+        }
+    }
+
+    /// A few bytes can name more objects than any memory holds. So a great number is believed only if most of a sample exist.
+    async fn is_credible(&self, target: &Target) -> Result<bool> {
+        let mut ranges = Vec::new();
+        for (&key, copy) in &self.index.copies {
+            ranges.extend(copy.objects().into_iter().map(|(uploader, numbers)| (key, uploader, numbers)));
+        }
+        let count =
+            ranges.iter().map(|(.., numbers)| numbers.end - numbers.start).fold(0, u64::saturating_add);
+        if count <= UNCHECKED_OBJECTS {
+            return Ok(true);
+        }
+        let (step, folder) = (count / SAMPLED_OBJECTS, self.folder());
+        let (mut sample, mut skip) = (Vec::new(), step / 2);
+        for ((container, stream), uploader, mut numbers) in ranges {
+            while skip < numbers.end - numbers.start && (sample.len() as u64) < SAMPLED_OBJECTS {
+                (numbers.start, skip) = (numbers.start + skip, step);
+                sample.push(format!(
+                    "{folder}{}",
+                    BackupObject { container, stream, number: numbers.start, uploader }
+                ));
+            }
+            skip = skip.saturating_sub(numbers.end - numbers.start);
+        }
+        let found = try_join_all(Vec::from_iter(sample.iter().map(|it| target.has(it)))).await?;
+        Ok(2 * found.into_iter().filter(|it| *it).count() > sample.len())
     }
 
     /// The backup with that number, or else the newest. It never takes an older one in place of one that is damaged.

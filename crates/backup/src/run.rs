@@ -136,8 +136,9 @@ impl Run {
         Ok(run)
     }
 
-    /// Has the next backup do without these files, which are missing or damaged.
-    pub(crate) fn copy_again(&mut self, faulty: &[Needed]) -> Result<()> {
+    /// Has the next backup do without these files, which are missing or damaged. Tells whether the last one needs any.
+    pub(crate) fn copy_again(&mut self, faulty: &[Needed]) -> Result<bool> {
+        let mut is_any_needed = false;
         for file in faulty {
             match *file {
                 Needed::Object(object) => {
@@ -148,16 +149,18 @@ impl Run {
                         tracing::warn!(%object, "an object is missing or damaged, so its events are copied again");
                         copy.trim_to(&BTreeMap::new())?;
                         self.feeds.begin_again();
+                        is_any_needed = true;
                     }
                 }
                 Needed::Attachment(attachment) => {
                     if self.access.do_without(attachment) || self.feeds.do_without(attachment) {
                         tracing::warn!(%attachment, "an attachment is missing or damaged, and is written again");
+                        is_any_needed = true;
                     }
                 }
             }
         }
-        Ok(())
+        Ok(is_any_needed)
     }
 
     /// Whether a backup may be tried again after this one's error.

@@ -37,6 +37,13 @@ pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(2);
 /// A standby that starts, and a promotion, spend only so long on checks that grow with the whole history.
 pub const LISTING_BUDGET: Duration = Duration::from_secs(5);
 
+/// An index may name so many objects unchecked, whose list takes about 100 MB.
+pub const UNCHECKED_OBJECTS: u64 = 1 << 20;
+/// Beyond that, so many of them are looked for.
+pub const SAMPLED_OBJECTS: u64 = 16;
+/// Far more than any cluster has. A restore builds a seed for each.
+pub const MOST_CONTAINERS: u32 = 1 << 20;
+
 /// So much news of a container's named writers stays in the index. More goes into an attachment.
 pub const INLINE_WRITER_BYTES: usize = 16 << 10;
 /// A feed is begun again once its news is so many times the size of its beginning, which keeps a restore short.
@@ -52,6 +59,8 @@ pub const ACCESS_TIMEOUT: Duration = Duration::from_secs(3);
 pub const STANDBY_NEWEST: usize = 10;
 /// Of the older ones, it keeps the first of each such span.
 pub const STANDBY_SPACING: Duration = Duration::from_secs(3600);
+/// A standby's backup waits so long for the listing that shows whether it can build on the last.
+pub const STANDBY_LISTING_WAIT: Duration = Duration::from_secs(1);
 /// A standby prunes no more often than this, since that lists every object.
 pub const STANDBY_PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 /// So many runs keep their files though they have no objects, since one that has been superseded may still be uploading.

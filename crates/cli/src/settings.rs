@@ -74,7 +74,9 @@ pub fn flags_from_file(mut root: Command, mut given: &ArgMatches, text: &str) ->
     check_keys(&root, file)?;
     root.build();
     let (mut command, mut tables) = (&root, vec![Some(file)]);
+    let mut parent = command;
     while let Some((name, its_flags)) = given.subcommand() {
+        parent = command;
         (command, given) = (command.find_subcommand(name).expect("it was matched"), its_flags);
         tables.insert(0, tables[0].and_then(|table| table.get(name)?.get_ref().as_table()));
     }
@@ -88,13 +90,19 @@ pub fn flags_from_file(mut root: Command, mut given: &ArgMatches, text: &str) ->
         Vec::from_iter(command.get_arguments().filter(|arg| source(arg) > Some(ValueSource::DefaultValue)));
     let (mut decided, mut flags) =
         (BTreeSet::from_iter(used.iter().filter_map(|arg| arg.get_long())), Vec::new());
-    for table in tables.into_iter().flatten() {
+    for (distance, table) in tables.into_iter().enumerate() {
+        let Some(table) = table else { continue };
         let higher = used.clone();
         for arg in command.get_arguments() {
             let Some((flag, value)) = arg.get_long().and_then(|flag| Some((flag, table.get(flag)?))) else {
                 continue;
             };
             let is_overridden = flag != SECURE && higher.iter().any(|other| conflict(command, arg, other));
+            // A standby's `keep-for` must not be all that makes a prune delete.
+            let is_parents = distance > 0 && parent.get_arguments().any(|it| it.get_long() == arg.get_long());
+            if is_parents && is_required_choice(command, arg, &higher) {
+                continue;
+            }
             if !value.get_ref().is_table()
                 && decided.insert(flag)
                 && !is_in_environment(flag)
@@ -107,6 +115,14 @@ pub fn flags_from_file(mut root: Command, mut given: &ArgMatches, text: &str) ->
         }
     }
     Ok(flags)
+}
+
+/// Whether the command requires one of several flags that include `arg`, and none of them is `given`.
+fn is_required_choice(command: &Command, arg: &Arg, given: &[&Arg]) -> bool {
+    let has = |group: &ArgGroup, arg: &Arg| group.get_args().any(|id| id == arg.get_id());
+    command
+        .get_groups()
+        .any(|it| it.is_required_set() && has(it, arg) && !given.iter().any(|other| has(it, other)))
 }
 
 fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {

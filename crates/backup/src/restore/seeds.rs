@@ -10,6 +10,7 @@ use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 use crate::contents::Contents;
 use crate::index::Backup;
 use crate::target::Target;
+use crate::tuning::MOST_CONTAINERS;
 use crate::writers::{Gaps, fold};
 
 pub struct Seeds {
@@ -63,7 +64,10 @@ impl Seeds {
         }
 
         let context = SeedContext { uploaders: contents.runs.clone(), newest_segment };
-        let count = containers.keys().last().map_or(0, |it| it.0 + 1).max(contents.containers);
+        let count = containers.keys().last().map_or(0, |it| it.0.saturating_add(1)).max(contents.containers);
+        if count > MOST_CONTAINERS {
+            return Err(Error::Damaged(format!("{} or its location names {count} containers", backup.name)));
+        }
         let mut logs = vec![(LogId::Controller, encoded)];
         for id in (0..count).map(ContainerId) {
             let writers = SavedWriters { gaps: gaps.of(id), ..writers.remove(&id).unwrap_or_default() };

@@ -32,6 +32,7 @@ fn a_file_is_checked_as_flags_are() {
         ("atomic = true\nwriter = 'till'", "write s", "cannot be used with"),
         ("keep-state = true\nclear-state = true", "group reset g --to head", "cannot be used with"),
         ("resume = true", "write s", "--writer"),
+        ("[backup]\nkeep-for = '1s'", "backup prune backups", "--keep-last"),
         ("atomic = 1", "write s", "true or false"),
         ("key = ['a', 'b']", "write s", "multiple times"),
         ("secure = true", "up --insecure", "cannot be used with"),

@@ -56,3 +56,38 @@ fn no_spoilt_file_goes_unnoticed_or_makes_a_backup_or_a_prune_delete_the_last_wh
         }
     });
 }
+
+#[test]
+fn a_standby_that_can_list_its_location_quickly_confirms_no_backup_that_needs_a_lost_file() {
+    for kind in ["cluster-", "backup-attachments/"] {
+        World::run(1, async |world| {
+            world.set_tls(Credential::node());
+            let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
+            let _standby = standby(&world, &client, &target);
+            world.sleep(Duration::from_millis(3500)).await;
+            let last = newest(&target).await.name.number;
+            location.0.lock().files.retain(|name, _| !name.starts_with(kind));
+            world.sleep(Duration::from_secs(2)).await;
+            assert_eq!(whole_backups(&target).await, [last + 1, last + 2]);
+        });
+    }
+}
+
+#[test]
+fn an_index_that_names_more_objects_than_memory_holds_is_called_damaged() {
+    World::run(1, async |world| {
+        let (site, client, _, target) = start(&world).await;
+        back_up(&client, &target).await.unwrap();
+        let name = newest(&target).await.name;
+        // A copy begins with its next object, and who made which.
+        let [sound, edited] = [1, 1_u64 << 50].map(|next| codec::encode(&(next, vec![(0_u64, name.run)])));
+        site.backend.damage(&name.to_string(), |file| {
+            let mut index = open_file(&name.to_string(), &file.clone().into()).unwrap().to_vec();
+            let at = index.windows(sound.len()).position(|it| it == sound).unwrap();
+            index.splice(at..at + sound.len(), edited);
+            *file = seal_file(&name.to_string(), index).into();
+        });
+        let read = Backup::read(&target, name).await;
+        assert!(matches!(&read, Err(Error::Damaged(why)) if why.contains("far more objects")), "{read:?}");
+    });
+}
