@@ -58,7 +58,7 @@ pub(crate) use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
-use crate::state::State;
+use crate::state::{Record, State};
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};

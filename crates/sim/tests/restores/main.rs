@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
 use anabranch_client::{Client, Compactor, Position, ReadOptions, Start, Stream};
-use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret};
+use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret, formats};
+use anabranch_registry::embedded::Store;
+use anabranch_registry::first_start::{HostAnswer, RollCall, Waiting};
 use anabranch_registry::{Restoration, RestoreNonce, Tokens};
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_sim::{Cluster, Credential};
@@ -661,5 +663,41 @@ fn a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revok
         site.finish("the restore", restore.run()).await;
         let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
         assert!(matches!(outcome.expect_err("a revoked token works again"), Error::Denied(_)));
+    });
+}
+
+#[test]
+fn a_restore_refuses_waiting_nodes_of_the_last_release_and_leaves_their_records_readable() {
+    World::run(1, async |world| {
+        let (old, client, _) = start(&world).await;
+        let (site, restore) = restore_of(&old, &back_up(&old, &client).await, true).await;
+        let (registry, env) = (site.registry(), world.env());
+        site.hosts()[0].node.pause();
+        let mut running = Box::pin(restore.run());
+        assert!(env.timeout(10 * SECOND, &mut running).await.is_none());
+        let call = registry.get::<RollCall>(RollCall::KEY).await.unwrap().unwrap().value;
+        registry.put(&"old".parse().unwrap(), &Waiting(Some((call, HostAnswer::HasSeeds)))).await.unwrap();
+        let outcome = env.timeout(60 * SECOND, running).await;
+        assert!(matches!(&outcome, Some(Err(Error::Invalid(why))) if why.contains("upgrade")), "{outcome:?}");
+        assert_eq!(Restoration::all(&registry).await, Ok(Vec::new()));
+        target(&site).contents().await.unwrap().require_unpromoted().unwrap();
+        let rows = site.cluster.registry_store.open(&env).load().await.unwrap();
+        assert_eq!(rows["init/roll-call"].value.as_ref().unwrap()[0], formats::REGISTRY.version - 1);
+    });
+}
+
+#[test]
+fn a_restore_by_the_last_release_can_be_repeated_once_its_backup_is_pruned() {
+    World::run(1, async |world| {
+        let (old, client, _) = start(&world).await;
+        back_up(&old, &client).await;
+        let (site, restore) = restore_of(&old, &back_up(&old, &client).await, false).await;
+        let (restore, registry) = (Restore { backup: Some(1), ..restore }, site.registry());
+        let first = site.finish("the restore", restore.run()).await;
+        // That release mixed a checksum of its flags into the cluster's id.
+        let RestoreNonce(nonce) = RestoreNonce::find(&registry).await.unwrap().unwrap();
+        registry.put("nonce", &RestoreNonce(nonce ^ 0xfeed_f00d)).await.unwrap();
+        prune(&target(&site), Keep::default(), &Progress::default()).await.unwrap();
+        assert_eq!(restore.run().await.unwrap().cut, first.cut);
     });
 }
