@@ -2,24 +2,26 @@
 
 ## How it showed
 
-An independent test of backups forgot a till's name after the backup, and used it again. The restored cluster called the till's generation forgotten, so the till opened the name afresh, as the manual said. It joined the earlier use, and all its events were skipped.
+An independent test of backups forgot a till's name after the backup, and used it again. In the restored cluster the till opened the name afresh. It joined the earlier use, and all its events were skipped.
 
 ## Cause
 
-A generation that is later than the current one got the same answer as one that is over.
+The restored cluster could not tell the two uses apart. A writer that keeps no generation sends just what a replay of the earlier use would send, but for its events' contents.
 
 ## Fix
 
-Generations and streams' ids only rise, so a higher one is from a lost history. It is refused, with the steps to take. Forgetting a generation that the cluster has not issued is refused too, where it forgot the current one. Python's writers can now give and resume a generation, as Rust's and HTTP's could.
+[Bug 410](410-second-use-of-a-name-is-skipped.md) has the rule for a writer that gives its generation.
+
+For any other, each container records a hash of the key and payload of the first event that a generation stores there. Backups keep it. If a generation came from a backup, a writer that has another event under that number is refused, and stays refused.
 
 Ending the earlier generation unasked was rejected. It may have its own events to replay first, and its numbers would be gone.
 
-**What is left.** A writer that keeps no generation sends the restored cluster just what a replay of the earlier use would send, but for its events' contents. The store keeps no digest of each event, so it cannot tell them apart, and skips them.
+**What is left.** Without a generation, a later use is still skipped if it begins with the same events, or never uses their numbers, or if 0.2.0 took the backup. Only a digest of every event would narrow that, and none could tell two equal events apart.
 
 ## Tests
 
-`a_generation_that_began_after_the_backup_is_not_called_forgotten`, `test_a_named_writer_resumes_only_the_current_generation`. `a_replay_without_a_generation_is_not_skipped_after_a_lost_forget` is expected to fail.
+`a_replay_without_a_generation_is_not_skipped_after_a_lost_forget`. `a_later_use_that_begins_with_the_same_event_is_not_skipped` is expected to fail.
 
 ## Cost
 
-None.
+One small record and about 30 bytes of a snapshot for each generation and container, which the unit test of a name's size does not include. Each named append makes one more look-up, which was not timed. After a restore, a program that makes its first event anew with other contents is refused, where it was skipped.

@@ -1,7 +1,9 @@
-# Bug 411: a restored cluster forgets a generation that it never issued
+# Bug 411: a restored cluster forgot a generation that it had never issued
 
-**Open,** with no fix tried and no test. An independent test of upgrades and restores showed it twice on real processes at 3e084c6d, with a control.
+**How it showed.** An independent test of upgrades and restores forgot a lost generation. That ended the current one, whose replay was then stored twice.
 
-**How it showed.** Forgetting a lost generation ended the current one, whose replay was then stored twice.
+**Cause.** Forgetting took every lower generation with it, though they were of different histories.
 
-**Cause,** from reading. `client/src/append/registration.rs` refuses only generations from the next one on, and a restore raises that.
+**Fix.** It first finds what the generation means, by the rule of [bug 410](410-second-use-of-a-name-is-skipped.md), which has the cost.
+
+**Test.** `each_lost_generation_is_replayed_once_and_no_forgotten_one_returns`.

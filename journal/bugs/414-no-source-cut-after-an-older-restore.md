@@ -1,7 +1,11 @@
 # Bug 414: no `source_cut` for a cluster that release 0.2.0 restored
 
-**Open,** with no fix tried and no test. An independent test of upgrades and restores showed it twice on real processes at 3e084c6d, with a control.
+**How it showed.** In an independent test of upgrades and restores, `restore --json` was refused once that backup was pruned. 0.2.0's gave the cut.
 
-**How it showed.** Once that backup was pruned, `restore --json` gave none, where 0.2.0's gave it.
+**Cause.** The fix of bug 721 derives the cluster's id from the location. 0.2.0 also mixed a 32-bit checksum of its flags into that.
 
-**Cause,** from reading. `backup/src/restore/mod.rs` does not derive the id as 0.2.0 did.
+**Fix.** Only the id's upper half is compared.
+
+**Test.** `a_restore_by_the_last_release_can_be_repeated_once_its_backup_is_pruned`.
+
+**Cost.** Another location passes for the right one once in 2^32 times.

@@ -1,16 +1,13 @@
-# Bug 640: a restore revives a revoked token
+# Bug 640: a restore revived a revoked token
 
-It is open. An independent review of release 0.2.0 listed it.
+**How it showed.** An independent review of release 0.2.0 listed it. A token that was revoked after a backup worked again in a cluster that was restored from that backup.
 
-## How it showed
+**Cause.** A restore took the tokens of only that backup.
 
-A token that was revoked after a backup works again in a cluster that is restored from that backup. [The manual](../../docs/backups.md) warns of it.
+**Fix.** It also reads the location's newest readable backup, and revokes whatever that has as revoked or deleted.
 
-## Cause, by reading
+No restore can know of a revocation that came after the location's last backup. Making `token revoke` wait for a backup was rejected, since it is urgent, and many clusters take one a day.
 
-A restore takes the tokens of the one backup that it restores.
+**Test.** `a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked` has lost its mark.
 
-## Test
-
-`a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked`, in `sim/tests/restores.rs`, is expected to fail.
-A later backup in the same location has the revocation there. A restore cannot know of one that no backup has.
+**Cost.** One more listing, index and attachment are read.

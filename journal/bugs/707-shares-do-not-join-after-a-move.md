@@ -12,4 +12,4 @@ After a move to a new cluster, shares' positions could not be joined if only som
 
 ## Test
 
-`shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again`, in `sim/tests/restores.rs`, is expected to fail.
+`shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again`, in `sim/tests/restores`, is expected to fail.

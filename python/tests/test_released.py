@@ -2,9 +2,11 @@
 
 import json
 import shutil
+import socket
 import subprocess
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -111,3 +113,28 @@ def test_the_releases_backups_are_restored(location: str) -> None:
     with running("restored", f"--from-backup={location}") as client:
         check(client, 100)
         go_on(client, 110)
+
+
+def test_a_standby_goes_on_through_an_upgrade_and_each_stage_of_it_is_restored() -> None:
+    """Before the finalising, nodes restart as they do for a roll back, and only the release's formats are saved."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        listen = f"--listen=127.0.0.2:{probe.getsockname()[1]}"
+    stages = [(110, [], 1), (120, [], 1), (130, ["--finalise"], 2)]
+    command = [str(TARGET / "debug/anabranch"), "backup", "--follow", "--to=standby"]
+    with ExitStack() as stack:
+        standby = None
+        for last, flags, version in stages:
+            with running("cluster", listen, *flags) as client:
+                if standby is None:
+                    standby = stack.enter_context(subprocess.Popen(command))
+                    stack.callback(standby.kill)
+                go_on(client, last)
+                # The first may have been under way already.
+                before, new = set(Path("standby").rglob("*index-*-standby-*")), set[Path]()
+                while len(new) < 3:
+                    assert standby.poll() is None
+                    time.sleep(0.1)
+                    new = set(Path("standby").rglob("*index-*-standby-*")) - before
+            assert sorted(new)[1].read_bytes()[0] == version
+            with running(f"from-{last}", "--from-backup=standby") as client:
+                check(client, last)

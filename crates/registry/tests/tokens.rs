@@ -159,7 +159,7 @@ fn tokens_always_fit_in_one_reply_and_those_that_have_ended_make_room() {
             assert!(created < 40, "the tokens have outgrown a reply");
         }
         assert!(created >= 30);
-        world.sleep(25 * 3600 * SECOND).await;
+        world.node("world").jump_clock_forward(25 * 3600 * SECOND);
         for number in created..created + 15 {
             create(number).await.unwrap();
         }

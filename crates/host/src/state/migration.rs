@@ -30,7 +30,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("TieringQueue", "holes")
         .added("NamedWriters", "heirs")
         .added("NamedWriters", "security_changes")
-        .added("named::Writer", "first_event")
+        .added("NamedWriters", "first_events")
         .build_reversible(OLDEST_LEVEL)
 });
 

@@ -137,3 +137,26 @@ fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the replay was skipped")] // Known bug 407
+fn a_later_use_that_begins_with_the_same_event_is_not_skipped() {
+    World::run(1, async |world| {
+        let work = async |stream: &Stream, day: &str| {
+            pay(stream, "open").await?;
+            stream.named_writer("till").await?.write(Sequence(2), day, "event").await?.await
+        };
+        let (old, client, stream) = start(&world).await;
+        work(&stream, "mon").await.unwrap();
+        let backup = back_up(&old, &client).await;
+        stream.forget_writer("till").await.unwrap();
+        work(&stream, "tue").await.unwrap();
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        assert!(
+            work(&stream, "tue").await.is_err() || days(&stream).await.contains("tue"),
+            "the replay was skipped"
+        );
+    });
+}

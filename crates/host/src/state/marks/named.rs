@@ -56,6 +56,7 @@ pub(crate) struct NamedWriters {
     all_forgotten_at: WritersRevision,
     /// Apart from the writers, since few names have any.
     inputs: BTreeMap<Key, RecordedInputs>,
+    first_events: BTreeMap<Key, EventSample>,
     heirs: Heirs,
     /// All the writers are from after so many changes of security.
     security_changes: u32,
@@ -78,7 +79,6 @@ struct Writer {
     streak: Streak,
     term: Term,
     enlisted: Vec<(ContainerId, SegmentId)>,
-    first_event: Option<EventSample>,
 }
 
 impl NamedWriters {
@@ -116,7 +116,7 @@ impl NamedWriters {
             meaning: None,
             inherited: writer
                 .filter(|it| self.heirs.is_inherited(it.generation))
-                .and_then(|it| it.first_event),
+                .and_then(|_| self.first_events.get(&key).copied()),
         }
     }
 
@@ -131,11 +131,11 @@ impl NamedWriters {
     }
 
     pub fn lacks_first_event(&self, key: Key) -> bool {
-        self.writers.get(&key).is_some_and(|writer| writer.first_event.is_none())
+        !self.first_events.contains_key(&key)
     }
 
     pub(in crate::state) fn note_first_event(&mut self, key: Key, sample: EventSample) {
-        self.modify(key, |writer| writer.first_event = Some(sample));
+        self.first_events.insert(key, sample);
     }
 
     pub fn term(&self, key: Key) -> Term {
@@ -326,7 +326,6 @@ impl NamedWriters {
                     streak,
                     term,
                     enlisted,
-                    first_event: None,
                 };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
@@ -363,6 +362,7 @@ impl NamedWriters {
         self.held.change(writer.client, writer.marks.weight(), 0);
         self.surplus.change(writer.client, writer.surplus(), 0);
         self.inputs.remove(&key);
+        self.first_events.remove(&key);
         self.due.remove(&key);
         self.pages.remove(key, &writer.old);
     }

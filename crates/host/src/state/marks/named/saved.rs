@@ -66,7 +66,7 @@ impl NamedWriters {
                         .map(|&(container, anchor)| WriterFact::Enlisted(container, anchor)),
                 )
                 .chain(self.inputs.get(&key).cloned().map(WriterFact::Inputs))
-                .chain(writer.first_event.map(WriterFact::FirstEvent))
+                .chain(self.first_events.get(&key).copied().map(WriterFact::FirstEvent))
                 .map(move |fact| WriterEvent::Writer(life, fact))
         });
         living.chain(self.heirs.describe()).chain([WriterEvent::issued(self.next_generation())])
@@ -75,7 +75,7 @@ impl NamedWriters {
     pub(in crate::state) fn describe_first_event(&self, key @ (stream, name): Key) -> Option<WriterEvent> {
         let writer = self.writers.get(&key)?;
         let life = WriterLife { stream, name, generation: writer.generation };
-        Some(WriterEvent::Writer(life, WriterFact::FirstEvent(writer.first_event?)))
+        Some(WriterEvent::Writer(life, WriterFact::FirstEvent(*self.first_events.get(&key)?)))
     }
 
     /// For a change that has just been made.
@@ -131,13 +131,14 @@ impl NamedWriters {
             self.modify(key, |writer| writer.used = *numbers);
         }
         self.modify(key, |writer| {
-            (writer.enlisted, writer.first_event) = (enlisted, first_event);
+            writer.enlisted = enlisted;
             // No acknowledgement will come for these, so they go to the history at once.
             for series in stored {
                 writer.used.add(series);
                 writer.acknowledge(series.last(), None);
             }
         });
+        self.first_events.extend(first_event.map(|sample| (key, sample)));
         self.inputs.extend((inputs.version > 0).then_some((key, inputs)));
         Ok(())
     }

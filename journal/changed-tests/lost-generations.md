@@ -1,0 +1,9 @@
+# Tests that changed with the heirs of lost generations
+
+[Bug 410](../bugs/410-second-use-of-a-name-is-skipped.md) has the design. No one else has checked these yet.
+
+| test | change |
+| --- | --- |
+| `a_generation_that_began_after_the_backup_is_not_called_forgotten` | It required that forgetting a lost generation ends the current one, which is bug 411. `each_lost_generation_is_replayed_once_and_no_forgotten_one_returns` replaces it, and requires a refusal. |
+| `a_replay_without_a_generation_is_not_skipped_after_a_lost_forget` | It was expected to fail, and wanted the replay stored at once, which would end the earlier use unasked. It now requires a refusal, and that the replay is stored once after the advised steps. |
+| `a_generation_of_a_later_stream_is_not_called_forgotten` | Its function is gone. `a_generation_is_lost_whether_its_history_counted_higher_or_lower_than_this_one` has its cases. |
