@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_client::Client;
-use anabranch_model::{Error, Result, Timestamp};
+use anabranch_model::{ClusterId, Error, Result, Timestamp};
 use anabranch_platform::{Backoff, Env, HealthReport, Metric, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -65,17 +65,19 @@ pub async fn follow(
     }));
     let reported = Arc::downgrade(&standing);
     env.metrics().examine_with(move || Some(reported.upgrade()?.lock().report()));
-    let mut making_room = None;
-    if let Some(newest) = target.contents().await?.backups().next_back() {
-        standing.lock().newest = newest.time;
-        // The location may be too full for a first backup.
-        let target = target.clone();
-        making_room = Some(env.spawn(async move {
-            target.env.sleep(PROGRESS_SAVED_EVERY).await;
-            keep_pruning(target, following.keep_for, Faulty::default()).await
-        }));
-    }
-    let mut run = Run::start(&connect.await?, target, Kind::Standby, progress).await?;
+    let earlier = target.contents().await?.backups().next_back();
+    earlier.inspect(|newest| standing.lock().newest = newest.time);
+    let client = connect.await?;
+    let prune = |faulty| keep_pruning(target.clone(), client.cluster(), following.keep_for, faulty);
+    // The location may be too full for a first backup.
+    let mut making_room = earlier.map(|_| {
+        let (clock, pruning) = (env.clone(), prune(Faulty::default()));
+        env.spawn(async move {
+            clock.sleep(PROGRESS_SAVED_EVERY).await;
+            pruning.await
+        })
+    });
+    let mut run = Run::start(&client, target, Kind::Standby, progress).await?;
     let (mut pruning, faulty, mut newest) = (None, Faulty::default(), None);
     let mut listings = Listings { running: None, due: env.now() };
     let superseded = watch::Sender::new(Vec::new());
@@ -97,9 +99,7 @@ pub async fn follow(
                 superseded.send_replace(saved.superseded);
                 newest = Some(Arc::new(saved.backup));
                 drop(making_room.take());
-                pruning.get_or_insert_with(|| {
-                    env.spawn(keep_pruning(target.clone(), following.keep_for, faulty.clone()))
-                });
+                pruning.get_or_insert_with(|| env.spawn(prune(faulty.clone())));
             }
             Err(error) if run.can_go_on() && may_pass(&error) => {
                 tracing::warn!(%error, "the standby is falling behind")
@@ -160,11 +160,11 @@ impl Listings {
     }
 }
 
-async fn keep_pruning(target: Target, younger_than: Duration, faulty: Faulty) {
+async fn keep_pruning(target: Target, cluster: ClusterId, younger_than: Duration, faulty: Faulty) {
     loop {
         let (started, mut verifier) = (target.env.now(), Verifier::new(&target, &Progress::default()));
         if let Err(error) =
-            prune_with(&mut verifier, Keep { newest: 1, younger_than, all_single: true }).await
+            prune_with(&mut verifier, Keep { newest: 1, younger_than, all_single: true }, Some(cluster)).await
         {
             tracing::warn!(%error, "the standby cannot prune");
         }

@@ -151,6 +151,11 @@ impl Backup {
         self.index.heir
     }
 
+    pub(crate) fn require_source(&self, expected: ClusterId) -> Result<()> {
+        let (what, found) = ("this location of backups".into(), self.index.source);
+        (found == expected).then_some(()).ok_or(Error::WrongCluster { what, found, expected })
+    }
+
     pub(crate) fn at_cut(&self) -> Result<&AtCut> {
         self.index.at_cut.as_ref().ok_or_else(|| Error::Damaged(format!("{} has no cut", self.name)))
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anabranch_controller::Catalog;
 use anabranch_host::backup::{BackupObject, visible_stream};
-use anabranch_model::{Error, Result};
+use anabranch_model::{ClusterId, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::contents::{Attachment, Contents, IndexName, Kind, run_file};
@@ -41,17 +41,22 @@ pub struct Pruned {
 }
 
 pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<Pruned> {
-    prune_with(&mut Verifier::new(target, progress), keep).await
+    prune_with(&mut Verifier::new(target, progress), keep, None).await
 }
 
-/// Afterwards the verifier knows of any damage that has stopped it.
-pub(crate) async fn prune_with(verifier: &mut Verifier, keep: Keep) -> Result<Pruned> {
+/// Afterwards the verifier knows of any damage that has stopped it. Backups of any cluster but the `owner` are refused.
+pub(crate) async fn prune_with(
+    verifier: &mut Verifier,
+    keep: Keep,
+    owner: Option<ClusterId>,
+) -> Result<Pruned> {
     let (target, progress) = (&verifier.target.clone(), verifier.progress.clone());
     progress.begin("reading the indexes", 0);
     let (is_put_off, plan) = loop {
         let contents = target.contents().await?;
         contents.require_unpromoted()?;
         let newest = Backup::find(target, &contents, None).await.map_err(explain_damage)?;
+        owner.map_or(Ok(()), |owner| newest.require_source(owner))?;
         let last = newest.name;
         let Some(settled) = newest_settled(target, &contents, newest).await? else {
             let kept_backups = contents.backups().count();

@@ -365,11 +365,9 @@ fn require_newest(contents: &Contents, run: Uploader) -> Result<()> {
 async fn newest_index(client: &Client, target: &Target, contents: &Contents) -> Result<Option<Backup>> {
     let mut damage = None;
     for &name in contents.indexes.iter().rev() {
-        match Backup::read(target, name).await {
-            Ok(Some(Backup { index: Index { source, .. }, .. })) if source != client.cluster() => {
-                let (what, expected) = ("this location of backups".into(), client.cluster());
-                return Err(Error::WrongCluster { what, found: source, expected });
-            }
+        let read = Backup::read(target, name).await;
+        read.iter().flatten().try_for_each(|it| it.require_source(client.cluster()))?;
+        match read {
             Ok(None) => {}
             Err(error @ Error::Damaged(_)) => {
                 tracing::warn!(%error, "an index is damaged, so all events are copied again");

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, Error, LedgerNumber, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
-use anabranch_registry::first_start::{HostAnswer, LogServerAnswer, RollCall};
+use anabranch_registry::first_start::{ControllerAnswer, HostAnswer, LogServerAnswer, RollCall};
 use anabranch_registry::records::{Founding, Ledger, LogRecord, LogServerRecord, Member};
 
 use crate::FailureDomains;
@@ -45,6 +45,7 @@ struct Attendance {
     has_every_server: bool,
     /// Why long-term storage is not known to be unused.
     storage_doubt: Option<String>,
+    lacks_controller: bool,
 }
 
 impl Init {
@@ -61,7 +62,8 @@ impl Init {
         self.run_with_seeds(env, registry, None, waiting, async { Ok(()) }).await
     }
 
-    /// A restore gives the nonce of its `seeds`. No cluster is then created until a host has found them.
+    /// A restore gives the nonce of its `seeds`. No cluster is then created until a host has found them, and a controller
+    /// has answered too, so that it can serve at once.
     /// `last_step` runs once the nodes have answered, and no cluster is created if it fails.
     pub async fn run_with_seeds(
         &self,
@@ -83,14 +85,16 @@ impl Init {
                     "use an empty registry",
                 ));
             }
-            let attendance =
-                self.call_roll(env, registry, RollCall { cluster: self.id, round, seeds }).await?;
+            let call = RollCall { cluster: self.id, round, seeds };
+            let attendance = self.call_roll(env, registry, call).await?;
             let (members, needed) = (self.first_members(&attendance.servers), quorum(self.copies));
             if members.len() < needed {
                 waiting(format!("log servers on {needed} machines; {} have answered", members.len()));
             } else if let Some(doubt) = attendance.storage_doubt {
                 let task = seeds.map_or("list", |_| "find the backup in its");
                 waiting(format!("a host to {task} long-term storage; {doubt}"));
+            } else if attendance.lacks_controller {
+                waiting("a controller".into());
             } else {
                 last_step.await?;
                 return self.create(registry, attendance.servers, members).await;
@@ -132,6 +136,7 @@ impl Init {
             let found = self.count_answers(registry, call).await?;
             let is_complete = found.has_every_server
                 && found.storage_doubt.is_none()
+                && !found.lacks_controller
                 && self.first_members(&found.servers).len() == self.copies;
             if is_complete || env.now() >= ends {
                 return Ok(found);
@@ -159,7 +164,17 @@ impl Init {
         } else {
             self.find_storage_doubt(registry, call).await?
         };
-        Ok(Attendance { has_every_server: servers.len() == expected, servers, storage_doubt })
+        let mut lacks_controller = false;
+        if call.seeds.is_some() {
+            let answers = registry.answers_to::<ControllerAnswer>(call).await?;
+            lacks_controller = !answers.into_iter().filter_map(|(_, it)| it.0).any(|(to, _)| is_recent(&to));
+        }
+        Ok(Attendance {
+            has_every_server: servers.len() == expected,
+            servers,
+            storage_doubt,
+            lacks_controller,
+        })
     }
 
     async fn find_storage_doubt(&self, registry: &Registry, call: RollCall) -> Result<Option<String>> {

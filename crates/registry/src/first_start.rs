@@ -83,6 +83,16 @@ impl Record for Waiting<HostAnswer> {
     type Key = NodeName;
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControllerAnswer {
+    Present,
+}
+
+impl Record for Waiting<ControllerAnswer> {
+    const FOLDER: &str = "waiting-controllers/";
+    type Key = NodeName;
+}
+
 /// What a waiting node says in its log and at `/readyz`.
 pub const AWAITING_INIT: &str = "the registry holds no cluster. If the cluster is new, run `anabranch init` once. If it \
                                  has run before, do not: check --registry, or restore the registry";

@@ -1,7 +1,7 @@
 //! The one list of the kinds of record, from which their schema and their migrations are made.
 
 use crate::Record;
-use crate::first_start::{HostAnswer, LogServerAnswer, RollCall, Waiting};
+use crate::first_start::{ControllerAnswer, HostAnswer, LogServerAnswer, RollCall, Waiting};
 use crate::records::*;
 use crate::tokens::TokenRecord;
 
@@ -41,5 +41,6 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<crate::Security>();
     kinds.add::<Waiting<LogServerAnswer>>();
     kinds.add::<Waiting<HostAnswer>>();
+    kinds.add::<Waiting<ControllerAnswer>>();
     kinds.add::<crate::quotas::QuotaRecord>();
 }

@@ -17,9 +17,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{IfMissing, Log, LogClient, Node, Replicated, Stopped, Wait};
-use anabranch_model::{Address, ClusterId, Error, LogId, OwnerEpoch, Result};
+use anabranch_model::{Address, ClusterId, Error, LogId, NodeName, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
-use anabranch_registry::first_start::AWAITING_INIT;
+use anabranch_registry::first_start::{AWAITING_INIT, ControllerAnswer};
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_registry::{Incarnation, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
@@ -102,7 +102,7 @@ pub async fn run(
     node: Node,
     settings: Settings,
 ) -> Error {
-    let cluster = match await_cluster(&registry).await {
+    let cluster = match await_cluster(&registry, &node.name).await {
         Ok(cluster) => cluster,
         Err(error) => return error,
     };
@@ -202,12 +202,12 @@ async fn serve(
     }
 }
 
-async fn await_cluster(registry: &Registry) -> Result<ClusterId> {
+async fn await_cluster(registry: &Registry, name: &NodeName) -> Result<ClusterId> {
     if let Some(cluster) = registry.find_cluster().await? {
         return Ok(cluster);
     }
     registry.report_no_cluster(AWAITING_INIT.into());
-    registry.cluster().await
+    registry.answer_roll_calls(name, |_| async { ControllerAnswer::Present }).await
 }
 
 fn server(

@@ -95,3 +95,18 @@ fn a_standby_goes_on_while_deletions_are_denied_and_deletes_once_they_are_allowe
         assert!(target.contents().await.unwrap().backups().count() < 15);
     });
 }
+
+#[test]
+fn a_standby_prunes_nothing_until_it_knows_whose_backups_they_are() {
+    World::run(1, async |world| {
+        let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
+        let own = standby(&world, &client, &target);
+        world.sleep(Duration::from_millis(5500)).await;
+        drop(own);
+        let (before, progress) = (location.0.lock().files.len(), Progress::default());
+        let following = Following { interval: Duration::from_secs(1), keep_for: Duration::ZERO };
+        let stray = follow(std::future::pending(), &target, following, &progress, |_| {});
+        assert!(world.env().timeout(Duration::from_secs(60), stray).await.is_none());
+        assert_eq!(location.0.lock().files.len(), before);
+    });
+}

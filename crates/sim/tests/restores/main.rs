@@ -364,7 +364,7 @@ async fn restore_of(old: &Deployment, backup: &Backup, is_in_place: bool) -> (Ar
 
 #[test]
 fn a_restore_that_was_tried_before_the_last_backup_takes_the_last_backup() {
-    for (is_in_place, gives_up) in [(false, true), (false, false), (true, true), (true, false)] {
+    for [is_in_place, gives_up, lacks_controllers] in (0..8).map(|case| [1, 2, 4].map(|bit| case & bit > 0)) {
         World::run(1, async |world| {
             let ((old, client, stream), env) = (start(&world).await, world.env());
             write(&stream, "early").await;
@@ -376,14 +376,15 @@ fn a_restore_that_was_tried_before_the_last_backup_takes_the_last_backup() {
             old.backend.lose(&name);
 
             let (site, restore) = restore_of(&old, &last, is_in_place).await;
-            site.hosts()[0].node.pause();
+            let late = if lacks_controllers { site.controllers.clone() } else { site.hosts() };
+            late.iter().for_each(|it| it.node.pause());
             let mut running = Box::pin(restore.run());
             assert!(env.timeout(20 * SECOND, &mut running).await.is_none());
             if gives_up {
                 running = Box::pin(restore.run());
             }
             storage(&site).put(&name, vec![index]).await.unwrap();
-            site.hosts()[0].node.resume();
+            late.iter().for_each(|it| it.node.resume());
             assert_eq!(site.finish("the restore", running).await.from.backup.0, 2);
             let stream = site.client().await.stream("payments").await.unwrap();
             assert_eq!(keys_from(&stream, Start::Head).await.unwrap().len(), 2);
