@@ -166,6 +166,7 @@ fn a_confirmed_revocation_outlasts_a_registry_that_goes_back_as_every_node_resta
         assert_eq!(scene.revoke().await, []);
         processes.iter().for_each(|it| it.crash());
         deployment.cluster.registry_store.restore(&backup);
+        world.env().count("fault_registry_restored");
         processes.iter().for_each(|it| it.start());
         world.sleep(60 * SECOND).await;
         let request = OpenStream { name: "payments".parse().unwrap() };
