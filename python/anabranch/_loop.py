@@ -74,6 +74,13 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
             timer.cancel()
 
 
+def _current_task() -> object:
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return None
+
+
 class Queued(Coroutine[Any, Any, None]):
     """Waits for a call that has its place already, and that a later call would therefore run.
 
@@ -82,10 +89,12 @@ class Queued(Coroutine[Any, Any, None]):
 
     def __init__(self, call: Call[object]) -> None:
         self._call = call
-        self._waiting = self._wait(call)
+        self._waiting = self._wait(call, _current_task())
 
     @staticmethod
-    async def _wait(call: Call[object]) -> None:
+    async def _wait(call: Call[object], caller: object) -> None:
+        if asyncio.current_task() is not caller:
+            call.delegate()
         await wait(call)
 
     def __await__(self) -> Generator[Any, None, None]:

@@ -530,7 +530,7 @@ class Transaction:
         It is then durable, and in every later cut. Readers may get it a little later.
 
         If this is interrupted, or its outcome is unknown, call it again: a transaction has one outcome.
-        It aborts instead if a write that it follows fails, or is cancelled, only after this call.
+        It aborts instead unless each earlier write succeeds, or its caller knew by now that it was left out.
         """
         call = self._native.commit()
 
@@ -555,15 +555,19 @@ class Transaction:
 
     async def __aexit__(self, failure: type[BaseException] | None, *_: object) -> None:
         if failure is not None:
-            # Even a part that has been handed in can be aborted, until someone commits.
-            with suppress(AnabranchError, TimeoutError):
-                await wait(self._native.abort(), _GIVE_UP_WITHIN)
-        elif self._ended:
-            return
-        elif self._joined:
-            await self.hand_in()
-        else:
-            await self.commit()
+            await self._give_up()
+        elif not self._ended:
+            try:
+                await (self.hand_in() if self._joined else self.commit())
+            except BaseException as error:
+                if not isinstance(error, AnabranchError):
+                    await self._give_up()
+                raise
+
+    async def _give_up(self) -> None:
+        # Even a part that has been handed in can be aborted, until someone commits.
+        with suppress(AnabranchError, TimeoutError):
+            await wait(self._native.abort(), _GIVE_UP_WITHIN)
 
 
 class Batch:

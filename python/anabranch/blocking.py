@@ -522,7 +522,7 @@ class Transaction:
         It is then durable, and in every later cut. Readers may get it a little later.
 
         If this is interrupted, or its outcome is unknown, call it again: a transaction has one outcome.
-        It aborts instead if a write that it follows fails, or is cancelled, only after this call.
+        It aborts instead unless each earlier write succeeds, or its caller knew by now that it was left out.
         """
         call = self._native.commit()
 
@@ -547,15 +547,19 @@ class Transaction:
 
     def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
         if failure is not None:
-            # Even a part that has been handed in can be aborted, until someone commits.
-            with suppress(AnabranchError, TimeoutError):
-                Call.wait(self._native.abort(), _GIVE_UP_WITHIN)
-        elif self._ended:
-            return
-        elif self._joined:
-            self.hand_in()
-        else:
-            self.commit()
+            self._give_up()
+        elif not self._ended:
+            try:
+                (self.hand_in() if self._joined else self.commit())
+            except BaseException as error:
+                if not isinstance(error, AnabranchError):
+                    self._give_up()
+                raise
+
+    def _give_up(self) -> None:
+        # Even a part that has been handed in can be aborted, until someone commits.
+        with suppress(AnabranchError, TimeoutError):
+            Call.wait(self._native.abort(), _GIVE_UP_WITHIN)
 
 
 class Batch:

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use anabranch_client::Result;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use pyo3::prelude::*;
 
-use crate::call::Call;
+use crate::call::{Call, Told};
 use crate::error::{UnfinishedBatchError, exception};
 use crate::event::{Event, addressed};
 use crate::process::Local;
@@ -29,14 +29,20 @@ impl Batch {
         self.shared.get()?.scope.admit(Owner { batch: self.ticket, block }, call).map_err(exception)
     }
 
-    /// A call whose success finishes `ticket`.
+    /// A call that finishes `ticket` once the program is told of its success.
     fn finishing(
         &self,
         ticket: Ticket,
         call: impl Future<Output = Result<()>> + Send + 'static,
     ) -> PyResult<Call> {
         let scope = self.shared.get()?.scope.clone();
-        Ok(Call::new(call.inspect(move |result| scope.on_end(ticket, result))))
+        let failed = scope.clone();
+        let call = Call::new(call.inspect_err(move |error| failed.on_end(ticket, &Err(error.clone()))));
+        Ok(call.when_told(move |told| {
+            if told == Told::Success {
+                scope.on_end(ticket, &Ok(()));
+            }
+        }))
     }
 }
 

@@ -49,6 +49,19 @@ pub struct Call {
     turn: Option<Turn>,
     /// Makes the work afresh.
     restart: Option<Local<Box<dyn Fn() -> Work + Send + Sync>>>,
+    witness: Option<Local<Mutex<Option<Witness>>>>,
+}
+
+/// What the program has been told of a call, or has decided by cancelling it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Told {
+    Success,
+    Failure,
+}
+
+struct Witness {
+    tell: Box<dyn FnOnce(Told) + Send>,
+    is_delegated: bool,
 }
 
 /// The object at which a call takes its turn.
@@ -76,7 +89,7 @@ impl Call {
     pub fn raising<T: for<'py> IntoPyObject<'py>>(
         future: impl Future<Output = PyResult<T>> + Send + 'static,
     ) -> Self {
-        Self { work: Local::new(Mutex::new(Some(work_of(future)))), turn: None, restart: None }
+        Self { work: Local::new(Mutex::new(Some(work_of(future)))), turn: None, restart: None, witness: None }
     }
 
     /// For a call that is made before it is awaited. A refusal is raised by the await, as any other error is.
@@ -90,6 +103,22 @@ impl Call {
     ) -> Self {
         let first = Self::raising(start());
         Self { restart: Some(Local::new(Box::new(move || work_of(start())))), ..first }
+    }
+
+    /// `tell` is not called if the program may know nothing, as of a call that it drops.
+    pub fn when_told(self, tell: impl FnOnce(Told) + Send + 'static) -> Self {
+        let witness = Witness { tell: Box::new(tell), is_delegated: false };
+        Self { witness: Some(Local::new(Mutex::new(Some(witness)))), ..self }
+    }
+
+    fn witness(&self) -> Option<MutexGuard<'_, Option<Witness>>> {
+        Some(self.witness.as_ref()?.get().ok()?.lock().expect("nothing panics with this lock"))
+    }
+
+    fn tell(&self, told: Told) {
+        if let Some(witness) = self.witness().and_then(|mut it| it.take()) {
+            (witness.tell)(told);
+        }
     }
 
     /// For a call that needs `object` to itself.
@@ -194,17 +223,33 @@ impl Call {
     /// Blocks until the result comes. A timeout, or an exception from a signal handler, cancels the call.
     #[pyo3(signature = (timeout=None))]
     fn wait(this: &Bound<'_, Self>, timeout: Option<Number<f64>>) -> Outcome {
-        Self::block(this, timeout.map(seconds).transpose()?).inspect_err(|_| this.get().cancel())
+        Self::block(this, timeout.map(seconds).transpose()?)
+            .inspect(|_| this.get().tell(Told::Success))
+            .inspect_err(|_| this.get().cancel())
     }
 
     /// Gives the result in a tuple if it has come. Otherwise `bell` rings with `ticket` when it is worth asking again.
     fn poll(&self, py: Python<'_>, bell: &Bell, ticket: u64) -> PyResult<Option<(Py<PyAny>,)>> {
-        Ok(self.step(py, &bell.waker(ticket))?.map(|value| (value,)))
+        let result = self.step(py, &bell.waker(ticket));
+        match result {
+            Ok(Some(_)) => self.tell(Told::Success),
+            Ok(None) => {}
+            Err(_) => drop(self.witness().and_then(|mut it| it.take_if(|it| it.is_delegated))),
+        }
+        Ok(result?.map(|value| (value,)))
+    }
+
+    /// Says that another task awaits the call than the one that made it. An error may then lie in that task, unseen.
+    fn delegate(&self) {
+        if let Some(Some(witness)) = self.witness().as_deref_mut() {
+            witness.is_delegated = true;
+        }
     }
 
     fn cancel(&self) {
         if let Ok(mut work) = self.work() {
             *work = None;
+            self.tell(Told::Failure);
         }
     }
 }

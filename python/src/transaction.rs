@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anabranch_client::{Client, Result};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use pyo3::prelude::*;
 
 use crate::call::Call;
@@ -16,6 +16,10 @@ use crate::outputs::Outputs;
 use crate::process::Local;
 use crate::turns::Turns;
 use crate::write_outcomes::WriteOutcomes;
+
+/// How often a commit makes way for tasks that are about to await its writes. Each wrapper, such as `wait_for`, can take a
+/// turn of the event loop to start. It cannot wait for longer, since a write may never be awaited.
+const YIELDS_FOR_WRITES: usize = 8;
 
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Transaction {
@@ -45,14 +49,28 @@ impl Transaction {
         end: fn(&mut anabranch_client::Transaction) -> BoxFuture<'_, Result<T>>,
     ) -> PyResult<Call> {
         self.is_finishing.store(true, Relaxed);
-        let (turns, may_commit) = (self.turns.get()?.clone(), self.outcomes.begin_commit());
+        let (turns, outcomes) = (self.turns.get()?.clone(), self.outcomes.clone());
+        // The program decides now, so it accepts no failure that it learns of later.
+        let left_out = outcomes.left_out();
         Ok(Call::new(async move {
+            let expected = outcomes.begun() - left_out;
             let ended = turns.take(move |(part, _)| {
-                if !may_commit() {
-                    tracing::warn!(txn = %part.id(), "a write failed or was cancelled too late to be left out of its transaction");
+                let outcomes = outcomes.clone();
+                async move {
+                    for _ in 0..YIELDS_FOR_WRITES {
+                        if outcomes.taken() == expected {
+                            return end(part).await;
+                        }
+                        tokio::task::yield_now().await;
+                    }
+                    tracing::warn!(
+                        txn = %part.id(),
+                        "aborting, since a write was not awaited, or failed or was cancelled without its caller's knowing in time"
+                    );
                     part.withhold_receipt();
+                    end(part).await
                 }
-                end(part)
+                .boxed()
             });
             ended.await
         }))
@@ -62,17 +80,19 @@ impl Transaction {
 #[pymethods]
 impl Transaction {
     fn write(&self, write: &Bound<'_, PyAny>) -> Call {
-        let caller = self.outcomes.begin_write();
+        let outcome = self.outcomes.begin_write();
         let queued = addressed(write).and_then(|(stream, event)| {
-            let write = caller.write.clone();
+            let outcome = outcome.clone();
             Ok(self.turns.get()?.take(move |(part, outputs)| {
-                let (stream, event, write) = (stream.clone(), event.clone(), write.clone());
+                let (stream, event, outcome) = (stream.clone(), event.clone(), outcome.clone());
                 async move { part.write_event(outputs.open(&stream).await?, &event).await }
-                    .inspect(move |result| write.end(result.is_ok()))
+                    .inspect_ok(move |()| outcome.on_written())
                     .boxed()
             }))
         });
-        Call::raising(async move { queued?.await.map(|()| caller.succeed()).map_err(exception) })
+        let answered = outcome.clone();
+        Call::raising(async move { queued?.await.map(|()| answered.on_answered()).map_err(exception) })
+            .when_told(move |told| outcome.on_told(told))
     }
 
     fn renew(&self, timeout: Number<f64>) -> PyResult<Call> {

@@ -1,65 +1,64 @@
 //! Whether a transaction holds just the writes that the program thinks it does.
 //!
-//! A write may be run by a later call, and a commit may be asked for before a write has ended. The commit must not go
-//! ahead if a write fails after it was asked for, or if one took effect and its caller was then cancelled.
+//! A write may be run by a later call, and a commit may be asked for before a write has ended. So a write is in doubt from
+//! the moment that it is called, and a commit goes ahead only if it can account for each. No way of losing a write, or its
+//! result, needs to be noticed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use crate::call::Told;
+
 #[derive(Default)]
 pub struct WriteOutcomes {
-    /// Writes that have failed or been cancelled.
-    failed: AtomicU64,
-    /// Those of them that had no effect, and whose callers know.
-    reported: AtomicU64,
+    begun: AtomicU64,
+    /// Those that took effect, and whose callers know, or are waiting and will be told.
+    taken: AtomicU64,
+    /// Those that had no effect, and whose callers know.
+    left_out: AtomicU64,
 }
 
 impl WriteOutcomes {
-    pub fn begin_write(self: &Arc<Self>) -> Caller {
-        let write = Write { outcomes: self.clone(), is_written: false.into(), has_failed: false.into() };
-        Caller { write: Arc::new(write), has_succeeded: false }
+    pub fn begin_write(self: &Arc<Self>) -> Arc<Write> {
+        self.begun.fetch_add(1, SeqCst);
+        Arc::new(Write { outcomes: self.clone(), is_written: false.into(), is_taken: false.into() })
     }
 
-    /// For a commit that is asked for now. What it gives tells whether that may go ahead, once its turn has come.
-    pub fn begin_commit(self: &Arc<Self>) -> impl Fn() -> bool + use<> {
-        let (outcomes, reported) = (self.clone(), self.reported.load(SeqCst));
-        move || outcomes.failed.load(SeqCst) == reported
+    pub fn begun(&self) -> u64 {
+        self.begun.load(SeqCst)
+    }
+
+    pub fn taken(&self) -> u64 {
+        self.taken.load(SeqCst)
+    }
+
+    pub fn left_out(&self) -> u64 {
+        self.left_out.load(SeqCst)
     }
 }
 
 pub struct Write {
     outcomes: Arc<WriteOutcomes>,
     is_written: AtomicBool,
-    has_failed: AtomicBool,
+    is_taken: AtomicBool,
 }
 
 impl Write {
-    pub fn end(&self, is_written: bool) {
-        if is_written {
-            self.is_written.store(true, SeqCst);
-        } else if !self.has_failed.swap(true, SeqCst) {
-            self.outcomes.failed.fetch_add(1, SeqCst);
-        }
+    /// It has taken effect, whichever call ran it.
+    pub fn on_written(&self) {
+        self.is_written.store(true, SeqCst);
     }
-}
 
-/// It is dropped when a write's caller gets the result, or is cancelled.
-pub struct Caller {
-    pub write: Arc<Write>,
-    has_succeeded: bool,
-}
-
-impl Caller {
-    pub fn succeed(mut self) {
-        self.has_succeeded = true;
+    /// Its own call has seen that. Only a signal handler's exception can still keep it from the caller.
+    pub fn on_answered(&self) {
+        self.is_taken.store(true, SeqCst);
+        self.outcomes.taken.fetch_add(1, SeqCst);
     }
-}
 
-impl Drop for Caller {
-    fn drop(&mut self) {
-        if !self.has_succeeded {
-            self.write.end(false);
-            self.write.outcomes.reported.fetch_add(u64::from(!self.write.is_written.load(SeqCst)), SeqCst);
+    pub fn on_told(&self, told: Told) {
+        if told == Told::Failure {
+            self.outcomes.taken.fetch_sub(self.is_taken.load(SeqCst).into(), SeqCst);
+            self.outcomes.left_out.fetch_add((!self.is_written.load(SeqCst)).into(), SeqCst);
         }
     }
 }

@@ -4,7 +4,7 @@ import asyncio
 import sys
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from contextvars import copy_context
 from types import FrameType
 
@@ -109,6 +109,86 @@ def test_a_commit_aborts_if_a_write_ahead_of_it_fails_after_it_was_asked_for(
 
     asyncio.run(main())
     assert numbers(client, output) == []
+
+
+@pytest.mark.parametrize("turns", [0, 1])
+def test_a_write_whose_wrapper_is_cancelled_before_awaiting_it_aborts_its_transaction(
+    cluster: Cluster, client: Client, output: str, turns: int
+) -> None:
+    async def limited(write: Awaitable[None]) -> None:
+        async with asyncio.Semaphore(0):
+            await write
+
+    async def main() -> None:
+        txn = await (await aio.connect(cluster.address)).transaction()
+        with closing(txn.write(output, "key", "1")) as first:
+            task = asyncio.create_task(limited(first))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            task.cancel()
+            await txn.write(output, "key", "1")
+            await txn.commit()
+
+    with pytest.raises(AbortedError):
+        asyncio.run(main())
+    assert numbers(client, output) == []
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_write_that_fails_in_another_task_than_its_callers_aborts_its_transaction(
+    cluster: Cluster, client: Client, output: str, has_ended: bool, is_wrapped: bool
+) -> None:
+    async def main() -> None:
+        txn = await (await aio.connect(cluster.address)).transaction()
+        await txn.write(output, "key", "-5")
+        write = txn.write(output, bytes(1 << 20), "5")
+        credit = asyncio.create_task(asyncio.wait_for(write, 60) if is_wrapped else write)
+        if has_ended:
+            await asyncio.wait([credit])
+        with pytest.raises(AbortedError):
+            await txn.commit()
+        with pytest.raises(RefusedError):
+            await credit
+
+    asyncio.run(main())
+    assert numbers(client, output) == []
+
+
+def test_a_commit_follows_wrapped_writes_and_failures_that_tasks_have_caught(
+    cluster: Cluster, client: Client, output: str
+) -> None:
+    async def fail(txn: aio.Transaction) -> None:
+        with pytest.raises(RefusedError):
+            await txn.write("missing", "key", "0")
+
+    async def main() -> None:
+        txn = await (await aio.connect(cluster.address)).transaction()
+        await asyncio.gather(fail(txn), txn.write(output, "key", "1"))
+        last = asyncio.create_task(asyncio.wait_for(txn.write(output, "key", "2"), 60))
+        await txn.commit()
+        await last
+
+    asyncio.run(main())
+    assert numbers(client, output) == [1, 2]
+
+
+def test_a_block_that_is_cancelled_in_its_closing_commit_aborts(cluster: Cluster) -> None:
+    async def block(txn: aio.Transaction) -> None:
+        async with txn:
+            pass
+
+    async def main() -> None:
+        client = await aio.connect(cluster.address)
+        txn = await client.transaction()
+        await client.join_transaction(txn.id)
+        task = asyncio.create_task(block(txn))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        assert await client.outcome(txn.id) == "aborted"
+
+    asyncio.run(main())
 
 
 def test_a_transaction_commits_without_a_write_whose_failure_was_caught(client: Client, output: str) -> None:
