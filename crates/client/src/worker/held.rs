@@ -2,6 +2,8 @@
 //!
 //! If that began a transaction, the worker would have to end it before going on. The next heartbeat would come meanwhile,
 //! and so on for ever. So such writes are *held* in memory until their work needs a transaction.
+//!
+//! Keys can be released beside such work, unless it has read or changed their state. Its output must then commit first.
 
 use std::collections::VecDeque;
 
@@ -15,6 +17,16 @@ use crate::tuning::MAX_HELD_BYTES;
 pub(super) struct Held {
     pub writes: VecDeque<(Stream, Event)>,
     bytes: usize,
+}
+
+/// Which keys' state some output may have been made from. Each includes those that are greater.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reads {
+    Any,
+    /// None that the share of this version wants back.
+    Unwanted(u64),
+    #[default]
+    None,
 }
 
 impl Work {
@@ -44,8 +56,17 @@ impl Worker {
     /// Whether the open work must end before the keys that are wanted can be released.
     pub(super) fn work_needs_keys(&self) -> bool {
         self.work.as_ref().is_some_and(|work| {
-            !work.is_local() || self.state.has_changes_in(&self.wanted) || !self.advances().is_empty()
+            !work.is_local()
+                || (!self.wanted.is_empty() && work.reads < Reads::Unwanted(self.version))
+                || self.state.has_changes_in(&self.wanted)
+                || !self.advances().is_empty()
         })
+    }
+
+    /// Any output since the last step may have been made from any read since then, even across a commit.
+    pub(super) fn give_reads_to_work(&mut self) {
+        let reads = std::mem::take(&mut self.reads);
+        self.work.iter_mut().for_each(|work| work.reads = work.reads.min(reads));
     }
 
     /// Whether only a commit that is under way keeps the worker from releasing keys.

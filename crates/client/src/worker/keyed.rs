@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Error, Result, Timestamp};
+use anabranch_model::{Error, KeyHash, Result, Timestamp};
 
 use super::Worker;
+use super::held::Reads;
 use crate::state::{StateStore, not_ready};
 
 /// The state of the keys that a worker holds. Changes commit with the worker's output and position, roll back with
@@ -66,7 +67,14 @@ impl Worker {
 
 impl<'a> State<'a> {
     pub fn get(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
-        self.store().get(key.as_ref())
+        let value = self.store().get(key.as_ref())?;
+        let Holder::Worker(worker) = &mut self.0 else { return Ok(value) };
+        let is_wanted = worker.wanted.iter().any(|keys| keys.contains(KeyHash::of(key.as_ref())));
+        if is_wanted && worker.is_about_to_release() {
+            return Err(going_to_another_worker());
+        }
+        worker.reads = worker.reads.min(if is_wanted { Reads::Any } else { Reads::Unwanted(worker.version) });
+        Ok(value)
     }
 
     /// Sets a value that stays until it is replaced or deleted.
@@ -120,9 +128,12 @@ impl<'a> State<'a> {
 
     /// One step of [`State::scan`], for a stage that writes or changes state as it goes. `None` asks for the first.
     pub fn next_after(&mut self, key: Option<&[u8]>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
-        // Until the controller has answered, the worker may list keys whose state it has dropped.
-        if matches!(&self.0, Holder::Worker(worker) if worker.committed.is_none()) {
-            return Err(not_ready());
+        if let Holder::Worker(worker) = &mut self.0 {
+            // Until the controller has answered, the worker may list keys whose state it has dropped.
+            if worker.committed.is_none() || worker.is_about_to_release() {
+                return Err(not_ready());
+            }
+            worker.reads = Reads::Any;
         }
         self.store().next_after(key)
     }
@@ -141,11 +152,13 @@ impl<'a> State<'a> {
         change(&mut worker.state)?;
         if was_about_to_release && !worker.is_about_to_release() {
             worker.work().is_stray = true;
-            return Err(Error::Invalid(
-                "this key is going to another worker, so its state cannot be changed here".into(),
-            ));
+            return Err(going_to_another_worker());
         }
         worker.finish_call();
         Ok(())
     }
+}
+
+fn going_to_another_worker() -> Error {
+    Error::Invalid("this key is going to another worker, so its state cannot be used here".into())
 }

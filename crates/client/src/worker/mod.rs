@@ -44,7 +44,7 @@ use batch_size::BatchSize;
 use commit::Committing;
 use cut_off::CutOff;
 use dead_letters::Savepoint;
-use held::Held;
+use held::{Held, Reads};
 use idle_time::IdleTime;
 use inputs::{Inputs, Positions};
 pub use keyed::{LentState, State};
@@ -102,6 +102,8 @@ pub struct Worker {
     /// As it will be after any commit in flight, for the reader's keys. `None` while only the controller knows it.
     committed: Option<Positions>,
     state: StateStore,
+    /// Since the last step.
+    reads: Reads,
     /// Timers and events take turns, so that neither can starve the other.
     is_timers_turn: bool,
     work: Option<Work>,
@@ -149,6 +151,7 @@ struct Work {
     is_stray: bool,
     has_output: bool,
     held: Held,
+    reads: Reads,
     savepoint: Option<Savepoint>,
 }
 
@@ -197,6 +200,7 @@ impl Worker {
             reader: Inputs::new(sources, &position, &options),
             committed: Some(position),
             state,
+            reads: Reads::None,
             is_timers_turn: false,
             work: None,
             in_flight: None,
@@ -244,6 +248,7 @@ impl Worker {
     async fn next_step(&mut self) -> Result<Step> {
         let env = self.source.hosts().env.clone();
         self.close_batch()?;
+        self.give_reads_to_work();
         self.aborting = None;
         if let Scope::Free = self.scope {
             self.scope = Scope::Waiting;
@@ -516,6 +521,7 @@ impl Worker {
             is_stray: false,
             has_output: false,
             held: Held::default(),
+            reads: Reads::None,
         }
     }
 }

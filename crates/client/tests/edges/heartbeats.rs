@@ -1,5 +1,6 @@
 //! Stages that also write without input, from another branch of a `select!`.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -119,5 +120,67 @@ fn a_heartbeat_before_the_first_input_of_a_round_does_not_split_its_transaction(
         let copies = read(&output).await;
         require_exactly(&copies, 0..EVENTS);
         assert_eq!(BTreeSet::from_iter(copies.iter().map(|event| event.commit)).len(), 1);
+    });
+}
+
+/// Has a worker write from its state until another worker has joined, and requires that all of that is committed by the
+/// time that it has given up any keys.
+fn commits_before_its_hand_over(
+    options: WorkerOptions,
+    read_state: impl AsyncFn(&Cluster, &mut Worker) -> bool,
+) {
+    run_with(false, 3, 1, async |cluster| {
+        let (_, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+        cluster.stream("beats", 1).await;
+        let options = WorkerOptions { explicit_finish: true, ..options.clone() };
+        let (mut worker, out) = join(&cluster, Settings::default(), options.clone()).await;
+        cluster.world.node("worker").env().timeout(SECOND, worker.next_batch()).await;
+        let (all, mut written) = (worker.keys(), 1);
+        worker.write(&out, "first", "").await.unwrap();
+        let join = async {
+            cluster.world.sleep(SECOND / 10).await;
+            add_a_worker(&cluster, &options).await;
+        };
+        let beat = async {
+            while worker.keys() == all {
+                if read_state(&cluster, &mut worker).await && worker.keys() == all {
+                    worker.write(&out, "total", "").await.unwrap();
+                    written += 1;
+                }
+                assert!(written < 50_000, "the keys are never handed over");
+            }
+        };
+        futures::join!(join, beat);
+        assert!(written > 1);
+        assert_eq!(read(&output).await.len(), written);
+    });
+}
+
+fn gets_every_key(worker: &mut Worker) -> bool {
+    (0..KEYS).all(|number| worker.state().get(key(number)).is_ok())
+}
+
+#[test]
+fn a_heartbeat_made_from_state_commits_before_its_key_is_handed_over() {
+    for read_state in [gets_every_key, |worker: &mut Worker| worker.state().scan().all(|it| it.is_ok())] {
+        for options in each_way_to_commit() {
+            commits_before_its_hand_over(options, async |cluster, worker| {
+                cluster.world.node("worker").env().timeout(OFTEN, worker.next_batch()).await;
+                read_state(worker)
+            });
+        }
+    }
+}
+
+#[test]
+fn state_that_is_read_before_a_commit_and_written_after_it_keeps_its_key() {
+    let ticks = Cell::new(0);
+    commits_before_its_hand_over(every_second(), async |cluster, worker| {
+        if cluster.world.node("worker").env().timeout(OFTEN, worker.step()).await.is_none() {
+            return false;
+        }
+        let has_read = ticks.replace(ticks.get() + 1) < 5 && gets_every_key(worker);
+        worker.commit().await.unwrap();
+        has_read
     });
 }
