@@ -1,15 +1,19 @@
 # Bug 705: a lost piece leaves a compacted stream unreadable
 
-It is open. An independent test of the operator's tools found it in release 0.2.0, on real processes.
+An independent test of the operator's tools found it in release 0.2.0, on real processes.
 
 ## How it showed
 
 After `txn give-up`, a compacted stream stayed unreadable, though every key was written again.
 
-## Cause, by reading
+## Cause
 
-The marker matches every key, and has the greatest time.
+The marker matches every key, and stopped the compactor as it does any reader.
+
+## Fix
+
+Once an operator has [accepted the loss](../accepting-losses.md), readers pass the marker, and the next pass removes it. Writing keys again is not enough by itself, since the store cannot know which keys were lost.
 
 ## Test
 
-`a_compacted_stream_that_has_lost_a_piece_is_mended_by_writing_every_key_again`, in `sim/tests/compaction/losses.rs`, is expected to fail.
+`a_compacted_stream_that_has_lost_a_piece_is_mended_by_writing_every_key_again`, which [now accepts the loss](../changed-tests/accepted-losses.md)

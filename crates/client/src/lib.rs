@@ -33,6 +33,7 @@ mod doubt;
 mod expired;
 mod group_start;
 mod groups;
+mod losses;
 mod nodes;
 mod position;
 mod prefetch;
@@ -60,7 +61,7 @@ pub use anabranch_model::{
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
-    Cause, ClusterUsage, GroupDescription, NodeRole, Problem, ScalePlan, SegmentDescription,
+    Cause, ClusterUsage, GroupDescription, Loss, NodeRole, Problem, ScalePlan, SegmentDescription,
     SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
@@ -70,6 +71,7 @@ pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use compactor::Compactor;
 pub use groups::{ResetOptions, ResetTo};
+pub use losses::FoundLoss;
 pub use reader::last::find_last;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;

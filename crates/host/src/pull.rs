@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, CallerId, ContainerId, Error, LOSS_MARKER, Result, SegmentId, ShadowPart, StreamId,
+    Address, CallerId, ContainerId, Error, Result, SegmentId, ShadowPart, StreamId, Timestamp,
+    dated_loss_marker,
 };
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Append, Outcome, PieceId, Pull, Pulled, ShadowRange, Source};
@@ -146,10 +147,12 @@ impl Host {
     ) -> Result<()> {
         let mut appends = Vec::new();
         for (&(piece, segment, range), answer) in pieces.iter().zip(answers) {
+            let latest =
+                if let Pulled::UnreadableUpTo(_, latest) = answer { latest } else { Timestamp(u64::MAX) };
             let (to, events) = match answer {
                 Pulled::Events { through, bytes } => (through, body.split_to(bytes as usize)),
                 Pulled::Unavailable => continue,
-                Pulled::Unreadable(reason) => {
+                Pulled::Unreadable(reason) | Pulled::UnreadableUpTo(reason, _) => {
                     let (txn, from) = (range.shadow.txn, range.from);
                     if !container.inspect(|state| state.is_given_up(piece, from)) {
                         container.note_unreadable(UnreadablePiece { txn, segment, piece, from, reason });
@@ -157,7 +160,7 @@ impl Host {
                     }
                     tracing::error!(%txn, %segment, reason, "giving up committed events, at an operator's word");
                     self.env.count("piece_lost");
-                    (range.to, Bytes::from_static(LOSS_MARKER))
+                    (range.to, Bytes::copy_from_slice(&dated_loss_marker(latest)))
                 }
             };
             if range.shadow.part > ShadowPart(0) && to == range.to {

@@ -107,10 +107,10 @@ pub enum Error {
     /// A host's word that it cannot reach a leader, with the likeliest cause that it knows.
     #[error("no leader answers ({0}); try again")]
     NoLeader(String),
-    /// A reader has come to a [`LOSS_MARKER`](crate::LOSS_MARKER). It can go on from the end of that.
+    /// A reader has come to a [`LOSS_MARKER`](crate::LOSS_MARKER). It goes on once an operator has accepted the loss.
     #[error(
         "damaged data: at offset {offset} of segment {segment}, some of a transaction's events were damaged before \
-         they could be merged, and have been given up"
+         they could be merged, and have been given up; `anabranch stream accept-loss` lets readers go on"
     )]
     EventsLost { segment: SegmentId, offset: Offset },
     #[error("{0}; force the request if you mean that")]

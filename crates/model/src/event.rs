@@ -24,6 +24,7 @@ pub const MAX_HEADER_NAME_BYTES: usize = u8::MAX as usize;
 /// With the byte that gives its length.
 const MAX_TRAILER_BYTES: usize = 32;
 const CHECKSUM_BYTES: usize = 4;
+const TIME_AT: usize = 12;
 
 const BODY_BITS: u32 = 24;
 const TOMBSTONE: u8 = 1;
@@ -34,6 +35,14 @@ const HAS_TRAILER: u8 = 4;
 /// a wrong checksum, so no client can write it, and no reader can pass it unawares.
 pub const LOSS_MARKER: &[u8; EventHeader::BYTES] =
     b"lost\0\0\0\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\0\0";
+
+/// A [`LOSS_MARKER`] for events that were dated no later than this, so that readers from a later time need not meet it.
+pub fn dated_loss_marker(latest: Timestamp) -> [u8; EventHeader::BYTES] {
+    let mut marker = *LOSS_MARKER;
+    marker[TIME_AT..][..size_of::<u64>()].copy_from_slice(&latest.0.to_le_bytes());
+    // One time in four billion makes the checksum right.
+    if EventHeader::verify(&marker).is_ok() { *LOSS_MARKER } else { marker }
+}
 
 /// Enough of an event to route it or step over it.
 #[derive(Clone, Copy, Debug)]
@@ -88,10 +97,10 @@ impl EventHeader {
         Ok(header)
     }
 
-    /// See [`LOSS_MARKER`]. Every field counts, since a client could choose any one of them to make the checksum right.
+    /// See [`LOSS_MARKER`]. A client could choose a time that makes the checksum right, but must give its key's true hash.
     pub fn is_loss_marker(&self) -> bool {
         self.checksum.0.to_le_bytes() == LOSS_MARKER[..CHECKSUM_BYTES]
-            && (self.event_bytes(), self.flags, self.key_hash.0, self.time.0) == (Self::BYTES, 0, 0, u64::MAX)
+            && (self.event_bytes(), self.flags, self.key_hash.0) == (Self::BYTES, 0, 0)
     }
 
     /// The key of the event that this header was [verified](Self::verify) in.

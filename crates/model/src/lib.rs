@@ -29,7 +29,7 @@ pub use compaction::Compaction;
 pub use error::{AbortReason, Error, ErrorKind, Result};
 pub use event::{
     Event, EventHeader, Headers, LOSS_MARKER, MAX_EVENT_BYTES, MAX_HEADER_NAME_BYTES, MAX_HEADERS_BYTES,
-    MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent,
+    MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent, dated_loss_marker,
 };
 pub use id_gap::IdGap;
 pub use ids::*;

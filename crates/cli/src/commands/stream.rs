@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::{
-    Client, Force, ScalePlan, SegmentDescription, Stream, StreamDescription, StreamSummary,
+    Client, Force, FoundLoss, Loss, ScalePlan, SegmentDescription, Stream, StreamDescription, StreamSummary,
 };
 use anabranch_http::json::{active_segments, description, summary};
 use anabranch_model::{
@@ -69,6 +69,15 @@ enum Action {
         /// Their successors' keys, such as 0..40000000,40000000..80000000, without gaps or overlaps
         #[arg(long, requires = "seal", value_parser = key_range, value_delimiter = ',', value_name = "RANGE,...")]
         into: Vec<KeyRange>,
+    },
+    /// Finds a stream's lost events, and lets every reader pass over them from now on, FOR GOOD
+    ///
+    /// It reads the whole stream. Try to restore damaged objects first. See "Accepting a loss" in the runbook.
+    AcceptLoss {
+        stream: StreamName,
+        /// Only list what is lost
+        #[arg(long)]
+        dry_run: bool,
     },
     /// Deletes a stream, its events and its reader groups, for good
     Delete {
@@ -188,6 +197,9 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
         Action::List => return output.list(&client.streams().await?, summary, HEADING, summary_row),
         Action::Describe { stream } => return describe(&open(stream).await?.describe().await?, output),
         Action::Epochs { stream } => return epochs(&open(stream).await?.describe().await?, output),
+        Action::AcceptLoss { stream, dry_run } => {
+            return accept_loss(&open(stream).await?, *dry_run, output).await;
+        }
         Action::Delete { stream, force } => {
             open(stream).await?.delete_with((*force).into()).await?;
             return output.confirm(&json!({ "deleted": stream }), format!("deleted {stream}"));
@@ -221,6 +233,24 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
     };
     let description = after_change(changed.describe().await.map_err(Into::into))?;
     after_change(output.list(&[description.summary], summary, HEADING, summary_row))
+}
+
+async fn accept_loss(stream: &Stream, is_dry_run: bool, output: Output) -> Result<()> {
+    let found =
+        stream.find_losses().await.context("cannot tell what is lost, so nothing has been accepted")?;
+    let json = |FoundLoss { loss: Loss { segment, from, to }, error, .. }: &FoundLoss| json!({ "segment": segment, "from": from, "to": to, "reason": error.to_string(), "accepted": !is_dry_run });
+    let row = |FoundLoss { loss: Loss { segment, from, to }, error, .. }: &FoundLoss| {
+        format!("{segment}\t{from}..{to}\t{}\t{error}", if is_dry_run { "no" } else { "yes" })
+    };
+    let list = || output.list(&found, json, "SEGMENT\tOFFSETS\tACCEPTED\tREASON", row);
+    if is_dry_run {
+        return list();
+    }
+    let advice = "some of the losses may have been accepted; run the command again";
+    match stream.accept_losses(&found).await {
+        Err(error) if error.is_refusal() => Err(error.into()),
+        accepted => accepted.context(PartlyDone(advice.into())).and_then(|()| after_change(list())),
+    }
 }
 
 /// Compaction is a request of its own, and comes second, since it needs any retention limit to be gone.

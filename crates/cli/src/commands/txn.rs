@@ -93,7 +93,8 @@ pub fn run(settings: &Settings) -> Result<()> {
             }
             Action::GiveUp { id } => {
                 client.give_up_pieces(TxnId(id)).await?;
-                let text = "Its pieces that are still unreadable will be replaced by markers of loss";
+                let text = "Its pieces that are still unreadable will be replaced by markers of loss. Readers \
+                            stop at those until you run `anabranch stream accept-loss`";
                 return output.confirm(&json!({ "id": id, "given_up": true }), text);
             }
             Action::Abort { id } => client.abort(TxnId(id)).await.map(|()| id)?,

@@ -396,6 +396,7 @@ impl Scene {
             (Request::of(GetHead { stream }), READERS),
             (
                 Request::of(FindTime {
+                    skips: Vec::new(),
                     no_relay: false,
                     container: self.segment.container,
                     segment: self.segment.id,
@@ -436,6 +437,8 @@ impl Scene {
                 }),
                 &[],
             ),
+            (Request::of(GetAcceptedLosses { stream }), READERS),
+            (Request::of(AcceptLosses { stream, losses: Vec::new() }), &[Root]),
             (Request::of(GetSuccessors { stream, place: self.head.places[0] }), READERS),
             (Request::of(TakeCut { streams: vec![stream], keys: KeyRange::ALL }), READERS),
             (Request::of(ListStreams), Holder::ALL),

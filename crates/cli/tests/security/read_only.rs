@@ -16,6 +16,7 @@ use crate::rig::{AN_HOUR, BINARY, Rig};
 /// They change nothing.
 const QUESTIONS: &[&str] = &[
     "DescribeStream",
+    "GetAcceptedLosses",
     "GetAncestors",
     "GetCheckedStatus",
     "GetBase",

@@ -30,17 +30,13 @@ pub struct CommitSearch<'a> {
 
 impl<'a> CommitSearch<'a> {
     pub async fn new(stream: &'a Stream, head: &'a Head, cut: &Position) -> Result<Self> {
-        let (description, mut segments, mut has_moved) = (stream.describe().await?, Vec::new(), false);
+        let (description, mut has_moved) = (stream.describe().await?, false);
         for (it, from) in head.segments(&description)? {
             let is_first =
                 Place::overlapping(&head.position.places, it.segment.range)[0].segment == it.segment;
             has_moved |= is_first && (it.created, from) != (Epoch(0), Offset(0));
-            let end = Place::overlapping(&cut.places, it.segment.range)[0];
-            if it.segment.id <= end.segment.id {
-                segments
-                    .push((it.segment, from..if it.segment == end.segment { end.offset } else { it.length }));
-            }
         }
+        let segments = head.stretches_until(&description, cut)?;
         let (base, last_shared_commit) = (head.base.as_ref(), description.last_shared_commit);
         Ok(Self { stream, base, segments, is_truncated: has_moved && base.is_none(), last_shared_commit })
     }

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment, StreamId};
+use anabranch_model::{Error, Event, EventHeader, KeyRange, Offset, Place, Result, Segment, StreamId};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::GetSuccessors;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use super::StoredEvent;
 use super::allowance::{Allowance, keep_in};
 use super::cursor::Leg;
+use crate::losses;
 use crate::transport::{Awaited, Hosts, Need, Purpose, Retries, RetryPolicy, Route, Wait};
 
 use crate::worker::TickClock;
@@ -117,6 +118,12 @@ impl Subscription {
             };
             let followed = match followed {
                 Err(Error::NotFound(_)) => self.pass_forgotten_segment().await,
+                Err(error @ (Error::EventsLost { .. } | Error::Damaged(_) | Error::Unreadable(_))) => {
+                    match Box::pin(self.pass_accepted_loss(error)).await {
+                        Ok(ControlFlow::Continue(())) => continue,
+                        ended => ended.map(drop),
+                    }
+                }
                 other => other,
             };
             match followed {
@@ -136,6 +143,18 @@ impl Subscription {
             hosts.env.count("client_resubscribed");
             self.usual_gap = Duration::ZERO;
         }
+    }
+
+    /// Gives the error back unless an operator has accepted the gap that caused it. A salvage reports every gap.
+    async fn pass_accepted_loss(&mut self, error: Error) -> Result<ControlFlow<()>> {
+        if self.leg.until >= Some(Subscribe::PAST_DAMAGE) {
+            return Err(error);
+        }
+        let (segment, offset) = (self.leg.from.segment.id, self.leg.from.offset);
+        let accepted = losses::accepted(&self.hosts, self.stream).await;
+        let next = accepted.iter().find(|loss| loss.covers(segment, offset)).ok_or(error)?.to;
+        tracing::warn!(%segment, %offset, "passing over lost events, whose loss an operator has accepted");
+        self.hand_over(Delivery { stretches: Vec::new(), next, successors: None }, Bytes::new()).await
     }
 
     /// The controller knows whether the stream has been deleted, and otherwise whether any event has been missed.
@@ -295,10 +314,9 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
         while !bytes.is_empty() {
             let damaged =
                 |error| Error::Damaged(format!("at offset {offset} of segment {segment} ({error})"));
-            let is_marker = bytes.starts_with(LOSS_MARKER);
             let event = match Event::split_from(&mut bytes).map_err(damaged) {
                 Ok(event) => event,
-                Err(_) if is_marker => {
+                Err(_) if EventHeader::peek(&bytes).is_some_and(|it| it.is_loss_marker()) => {
                     let next = until.map_or(offset, |until| until.min(offset));
                     let ends_leg = until == Some(next);
                     return Ok(VerifiedDelivery {

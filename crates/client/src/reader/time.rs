@@ -7,18 +7,19 @@
 //! gone, and the position needs every tombstone that is left.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anabranch_model::{ClientId, Error, KeyRange, Offset, Place, Position, Result, Segment, Timestamp};
-use anabranch_wire::calls::control::{Base, BasePart, GetBase, SegmentDescription, StreamDescription};
+use anabranch_wire::calls::control::{Base, BasePart, GetBase, Loss, SegmentDescription, StreamDescription};
 use anabranch_wire::calls::events::{FindTime, FoundTime};
 use futures::{StreamExt, stream};
 
 use super::base::restore_origin;
 use super::cursor::Leg;
 use super::subscription::LegReader;
-use crate::Stream;
 use crate::transport::{Need, Wait, retry_query};
 use crate::tuning::{MIN_READ_WINDOW_BYTES, SEGMENTS_SEARCHED_AT_ONCE};
+use crate::{Stream, losses};
 
 /// Where a stream's events begin.
 pub struct Head {
@@ -59,6 +60,20 @@ impl Head {
             None => Ok(segments),
         }
     }
+
+    /// What those have before a cut, which was taken before the stream was described.
+    pub fn stretches_until(
+        &self,
+        stream: &StreamDescription,
+        cut: &Position,
+    ) -> Result<Vec<(Segment, Range<Offset>)>> {
+        let stretch = |(it, from): (&SegmentDescription, _)| {
+            let end = Place::overlapping(&cut.places, it.segment.range)[0];
+            (it.segment.id <= end.segment.id)
+                .then_some((it.segment, from..if it.segment == end.segment { end.offset } else { it.length }))
+        };
+        Ok(self.segments(stream)?.into_iter().filter_map(stretch).collect())
+    }
 }
 
 pub async fn position_at(stream: &Stream, time: Timestamp) -> Result<Position> {
@@ -79,16 +94,19 @@ pub async fn search(stream: &Stream, head: &Head, time: Timestamp) -> Result<Pos
     let mut found = Found::default();
     if let Some(base) = &head.base {
         base.horizon.require_no_missed_deletion_from(time)?;
-        let searches = Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, time)));
+        let lost = losses::accepted(stream.hosts(), base.id).await;
+        let searches =
+            Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, time, &lost)));
         let mut answers = stream::iter(searches).buffered(SEGMENTS_SEARCHED_AT_ONCE);
         while let Some(answer) = answers.next().await {
             answer?.into_iter().for_each(|place| found.add(place));
         }
     }
-    let description = stream.describe().await?;
+    let (description, lost) =
+        (stream.describe().await?, &losses::accepted(stream.hosts(), stream.id()).await);
     let segments =
         Vec::from_iter(head.segments(&description)?.into_iter().map(|(it, from)| (it.segment, from)));
-    let ask = |(segment, from)| async move { (segment, find(stream, segment, from, time).await) };
+    let ask = |(segment, from)| async move { (segment, find(stream, segment, from, time, lost).await) };
     let (mut answers, mut passed) =
         (stream::iter(segments).map(ask).buffered(SEGMENTS_SEARCHED_AT_ONCE), Vec::new());
     while !found.has_every_key()
@@ -108,9 +126,10 @@ async fn search_part(
     base: &Base,
     part: &BasePart,
     time: Timestamp,
+    lost: &[Loss],
 ) -> Result<Option<Place>> {
     let (segment @ Segment { range, .. }, length) = (part.segment, part.contents.length);
-    let offset = find(stream, segment, Offset(0), time).await?.offset.min(length);
+    let offset = find(stream, segment, Offset(0), time, lost).await?.offset.min(length);
     let leg = Leg { from: Place { range, segment, offset }, until: Some(length) };
     let mut rest = LegReader::new(stream.hosts(), base.id, leg, MIN_READ_WINDOW_BYTES, None);
     while let Some(mut verified) = rest.next().await? {
@@ -122,12 +141,26 @@ async fn search_part(
     Ok(None)
 }
 
-async fn find(stream: &Stream, segment: Segment, from: Offset, time: Timestamp) -> Result<FoundTime> {
+async fn find(
+    stream: &Stream,
+    segment: Segment,
+    from: Offset,
+    time: Timestamp,
+    lost: &[Loss],
+) -> Result<FoundTime> {
     let (hosts, Segment { id: segment, container, .. }) = (stream.hosts(), segment);
     let ask = || async move {
         let route = hosts.route(Need::Relay(container))?;
-        let request =
-            FindTime { no_relay: route.direct, container, segment, client: ClientId::default(), from, time };
+        let skips = lost.iter().filter(|it| it.segment == segment).copied().collect();
+        let request = FindTime {
+            no_relay: route.direct,
+            container,
+            segment,
+            client: ClientId::default(),
+            from,
+            time,
+            skips,
+        };
         hosts.await_reply(&route, Wait::Suspicious, route.peer.call_while_wanted(&request)).await
     };
     retry_query(hosts.retries(Some(container)), None, ask).await

@@ -138,6 +138,7 @@ impl Rules<'_> {
             }
             C::SetCompaction(call) => self.stream(Right::Admin, call.request.stream),
             C::GetBase(call) => self.stream(Right::Read, call.request.stream),
+            C::GetAcceptedLosses(call) => self.stream(Right::Read, call.request.stream),
             C::GetHead(call) => self.stream(Right::Read, call.request.stream),
             C::GetSuccessors(call) => self.stream(Right::Read, call.request.stream),
             C::TakeCut(call) => call.request.streams.iter().try_for_each(|id| self.stream(Right::Read, *id)),
@@ -184,7 +185,7 @@ impl Rules<'_> {
             // Each shows only what is the caller's to see.
             C::ListStreams(_) | C::ListTxns(_) | C::ListGroups(_) => Ok(()),
             C::NewRequestId(_) | C::GetRequestReport(_) => Ok(()),
-            C::GiveUpPieces(_) => principal.require_cluster_admin(),
+            C::GiveUpPieces(_) | C::AcceptLosses(_) => principal.require_cluster_admin(),
             C::GetStatus(_) | C::GetCheckedStatus(_) => principal.require_monitor(),
             C::ChangeNode(_)
             | C::RotateKey(_)

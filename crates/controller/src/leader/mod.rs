@@ -491,6 +491,8 @@ impl Leader {
             ControlCall::GetStatus(call) => self.get_status(call),
             ControlCall::ChangeNode(call) => self.change_node(call),
             ControlCall::GiveUpPieces(call) => self.give_up_pieces(call),
+            ControlCall::AcceptLosses(call) => self.accept_losses(call),
+            ControlCall::GetAcceptedLosses(call) => self.get_accepted_losses(call),
             ControlCall::RotateKey(call) => self.rotate_key(call),
             ControlCall::GetDrain(call) => self.get_drain(call),
             ControlCall::GetCheckedStatus(call) => self.get_checked_status(call),

@@ -22,6 +22,7 @@ impl Leader {
                 | ControlCall::DescribeStream(_)
                 | ControlCall::GetHead(_)
                 | ControlCall::GetBase(_)
+                | ControlCall::GetAcceptedLosses(_)
                 | ControlCall::GetSegments(_)
                 | ControlCall::GetSuccessors(_)
                 | ControlCall::NewRequestId(_)

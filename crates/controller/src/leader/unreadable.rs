@@ -1,4 +1,5 @@
-//! Lets an operator give up committed events that cannot be read, so that their segments can go on.
+//! Lets an operator give up committed events that cannot be read, so that their segments can go on, and accept the gaps, so
+//! that readers can.
 //!
 //! Nothing else ever gives them up, since a read that fails shows nothing about the next one.
 
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use anabranch_model::{ContainerId, Error, Offset, Result, TxnId};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::control::{GiveUpPieces, RequestId};
+use anabranch_wire::calls::control::{AcceptLosses, GetAcceptedLosses, GiveUpPieces, RequestId};
 use anabranch_wire::calls::events::PieceId;
 use anabranch_wire::calls::orders::Order;
 use anabranch_wire::rpc::{Inbound, Responder};
@@ -20,6 +21,17 @@ use crate::state::{Record, Subject};
 const TOLD_WITHIN: Duration = Duration::from_secs(5);
 
 impl Leader {
+    pub(super) fn accept_losses(&mut self, Inbound { request, responder, .. }: Inbound<AcceptLosses>) {
+        let finalised = self.context.env.level().require_finalised("accepting a loss");
+        let outcome = self.enact(finalised.and_then(|()| self.state().streams.admit_accept_losses(request)));
+        self.journal.answer_freshly(responder, outcome);
+    }
+
+    pub(super) fn get_accepted_losses(&mut self, call: Inbound<GetAcceptedLosses>) {
+        let losses = self.state().streams.get(call.request.stream).map(|it| it.accepted_losses.clone());
+        self.journal.answer_freshly(call.responder, losses);
+    }
+
     pub(super) fn give_up_pieces(&mut self, Inbound { request, responder, .. }: Inbound<GiveUpPieces>) {
         let GiveUpPieces { request_id, txn } = request;
         if self.salvage.is_some() {

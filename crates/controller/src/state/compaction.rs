@@ -93,6 +93,11 @@ impl Compacted {
         self.pass.take().map(|pass| pass.new_base)
     }
 
+    /// A pass is then due though nothing has been written. It leaves out what is lost, so that backups need that no longer.
+    pub(super) fn demand_pass(&mut self, now: Uptime) {
+        self.unfinished_since = self.unfinished_since.or(self.setting.map(|_| now));
+    }
+
     pub fn has_base(&self) -> bool {
         self.base.is_some()
     }

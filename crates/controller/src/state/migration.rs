@@ -29,6 +29,8 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Stream", "last_shared_commit")
         // So the release's standby outlasts the finalising. Its backups then have the stream as untracked.
         .dispensable("Stream", "last_shared_commit")
+        .added("Stream", "accepted_losses")
+        .dispensable("Stream", "accepted_losses")
         .added("PartContents", "tombstones_end")
         .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")

@@ -22,6 +22,7 @@ mod id_map;
 mod in_use;
 mod inheritance;
 mod lag;
+mod losses;
 mod merging;
 pub mod migration;
 mod outcomes;
@@ -149,6 +150,7 @@ pub enum Record {
     ReleaseOrders(ContainerId),
     /// Makes this the stream's first epoch. All before it has been truncated.
     Forget(StreamId, Epoch),
+    AcceptLosses(StreamId, Vec<anabranch_wire::calls::control::Loss>),
     Compaction(StreamId, compaction::CompactionStep),
     CreateChangelog(GroupName, Box<CreateStream>, Vec<Site>, Owner),
     /// As `Begin`, for a member's transaction that its last commit asked for. Less is remembered of it once it has ended.
@@ -257,6 +259,7 @@ impl State {
             Record::BackupFolder(folder) => self.backup_folders.note(folder),
             Record::Retain(stream) => self.retain(stream, 0),
             Record::RetainAhead { stream, milestones } => self.retain(stream, milestones),
+            Record::AcceptLosses(stream, losses) => self.accept_losses(stream, losses),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
 
             Record::Begin(request, owner) => self.begin(request, owner, false),

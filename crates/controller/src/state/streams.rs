@@ -87,6 +87,8 @@ pub struct Stream {
     /// What its sealed segments' lists of successors take.
     pub(super) successors_bytes: u64,
     pub compacted: Compacted,
+    /// In order.
+    pub accepted_losses: Vec<anabranch_wire::calls::control::Loss>,
     /// It is a base of this stream. It then has that one's name, so that the same rights apply, and is in no listing.
     pub base_of: Option<StreamId>,
     /// The last commit that wrote to it and to another stream, or 0. `None` if that has not been tracked from its creation.
@@ -366,6 +368,7 @@ impl State {
             + stream.successors_bytes
             + stream.retained.encoded_bytes
             + stream.compacted.encoded_bytes
+            + size_of_val(&stream.accepted_losses[..]) as u64
             + stream.expired.encoded_bytes;
         let (streams, live) = if stream.base_of.is_some() { (0, 0) } else { (1, live) };
         for (resource, amount) in
@@ -430,6 +433,7 @@ impl State {
             successors_bytes: 0,
             compacted: Compacted::default(),
             base_of,
+            accepted_losses: Vec::new(),
             last_shared_commit: None,
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),

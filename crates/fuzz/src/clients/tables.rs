@@ -52,7 +52,17 @@ async fn compacted_stream(scene: &mut Scene<'_>) -> Option<()> {
         }
         2 => {
             let (no_relay, client, from, time) = (false, ClientId::default(), Offset(0), Timestamp(1));
-            caller.call_while_wanted(FindTime { no_relay, container, segment, client, from, time }).await;
+            caller
+                .call_while_wanted(FindTime {
+                    no_relay,
+                    container,
+                    segment,
+                    client,
+                    from,
+                    time,
+                    skips: Vec::new(),
+                })
+                .await;
             let (until, least) = (Offset(u64::MAX), None);
             caller.call_while_wanted(FindCommit { no_relay, container, segment, from, until, least }).await;
         }

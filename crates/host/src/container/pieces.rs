@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anabranch_ledger::SpaceClass;
-use anabranch_model::{Error, Offset, Result};
+use anabranch_model::{Error, Offset, Result, Timestamp};
 use anabranch_wire::calls::events::{Pull, Pulled, ShadowRange};
 use bytes::Bytes;
 
@@ -26,7 +26,10 @@ impl Container {
                     Pulled::Events { through, bytes: bytes as u32 }
                 }
                 Err(error) if self.is_unreadable(range, &error).await => {
-                    Pulled::Unreadable(explain(range, error))
+                    match self.latest_time_in(range).filter(|_| self.env.level().is_finalised()) {
+                        Some(latest) => Pulled::UnreadableUpTo(explain(range, error), latest),
+                        None => Pulled::Unreadable(explain(range, error)),
+                    }
                 }
                 Err(_) => Pulled::Unavailable,
             });
@@ -68,6 +71,13 @@ impl Container {
             through = events.range.end;
         }
         Ok((through, bytes))
+    }
+
+    fn latest_time_in(&self, &ShadowRange { shadow, from, to, .. }: &ShadowRange) -> Option<Timestamp> {
+        self.inspect(|state| {
+            let run = state.shadow(shadow).filter(|run| from < to && to.0 <= run.length)?;
+            Some(run.times.latest_in(from.0..to.0))
+        })
     }
 
     /// A shadow that was swept, or deleted with its stream, is not missed: the puller will soon hear why.

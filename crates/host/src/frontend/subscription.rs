@@ -82,14 +82,15 @@ impl Host {
     ) -> Result<()> {
         let Subscribe { segment, range: keys, from: mut next, until, .. } = *request;
         let is_salvage = until >= Some(Subscribe::PAST_DAMAGE);
+        if until == Some(Subscribe::PAST_DAMAGE) {
+            if !container.is_read_only {
+                container.require_damage_at(segment, client, next).await?;
+            }
+            let head = container.end_of_extent(segment, client, next).await?;
+            return Err(Error::Truncated { segment, head });
+        }
         if is_salvage && !container.is_read_only {
             return Err(Error::Invalid("the cluster is not read-only; use `anabranch read`".into()));
-        }
-        if until == Some(Subscribe::PAST_DAMAGE) {
-            return Err(Error::Truncated {
-                segment,
-                head: container.end_of_extent(segment, client, next).await?,
-            });
         }
         let end_salvage = || {
             let end = Delivery { stretches: Vec::new(), next: Subscribe::ALL_THAT_IS_LEFT, successors: None };

@@ -9,8 +9,8 @@
 use std::cmp::Ordering;
 
 use anabranch_model::{
-    CallerId, ClientId, Error, Event, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
-    SegmentId, Sequence, ShadowId, StreamId, Timestamp, WriterId,
+    CallerId, ClientId, Error, Event, EventHeader, KeyHash, KeyRange, Offset, Resource, Result, SegmentId,
+    Sequence, ShadowId, StreamId, Timestamp, WriterId,
 };
 use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
 use anabranch_wire::input_digest::EventSample;
@@ -45,6 +45,10 @@ impl AppendDecision {
 pub(crate) struct CheckedEvents {
     pub keys: Vec<KeyHash>,
     latest: Option<Timestamp>,
+}
+
+fn as_loss_marker(events: &[u8]) -> Option<EventHeader> {
+    EventHeader::peek(events).filter(|header| events.len() == EventHeader::BYTES && header.is_loss_marker())
 }
 
 pub(crate) fn unchecked() -> Error {
@@ -95,8 +99,7 @@ impl State {
             saw(header.key_hash);
             latest = latest.max(Some(header.time));
         })?;
-        // Events that were lost may have had any time.
-        Ok(if events == LOSS_MARKER { decision } else { decision.timed(latest) })
+        Ok(decision.timed(as_loss_marker(events).map(|marker| marker.time).or(latest)))
     }
 
     fn judge_untimed(
@@ -110,7 +113,7 @@ impl State {
         let verdict = match append.source {
             Source::Pulled { piece, from, to } => {
                 let verdict = self.judge_pulled(piece, from, to);
-                if events == LOSS_MARKER {
+                if as_loss_marker(events).is_some() {
                     return Ok(verdict);
                 }
                 verdict

@@ -80,7 +80,7 @@ pub(crate) struct Run {
     pub tiered: Extents<ObjectNumber>,
     pub logged: Extents<InLog>,
     /// Only until it is part of a segment.
-    times: TimeIndex,
+    pub times: TimeIndex,
 }
 
 impl Run {

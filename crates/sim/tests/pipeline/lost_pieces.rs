@@ -251,7 +251,6 @@ fn a_late_copy_of_a_request_to_give_up_does_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "no reader gets the sound commit")] // Known bug 704
 fn a_commit_that_waited_behind_a_piece_can_be_read_once_that_is_given_up() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, tiering_soon(), 3).await;
@@ -269,5 +268,63 @@ fn a_commit_that_waited_behind_a_piece_can_be_read_once_that_is_given_up() {
         }
         assert!(found.iter().all(|it| matches!(it, Ok(_) | Err(Error::EventsLost { .. }))), "{found:?}");
         assert!(found.contains(&Ok(KEYS as usize)), "no reader gets the sound commit: {found:?}");
+    });
+}
+
+#[test]
+fn readers_and_groups_get_every_sound_event_once_the_loss_of_a_piece_is_accepted() {
+    World::run(0, async |world| {
+        let (rig, began) = (Rig::start(&world, tiering_soon(), 3).await, world.env().wall_clock());
+        let (txn, _) = commit_damaged(&rig).await;
+        rig.deployment.finish("a sound commit", rig.commit(&mut rig.begin_filled(AGES, KEYS).await)).await;
+        give_up(&rig, txn).await;
+        let found = rig.stream.find_losses().await.unwrap();
+        for from in [Start::Head, Start::Time(began)] {
+            assert!(matches!(read(&rig, from, KeyRange::ALL).await, Err(Error::EventsLost { .. })));
+        }
+        for _ in 0..2 {
+            rig.stream.accept_losses(&found).await.unwrap();
+            let leader = rig.leader().await;
+            leader.crash();
+            leader.start();
+            for from in [Start::Head, Start::Time(began)] {
+                assert_eq!(read(&rig, from, KeyRange::ALL).await, Ok(KEYS as usize));
+            }
+        }
+        assert!(rig.stream.find_losses().await.unwrap().is_empty());
+        let (mut worker, mut events) = (rig.stream.worker("late", Default::default()).await.unwrap(), 0);
+        while events < KEYS as usize {
+            events += rig.deployment.finish("a batch", worker.next_batch()).await.into_iter().count();
+        }
+    });
+}
+
+#[test]
+fn accepting_the_loss_of_an_object_lets_readers_pass_no_other_damage() {
+    World::run(0, async |world| {
+        let (rig, mut objects, mut times) =
+            (Rig::start(&world, tiering_soon(), 1).await, Vec::new(), Vec::new());
+        for _ in 0..4 {
+            times.push(Start::Time(world.env().wall_clock()));
+            rig.stream.writer().write("key", "event").await.unwrap().await.unwrap();
+            rig.await_tiering().await;
+            objects.extend(rig.deployment.objects().into_keys().find(|it| !objects.contains(it)));
+        }
+        let forget_blocks = || {
+            rig.deployment.hosts().iter().for_each(|host| host.crash());
+            rig.deployment.hosts().iter().for_each(|host| host.start());
+        };
+        rig.deployment.backend.damage(&objects[1], |it| *it = b"gone".into());
+        forget_blocks();
+        rig.stream.accept_losses(&rig.stream.find_losses().await.unwrap()).await.unwrap();
+        for (from, events) in times.into_iter().zip([3, 2, 2, 1]) {
+            assert_eq!(read(&rig, from, KeyRange::ALL).await, Ok(events));
+        }
+
+        rig.deployment.backend.damage(&objects[0], |it| it[9] ^= 1);
+        rig.deployment.backend.lose(&objects[2]);
+        forget_blocks();
+        assert!(matches!(read(&rig, Start::Head, KeyRange::ALL).await, Err(Error::Damaged(_))));
+        assert!(matches!(rig.stream.find_losses().await, Err(Error::Unreadable(_))));
     });
 }

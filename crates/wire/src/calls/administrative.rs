@@ -28,6 +28,7 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         control::DeleteGroup,
         control::ResetGroup,
         control::GiveUpPieces,
+        control::AcceptLosses,
         control::ChangeNode,
         control::FreeClient,
         control::RotateKey,

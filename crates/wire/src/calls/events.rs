@@ -422,6 +422,8 @@ pub struct FindTime {
     pub client: ClientId,
     pub from: Offset,
     pub time: Timestamp,
+    /// The segment's accepted losses, which are not searched.
+    pub skips: Vec<super::control::Loss>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -506,6 +508,8 @@ pub enum Pulled {
     Unavailable,
     /// This read found it damaged or missing, as the text says. A later read may find it whole.
     Unreadable(String),
+    /// The same, and none of its events is dated later than this.
+    UnreadableUpTo(String, Timestamp),
 }
 
 /// Where things are, as far as this host knows.

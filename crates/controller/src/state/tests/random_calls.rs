@@ -31,8 +31,8 @@ macro_rules! kinds {
 
 kinds! {
     Clock Placement Progress RequestIdsIssued Request CreateStream ConfigureStream DeleteStream OpenStream PlanScale Scale
-    CreateTrackedStream
     RetainAhead
+    CreateTrackedStream AcceptLosses
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
     ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
@@ -331,6 +331,13 @@ impl Caller {
         match self.rng.u8(..17) {
             0 => return Some(Record::Placement(PlacementChange::VoucherKey(VoucherKey::default()))),
             1 => return self.story.state.admit_sweep(self.story.state.clock.uptime),
+            2 if container.0 == 0 => {
+                let streams = &self.story.state.streams;
+                let stream = streams.iter().next()?;
+                let (segment, from, to) = (stream.latest.segments[0].id, Offset(0), Offset(u64::MAX));
+                let losses = vec![anabranch_wire::calls::control::Loss { segment, from, to }];
+                return Some(Record::AcceptLosses(stream.id(), losses));
+            }
             2 => return Some(Record::GiveUpPieces([(container, Vec::new())].into())),
             3 => {
                 self.story.apply(Record::WithholdOrders(vec![container]));

@@ -12,7 +12,11 @@ impl Container {
     pub async fn find_time(self: &Arc<Self>, request: &FindTime) -> Result<FoundTime> {
         let FindTime { segment, client, time, mut from, .. } = *request;
         let (tail, mut step_bytes) = (self.serving()?.tails.durable(segment), SMALL_BYTES);
+        let mut skips = request.skips.iter().peekable();
         loop {
+            while let Some(loss) = skips.next_if(|loss| loss.from <= from) {
+                from = from.max(loss.to);
+            }
             let stretch = {
                 let core = self.serving()?;
                 let segment = core.state().segment(segment)?;
@@ -23,8 +27,12 @@ impl Container {
                 return Ok(FoundTime { offset: tail.length, is_past_the_end: tail.sealed });
             };
             from = Offset(stretch.start);
+            let end = skips.peek().map_or(Offset(stretch.end), |loss| loss.from.min(Offset(stretch.end)));
+            if end <= from {
+                continue;
+            }
             let origin = Origin::Segment(segment, client);
-            let events = self.read_events(origin, from..Offset(stretch.end), step_bytes, false).await?;
+            let events = self.read_events(origin, from..end, step_bytes, false).await?;
             let bytes = events.all().parts.concat();
             let mut rest = &bytes[..];
             while !rest.is_empty() {

@@ -50,6 +50,25 @@ impl Container {
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await
     }
 
+    /// Damage that only a client has seen may have been done on the way there, and is no loss.
+    pub async fn require_damage_at(
+        self: &Arc<Self>,
+        id: SegmentId,
+        client: ClientId,
+        at: Offset,
+    ) -> Result<()> {
+        let sound = Error::Invalid(format!("segment {id} is not damaged at offset {at}; read it again"));
+        let length = self.serving()?.tails.durable(id).length;
+        if at >= length {
+            return Err(sound);
+        }
+        match self.read_events(Origin::Segment(id, client), at..length, SMALL_BYTES, false).await {
+            Ok(_) => Err(sound),
+            Err(Error::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Whether a reader may look through `bytes` without taking turns. If not, it has waited for a small one, since
     /// a small read takes none of its own.
     pub async fn admit_out_of_turn(&self, segment: SegmentId, client: ClientId, bytes: u64) -> Result<bool> {

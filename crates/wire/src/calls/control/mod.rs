@@ -8,6 +8,7 @@ mod backups;
 mod clients;
 mod compaction;
 mod groups;
+mod losses;
 mod nodes;
 mod owners;
 mod problems;
@@ -25,6 +26,7 @@ pub use backups::*;
 pub use clients::*;
 pub use compaction::*;
 pub use groups::*;
+pub use losses::*;
 pub use nodes::*;
 pub use owners::*;
 pub use problems::*;
@@ -98,6 +100,9 @@ crate::service! {
         101: GetBase -> Option<Base>,
         102: GetCompactionWork -> CompactionWork,
         103: FinishPart -> (),
+
+        110: AcceptLosses -> (),
+        111: GetAcceptedLosses -> Vec<Loss>,
     }
 }
 
