@@ -205,6 +205,8 @@ pub const READ_AHEAD_LASTS: Duration = Duration::from_secs(2);
 pub const BLOCKS_PER_FETCH: usize = 4;
 /// So many requests for blocks are made at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
 pub const BLOCK_FETCHES: usize = 32;
+/// A quiet stream has a block for each event. Its reader gets something after two rounds of requests.
+pub const MAX_BLOCKS_PER_READ: u64 = 2 * BLOCK_FETCHES as u64;
 /// Whoever has waited this long gets every other read of the log, so that one backlog does not hold up readers far ahead of it.
 pub const LONG_FETCH_WAIT: Duration = Duration::from_millis(100);
 /// One part in this many of the cache is for what was fetched. Most reads are of what this owner wrote.

@@ -5,6 +5,7 @@ mod groups;
 mod in_use;
 mod keyless;
 mod losses;
+mod quiet;
 mod readers;
 #[expect(dead_code, reason = "it is shared with the pipeline's tests")]
 #[path = "../pipeline/rig.rs"]

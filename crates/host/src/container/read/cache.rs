@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 
 use crate::container::tiering::object::{BLOCK_BYTES, blocks_of};
 use crate::state::{DataLocation, Located, ObjectNumber};
-use crate::tuning::{FETCHED_SHARE, SPARE_BLOCKS};
+use crate::tuning::{FETCHED_SHARE, MAX_BLOCKS_PER_READ, SPARE_BLOCKS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct BlockId {
@@ -51,6 +51,11 @@ impl Cache {
 
     pub fn fetched_budget_bytes(&self) -> u64 {
         self.budget_bytes.load(Relaxed) / FETCHED_SHARE
+    }
+
+    /// A read that fetched more would push out its own blocks, and then fetch them again one by one.
+    pub fn bytes_for_one_read(&self) -> u64 {
+        (self.fetched_budget_bytes() / 2).clamp(SPARE_BLOCKS * BLOCK_BYTES, MAX_BLOCKS_PER_READ * BLOCK_BYTES)
     }
 
     pub fn entry(&self, lsn: Lsn) -> Option<&Bytes> {

@@ -117,7 +117,7 @@ impl Container {
     }
 
     /// Reads `range`, which must be durable, as must all up to `ahead_to`. It stops short at a block that is damaged
-    /// or missing, unless that is the first.
+    /// or missing, unless that is the first. It also stops between extents if it would have to fetch very many blocks.
     pub async fn read(
         self: &Arc<Self>,
         origin: Origin,
@@ -184,14 +184,19 @@ impl Container {
         self: &Arc<Self>,
         origin: Origin,
         (stream, located): &(StreamId, Vec<Located>),
-        ahead: Range<Offset>,
+        mut ahead: Range<Offset>,
         chunks: &mut Vec<Chunk>,
     ) -> Result<()> {
-        let located = self.open_pages(*stream, located.clone()).await?;
+        let mut located = self.open_pages(*stream, located.clone()).await?;
         let (lacks_entries, lacks_blocks) = self.cache.lock().lacks(*stream, &located);
         // Readers of the log must all be waiting at once, to share its reads.
         let mut turn = if lacks_blocks { Some(self.cold_turn(origin, *stream).await) } else { None };
-        let (has_missed, _) = self.prefetch(*stream, &located, turn.as_ref(), u64::MAX);
+        let limit_bytes = if lacks_blocks { self.cache.lock().bytes_for_one_read() } else { u64::MAX };
+        let (has_missed, end) = self.prefetch(*stream, &located, turn.as_ref(), limit_bytes);
+        if let Some(end) = end {
+            located.retain(|it| it.offset < end);
+            ahead.start = end;
+        }
         if !ahead.is_empty() {
             let budget_bytes = self.cache.lock().fetched_budget_bytes() / 2;
             let window = self.read_ahead.lock().advance(

@@ -92,7 +92,7 @@ impl Container {
             let chunks = self.read(origin, range.start..end, range.end).await?;
             let reached = chunks.last().map_or(end, |last| last.offset + last.bytes.len() as u64);
             if reached < end {
-                // The events before the damage are given first. Once there are none, reading it gives the error.
+                // The events before any damage are given first. Once there are none, reading it gives the error.
                 match headers(&chunks, range.start..reached).iter().rfind(|(_, event)| event.end <= reached) {
                     Some((_, last)) => end = last.end,
                     None => drop(self.read(origin, reached..end, end).await?),
