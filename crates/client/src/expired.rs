@@ -6,7 +6,7 @@ use anabranch_wire::calls::control::GetSegments;
 use crate::reader::time::Found;
 use crate::{ReadOptions, Start, StoredEvent, Stream, position};
 
-/// It lacks the keys of any first segment that has expired and been forgotten.
+/// It has every key, since the first segments are never forgotten.
 pub async fn beginning_of(source: &Stream) -> Result<Position> {
     let first = source.hosts().query(&GetSegments { stream: source.id(), through: Epoch(0) }).await?;
     let places =
@@ -42,7 +42,7 @@ pub async fn require_none_since(source: &Stream, time: &Position) -> Result<()> 
     }
     Err(Error::Invalid(format!(
         "retention may have removed events of that time or later, since {} keeps none that is earlier; give a later \
-         time, or reset the group to the head to go on with the events that are kept",
+         time, or start or reset the group at the head, to go on with the events that are kept",
         source.name()
     )))
 }

@@ -20,6 +20,8 @@ fn changes() -> Changes {
         .dispensable("StreamDescription", "last_shared_commit")
         .added("FindTime", "skips")
         .dispensable("FindTime", "skips")
+        .added("StreamDescription", "head_time")
+        .dispensable("StreamDescription", "head_time")
         .added("PartContents", "tombstones_end")
         .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")

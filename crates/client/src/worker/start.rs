@@ -10,7 +10,7 @@ use anabranch_model::{Checksum, Position, Result, codec};
 use anabranch_wire::calls::control::GroupOrigin;
 
 use super::member::Member;
-use crate::{ResetTo, Start, Stream, group_start, position};
+use crate::{ResetTo, Start, Stream, expired, group_start, position};
 
 pub fn origin(start: &Start) -> GroupOrigin {
     match start {
@@ -31,7 +31,16 @@ pub async fn resolve(sources: &[&Stream], start: &Start) -> Result<Vec<Position>
             return position::require_usable(position, sources[0]).await.map(|()| vec![position.clone()]);
         }
     };
-    group_start::resolve(sources, &to).await
+    let starts = group_start::resolve(sources, &to).await?;
+    if let Start::Time(time) = start {
+        for (source, start) in sources.iter().zip(&starts) {
+            // A quiet stream may keep no earlier event, though all that has expired was stored long before.
+            if source.describe().await?.head_time.is_none_or(|head| *time <= head) {
+                Box::pin(expired::require_none_since(source, start)).await?;
+            }
+        }
+    }
+    Ok(starts)
 }
 
 /// For a member of a group that may have existed. `asked` is the start's position, if that is known.

@@ -277,6 +277,7 @@ impl Leader {
                 segments: segments.collect(),
                 containers: self.state().placement.seats.len() as u32,
                 last_shared_commit: stream.last_shared_commit,
+                head_time: Some(stream.head_time(self.uptime, self.context.env.wall_clock())),
             }
         });
         self.journal.answer_freshly(responder, description);

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use anabranch_model::{
-    Epoch, Error, Offset, Place, Position, Result, Retention, Segment, SegmentId, StreamId,
+    Epoch, Error, Offset, Place, Position, Result, Retention, Segment, SegmentId, StreamId, Timestamp,
 };
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,11 @@ impl Stream {
     /// The same, at any time to come, without another cut.
     pub fn has_events_to_expire(&self) -> bool {
         !self.retained.truncated || !self.retained.milestones.is_empty()
+    }
+
+    /// When the head's cut was taken, at the latest, since uptime runs slow.
+    pub fn head_time(&self, now: Uptime, wall: Timestamp) -> Timestamp {
+        Timestamp(wall.0.saturating_sub(now.since(self.retained.head.at).as_micros() as u64))
     }
 
     pub(super) fn head_places(&self) -> usize {

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_client::{Event, ReadOptions, Start, StoredEvent, Timestamp, WorkerOptions};
+use anabranch_client::{
+    Error, Event, ReadOptions, Retention, SinkOptions, Start, StoredEvent, StreamSettings, Timestamp,
+    WorkerOptions,
+};
 use anabranch_world::World;
 
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
@@ -128,4 +131,53 @@ fn a_group_finds_its_first_transaction_through_pages_of_the_index_and_past_other
         }
         assert!(world.count("index_page_read") > 0);
     });
+}
+
+#[test]
+fn a_new_group_is_refused_a_time_whose_events_have_expired_and_no_later_one() {
+    World::run(1, async |world| {
+        let (rig, before) = (Rig::start(&world, hasty(), 2).await, world.env().wall_clock());
+        let retention = Retention { age: Some(5 * SECOND), bytes: None };
+        rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+        rig.stream.writer().write("a", "1").await.unwrap().await.unwrap();
+        world.sleep(10 * SECOND).await;
+        let after = world.env().wall_clock();
+        world.sleep(30 * SECOND).await;
+        let join = async |time| {
+            let options = WorkerOptions { start: Start::Time(time), ..Default::default() };
+            rig.stream.worker("group", options).await.map(drop)
+        };
+        let refusal = join(before).await;
+        assert!(matches!(&refusal, Err(Error::Invalid(why)) if why.contains("retention")), "{refusal:?}");
+        join(after).await.unwrap();
+    });
+}
+
+#[test]
+fn a_sinks_empty_rows_stand_for_every_key_once_the_first_segments_are_forgotten() {
+    for has_lost_events in [false, true] {
+        World::run(1, async |world| {
+            let rig = Rig::start(&world, hasty(), 9).await;
+            let options = || SinkOptions { slots: 1, ..Default::default() };
+            rig.stream.sink("copy", options()).await.unwrap().leave().await.unwrap();
+            let retention = Retention { age: Some(SECOND), bytes: None };
+            rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+            for segments in [12, 10, 2] {
+                rig.scale(segments).await;
+                if has_lost_events && segments == 12 {
+                    rig.stream.writer().write("a", "1").await.unwrap().await.unwrap();
+                }
+            }
+            world.sleep(20 * SECOND).await;
+            assert!(world.count("segments_forgotten") > 0);
+            let mut sink = rig.stream.sink("copy", options()).await.unwrap();
+            let filled = sink.ready().await.and_then(|_| sink.advance(&[""])).map(drop);
+            assert_eq!(matches!(filled, Err(Error::Truncated { .. })), has_lost_events, "{filled:?}");
+            assert!(has_lost_events || filled.is_ok(), "{filled:?}");
+            // Compaction would hide that from the next sink.
+            rig.stream.configure(StreamSettings::default()).await.unwrap();
+            let compacted = rig.stream.set_compaction_with(Some(Default::default()), true.into()).await;
+            assert_eq!(compacted.is_err(), has_lost_events, "{compacted:?}");
+        });
+    }
 }

@@ -92,6 +92,8 @@ pub struct StreamDescription {
     /// The last commit that wrote to it and to another stream, changelogs aside. It is 0 if none has, and `None` if that is
     /// not known, as for a changelog or a stream from release 0.2.0.
     pub last_shared_commit: Option<CommitNumber>,
+    /// All that lies before its head had been stored by then, by the leader's clock.
+    pub head_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
