@@ -6,7 +6,7 @@ import asyncio
 import atexit
 import json
 import os
-from collections.abc import AsyncIterator, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
 from typing import Any, Literal, TypeVar
@@ -235,6 +235,10 @@ class Client:
     async def cut(self, *streams: str) -> str:
         """A position in each stream, after all that has been acknowledged, which splits no transaction."""
         return await wait(self._native.cut([await self._open(stream) for stream in streams]))
+
+    async def join_positions(self, positions: Iterable[str]) -> str:
+        """As `anabranch.join_positions`, though only some were saved since a restore or a move."""
+        return await wait(self._native.join_positions(list(positions)))
 
     async def transaction(self, *, timeout: float = 60) -> Transaction:
         """Begins a transaction, which the store aborts unless it is ready to commit within `timeout`.

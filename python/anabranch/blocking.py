@@ -5,7 +5,7 @@ from __future__ import annotations
 import atexit
 import json
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from typing import Any, Literal, TypeVar
@@ -231,6 +231,10 @@ class Client:
     def cut(self, *streams: str) -> str:
         """A position in each stream, after all that has been acknowledged, which splits no transaction."""
         return Call.wait(self._native.cut([self._open(stream) for stream in streams]))
+
+    def join_positions(self, positions: Iterable[str]) -> str:
+        """As `anabranch.join_positions`, though only some were saved since a restore or a move."""
+        return Call.wait(self._native.join_positions(list(positions)))
 
     def transaction(self, *, timeout: float = 60) -> Transaction:
         """Begins a transaction, which the store aborts unless it is ready to commit within `timeout`.

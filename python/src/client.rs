@@ -108,6 +108,12 @@ impl Client {
         Ok(Call::new(async move { Ok(Token(client.cut(&Vec::from_iter(&streams)).await?).to_string()) }))
     }
 
+    fn join_positions(&self, positions: Vec<String>) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        let tokens: Result<Vec<Token>, _> = positions.iter().map(|text| text.parse()).collect();
+        Ok(Call::new(async move { Ok(client.join_tokens(tokens?).await?.to_string()) }))
+    }
+
     fn groups(&self) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move { client.groups().await.map(json) }))

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Cut, Error, EventId, KeyRange, Place, Position, Result, StreamId};
+use anabranch_model::{Cut, Error, EventId, KeyRange, Place, Position, Result, StreamId, Token};
 use anabranch_wire::calls::control::{Ancestor, GetAncestors, TakeCut};
 
 use crate::transport::Hosts;
-use crate::{GroupDescription, Stream};
+use crate::{Client, GroupDescription, Stream};
 
 /// For a position that is given out, and so may be kept and brought to another cluster.
 pub fn name_cluster(position: &mut Position, hosts: &Hosts) {
@@ -44,11 +44,20 @@ pub async fn ancestors_of(stream: &Stream) -> Result<Vec<Ancestor>> {
 }
 
 pub fn require_usable_given(ancestors: &[Ancestor], position: &Position, stream: &Stream) -> Result<()> {
+    require_usable_in(ancestors, position, stream.hosts(), stream.id())
+}
+
+fn require_usable_in(
+    ancestors: &[Ancestor],
+    position: &Position,
+    hosts: &Hosts,
+    stream: StreamId,
+) -> Result<()> {
     let ancestor = ancestors.iter().find(|it| Some(it.cluster) == position.cluster);
     if let Some(cluster) = position.cluster.filter(|_| ancestor.is_none()) {
-        stream.hosts().require_cluster("that cut or position", cluster)?;
+        hosts.require_cluster("that cut or position", cluster)?;
     }
-    require_valid(position, stream.id())?;
+    require_valid(position, stream)?;
     match ancestor.filter(|it| !position.places.iter().all(|place| it.shares(place))) {
         Some(Ancestor { cluster, .. }) => Err(Error::Invalid(format!(
             "that cut or position is of cluster {cluster}, and lies beyond the backup from which this cluster was \
@@ -66,6 +75,32 @@ pub fn require_usable_given(ancestors: &[Ancestor], position: &Position, stream:
 /// A place does not say which base that was.
 fn is_within_a_base(place: &Place) -> bool {
     place.is_compacted() && place.next_id() > EventId::default()
+}
+
+impl Client {
+    /// Checks a position from before a restore or a move, and gives the same as one of this cluster. It can then be
+    /// [joined](Position::join) with positions that were saved here.
+    pub async fn renew_position(&self, mut position: Position) -> Result<Position> {
+        if position.cluster.is_some_and(|it| it != self.hosts.cluster()) {
+            let ancestors = self.hosts.query(&GetAncestors { stream: position.stream }).await?;
+            require_usable_in(&ancestors, &position, &self.hosts, position.stream)?;
+            name_cluster(&mut position, &self.hosts);
+        }
+        Ok(position)
+    }
+
+    /// As [`Token::join`], though only some were saved since a restore or a move.
+    #[doc(hidden)]
+    pub async fn join_tokens(&self, mut tokens: Vec<Token>) -> Result<Token> {
+        if Token::are_of_several_clusters(&tokens) {
+            for token in &mut tokens {
+                for position in &mut token.0.positions {
+                    *position = self.renew_position(position.clone()).await?;
+                }
+            }
+        }
+        Token::join(&tokens)
+    }
 }
 
 impl Stream {

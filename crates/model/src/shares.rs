@@ -78,8 +78,14 @@ impl Position {
         let mut positions = positions.into_iter();
         let Self { mut cluster, stream, mut places } = positions.next().ok_or_else(nothing_to_join)?;
         for other in positions {
-            if other.stream != stream || cluster.zip(other.cluster).is_some_and(|(one, other)| one != other) {
-                return Err(invalid("those positions are of different streams or clusters"));
+            if other.stream != stream {
+                return Err(invalid("those positions are of different streams"));
+            }
+            if cluster.zip(other.cluster).is_some_and(|(one, other)| one != other) {
+                return Err(invalid(
+                    "those positions are of different clusters. If one was restored from the other, use a client's \
+                     `join_positions` in Python, or its `renew_position` in Rust",
+                ));
             }
             cluster = cluster.or(other.cluster);
             places.extend(other.places);
@@ -106,6 +112,12 @@ impl Position {
 }
 
 impl Token {
+    /// If so, only a cluster can tell whether they can be joined.
+    pub fn are_of_several_clusters(tokens: &[Self]) -> bool {
+        let mut clusters = tokens.iter().flat_map(|token| &token.0.positions).filter_map(|it| it.cluster);
+        clusters.next().is_some_and(|first| clusters.any(|other| other != first))
+    }
+
     /// As [`Position::divide`], for each of its streams.
     pub fn divide(&self, shares: u32) -> Result<Vec<Self>> {
         let mut divided: Vec<Self> = Vec::new();

@@ -1,10 +1,11 @@
-//! `anabranch position`. It needs no cluster.
+//! `anabranch position`. It needs a cluster only to join positions from before and after a restore.
 
 use anabranch_model::Token;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 
+use crate::connection::ClientArgs;
 use crate::output::Output;
 
 #[derive(Args)]
@@ -15,14 +16,13 @@ pub struct Settings {
     #[command(subcommand)]
     action: Action,
 
-    /// Use JSON, with one value on each line
-    #[arg(long, global = true)]
-    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
 }
 
 #[derive(Subcommand)]
 enum Action {
-    /// Prints one position with the keys of all these
+    /// Prints one position with the keys of all these. It connects only if some are from before a restore and some from after
     Join {
         #[arg(required = true)]
         positions: Vec<Token>,
@@ -37,10 +37,18 @@ enum Action {
 
 pub fn run(settings: &Settings) -> Result<()> {
     let positions = match &settings.action {
+        Action::Join { positions } if Token::are_of_several_clusters(positions) => {
+            return settings.client.run(async |_, client, output| {
+                show(&[client.join_tokens(positions.clone()).await?], output)
+            });
+        }
         Action::Join { positions } => vec![Token::join(positions)?],
         Action::Divide { position, shares } => position.divide(*shares)?,
     };
-    let output = Output { json: settings.json };
+    show(&positions, Output { json: settings.client.json })
+}
+
+fn show(positions: &[Token], output: Output) -> Result<()> {
     positions
         .iter()
         .try_for_each(|position| output.show(&json!({ "position": position.to_string() }), position))

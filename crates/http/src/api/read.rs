@@ -108,18 +108,22 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
     target.admitted.take(Resource::HttpReaders, 1)?;
     let (stream, last_cut) = target.open_to_read().await?;
     // A position of another version or cluster is the request's fault, and not the server's.
-    let position = async |token: Token| {
-        let position = token.position_in(stream.id(), stream.name())?;
-        match stream.require_position(&position).await {
+    let position = async |tokens: Vec<Token>| {
+        let checked = async {
+            let position =
+                target.caller.client.join_tokens(tokens).await?.position_in(stream.id(), stream.name())?;
+            stream.require_position(&position).await.map(|()| position)
+        };
+        match checked.await {
             Err(error @ Error::WrongCluster { .. }) => Err(invalid(error)),
-            checked => checked.map(|()| position),
+            checked => checked,
         }
     };
     let from = match options.from.as_deref() {
         None | Some("head") => Start::Head,
         Some("tail") => Start::Tail,
-        Some(text) => match (joined(text), parse_time(text, gateway.env.wall_clock())) {
-            (Ok(token), _) => Start::At(position(token).await?),
+        Some(text) => match (tokens(text), parse_time(text, gateway.env.wall_clock())) {
+            (Ok(tokens), _) => Start::At(position(tokens).await?),
             (_, Ok(time)) => Start::Time(time),
             (Err(error), _) => {
                 return Err(invalid(format!(
@@ -130,7 +134,7 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         },
     };
     let until = match options.until {
-        Some(text) => Some(position(joined(&text).map_err(invalid)?).await?),
+        Some(text) => Some(position(tokens(&text).map_err(invalid)?).await?),
         None => None,
     };
     let key = either("key", options.key, options.key_base64)?;
@@ -171,9 +175,6 @@ pub async fn search<T>(env: &Env, search: impl Future<Output = Result<T>>) -> An
 }
 
 /// The positions of several shares may be given together, with commas between them.
-fn joined(text: &str) -> Result<Token> {
-    match text.contains(',') {
-        true => Token::join(&text.split(',').map(str::parse).collect::<Result<Vec<_>>>()?),
-        false => text.parse(),
-    }
+fn tokens(text: &str) -> Result<Vec<Token>> {
+    text.split(',').map(str::parse).collect()
 }

@@ -145,3 +145,30 @@ fn the_lag_in_seconds_grows_under_a_new_leader_for_a_group_that_is_stuck_in_a_se
         require_lag_to_age(&rig).await;
     });
 }
+
+#[test]
+fn a_new_leader_never_shows_a_stuck_group_as_caught_up_and_knows_how_long_it_has_been_stuck() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, Default::default(), 1).await;
+        join(&rig).await.leave().await.unwrap();
+        write(&rig, "a", "1").await;
+        for least_s in [95, 195] {
+            world.sleep(100 * SECOND).await;
+            let (leader, owner) = (rig.leader().await, rig.owner_of(rig.segments().await[0].container).await);
+            owner.crash();
+            leader.crash();
+            leader.start();
+            for _ in 0..100 {
+                let (group, status) = futures::join!(rig.client.group("group"), rig.client.status());
+                let group = group.unwrap();
+                assert!(group.lag_bytes > 0 && group.lag_seconds >= least_s, "{group:?}");
+                assert!(status.unwrap().problems.iter().any(|it| it.subject == "group group"));
+                world.sleep(ms(50)).await;
+            }
+            owner.start();
+        }
+        consume(&rig, "1").await;
+        let group = rig.client.group("group").await.unwrap();
+        assert_eq!((group.lag_bytes, group.lag_seconds), (0, 0));
+    });
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
-use anabranch_client::{Client, Compactor, Position, ReadOptions, Start, Stream};
+use anabranch_client::{Client, Compactor, ReadOptions, Start, Stream};
 use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret, formats};
 use anabranch_registry::embedded::Store;
 use anabranch_registry::first_start::{HostAnswer, RollCall, Waiting};
@@ -627,13 +627,14 @@ fn a_request_of_the_original_does_nothing_in_a_restored_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "of different streams or clusters")] // Known bug 707
 fn shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again() {
     World::run(1, async |world| {
         let (old, client, stream) = start(&world).await;
         write(&stream, "before").await;
         let mut shares = stream.tail().await.unwrap().divide(2).unwrap();
         let backup = back_up(&old, &client).await;
+        write(&stream, "lost").await;
+        let beyond = stream.tail().await.unwrap();
 
         let (_site, client) = promote(&old, &backup, 1).await;
         let stream = client.stream("payments").await.unwrap();
@@ -641,7 +642,12 @@ fn shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again()
         let options = ReadOptions { from: Start::At(shares[0].clone()), keys, ..ReadOptions::default() };
         shares[0] = stream.reader(options).await.unwrap().position();
         write(&stream, "after").await;
-        let joined = Position::join(shares).unwrap();
+        assert!(matches!(client.renew_position(beyond).await, Err(Error::Invalid(_))));
+        let joined = client
+            .join_tokens(shares.into_iter().map(Into::into).collect())
+            .await
+            .map(|mut it| it.0.positions.remove(0))
+            .unwrap();
         assert_eq!(keys_from(&stream, Start::At(joined)).await.unwrap(), [b"after"]);
     });
 }
