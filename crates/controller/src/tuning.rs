@@ -128,6 +128,10 @@ pub const UNPACED_ENTRIES: u64 = 2;
 
 /// How many of a segment's past lengths are kept, to tell a group's lag in seconds. They take 1 KiB.
 pub const LAG_SAMPLES: usize = 64;
+/// A lag of this age is logged for the next leader. A stage that keeps up, at the default interval, then costs no record.
+pub const LAG_LOGGED_FROM: Duration = Duration::from_secs(20);
+/// Only the oldest are logged, which keeps their record to about 20 KB.
+pub const MAX_LOGGED_BACKLOGS: usize = 1024;
 
 /// A merge that has taken so long may never end. Until then, no commit is aborted because too many wait behind it.
 pub const STUCK_MERGE_DELAY: Duration = Duration::from_secs(10);

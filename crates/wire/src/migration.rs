@@ -22,6 +22,8 @@ fn changes() -> Changes {
         .dispensable("FindTime", "skips")
         .added("StreamDescription", "head_time")
         .dispensable("StreamDescription", "head_time")
+        .added("GroupDescription", "is_lag_unknown")
+        .dispensable("GroupDescription", "is_lag_unknown")
         .added("PartContents", "tombstones_end")
         .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")

@@ -93,7 +93,8 @@ pub fn run(settings: &Settings) -> Result<()> {
 
 fn row(group: &GroupDescription) -> String {
     let sources = joined(group.sources().into_iter().map(|source| source.stream), ",");
-    let (name, members, bytes) = (&group.name, group.members.len(), size(group.lag_bytes));
+    let (name, members) = (&group.name, group.members.len());
+    let bytes = if group.is_lag_unknown { "?".into() } else { size(group.lag_bytes).to_string() };
     let events = group.lag_events.map_or("?".into(), |events| events.to_string());
     format!("{name}\t{sources}\t{members}\t{bytes}\t{events}\t{}", group.lag_seconds)
 }

@@ -173,7 +173,7 @@ impl Leader {
                 && self.shows(|rules| rules.group(name).is_ok())
         };
         let mut groups = self.state().describe_groups(is_wanted, length);
-        self.hosts.meter.lag.estimate(&mut groups, &self.state().streams);
+        self.hosts.meter.complete_lag(&mut groups, &self.state().streams, self.context.env.wall_clock());
         self.journal.answer_freshly(responder, Ok(groups));
     }
 
@@ -198,7 +198,7 @@ impl Leader {
                 Some(reset) => vec![state.describe_reset(&reset, length)],
                 None => state.describe_groups(|name| *name == request.group, length),
             };
-            meter.lag.estimate(&mut groups, &state.streams);
+            meter.complete_lag(&mut groups, &state.streams, self.context.env.wall_clock());
             groups.pop().ok_or_else(|| Error::Overtaken(format!("the reset of group {}", request.group)))
         });
         self.journal.answer_freshly(responder, described);

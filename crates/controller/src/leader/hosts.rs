@@ -42,7 +42,8 @@ pub struct Hosts {
 
 impl Hosts {
     pub fn new(context: &ControllerContext, state: &State, events: &Events) -> Self {
-        let meter = Meter::new(&state.streams);
+        let mut meter = Meter::new(&state.streams);
+        meter.lag.backlogs = state.backlogs.clone();
         let mut quarantine = Quarantine::new(context.settings.settle_time);
         state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, context.env.now()));
         let mut placer = ContainerPlacer::new(&context.settings, context.machine.clone(), context.env.now());

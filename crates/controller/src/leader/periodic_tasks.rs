@@ -98,11 +98,21 @@ impl Leader {
         }
         if lap(&mut self.periodic_tasks.retained, settings.retention_interval, now).is_some() {
             self.enforce_retention();
+            self.follow_lags();
             if self.state().transactions.unfinished() > 0 {
                 // Or else each new leader would start their timeouts again from the last record.
                 self.log_clock();
             }
         }
+    }
+
+    fn follow_lags(&mut self) {
+        let (state, meter, env) = (self.journal.state(), &mut self.hosts.meter, &self.context.env);
+        let mut groups = state.describe_groups(|_| true, |segment| meter.length(segment, &state.streams));
+        meter.mark_unknown_lags(&mut groups, &state.streams);
+        let record =
+            meter.lag.follow_groups(&groups, state, env.wall_clock()).filter(|_| env.level().is_finalised());
+        self.propose_any(record);
     }
 
     /// Draws as many as are due. After all have been retired that is two.

@@ -110,6 +110,7 @@ impl ReplicatedState {
         let is_note = matches!(
             record,
             Record::Clock(_)
+                | Record::Backlogs(_)
                 | Record::RequestIdsIssued { .. }
                 | Record::Progress(_)
                 | Record::WithholdOrders(_)

@@ -31,7 +31,7 @@ pub fn make(leader: &Leader, subject: &Subject, effect: Option<&Record>) -> Opti
             let length = |segment| meter.length(segment, &state.streams);
             let before = state.describe_groups(|name| name == group, length).pop()?;
             let mut both = [before, state.describe_reset(reset, length)];
-            meter.lag.estimate(&mut both, &state.streams);
+            meter.complete_lag(&mut both, &state.streams, leader.context.env.wall_clock());
             let [before, after] = both.map(Box::new);
             RequestReport::Reset { before, after }
         }

@@ -56,14 +56,17 @@ impl Leader {
         let is_wanted = |name: &GroupName| {
             !self.state().groups.has_members(name) && self.shows(|rules| rules.group(name).is_ok())
         };
-        let behind =
-            self.state().describe_groups(is_wanted, length).into_iter().filter(|it| it.lag_bytes > 0);
-        behind
-            .map(|it| {
-                Cause::GroupWithoutWorkers
-                    .of(format_args!("group {}", it.name), "has unread events, and no workers")
-            })
-            .collect()
+        let mut groups = self.state().describe_groups(is_wanted, length);
+        self.hosts.meter.mark_unknown_lags(&mut groups, &self.state().streams);
+        let problems = groups.into_iter().filter_map(|group| {
+            let detail = match group.lag_bytes {
+                1.. => "has unread events, and no workers",
+                0 if group.is_lag_unknown => "has no workers, and its lag is not known yet",
+                0 => return None,
+            };
+            Some(Cause::GroupWithoutWorkers.of(format_args!("group {}", group.name), detail))
+        });
+        problems.collect()
     }
 
     /// It fails if the registry cannot be read, and says why that is.

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{Offset, SegmentId, StreamId};
+use anabranch_model::{Offset, SegmentId, StreamId, Timestamp};
 use anabranch_wire::calls::control::{GroupDescription, SourceDescription};
 
-use crate::state::{MAX_STEPS, Streams};
-use crate::tuning::LAG_SAMPLES;
+use crate::state::{BacklogEnd, Backlogs, MAX_STEPS, Record, State, Streams};
+use crate::tuning::{LAG_LOGGED_FROM, LAG_SAMPLES, MAX_LOGGED_BACKLOGS};
 
 #[derive(Default)]
 pub struct LagMeter {
@@ -18,6 +18,8 @@ pub struct LagMeter {
     growth: BTreeMap<SegmentId, Growth>,
     /// The events and bytes that each stream has been seen to take.
     written: BTreeMap<StreamId, (u64, u64)>,
+    /// The oldest of each group. A new leader begins with those in the log.
+    pub backlogs: Backlogs,
 }
 
 /// Lengths that a segment had reached by some times, in seconds. Both ascend.
@@ -39,10 +41,14 @@ impl Growth {
         }
     }
 
-    /// A time by which there was an event at `offset`.
-    fn passed_by(&self, offset: Offset) -> Option<u64> {
-        self.0.get(self.0.partition_point(|sample| sample.1 <= offset)).map(|sample| sample.0)
+    /// A time by which there was an event at `offset`, and the length then.
+    fn first_past(&self, offset: Offset) -> Option<(u64, Offset)> {
+        self.0.get(self.0.partition_point(|sample| sample.1 <= offset)).copied()
     }
+}
+
+fn age(since: Timestamp, now: Timestamp) -> Duration {
+    Duration::from_micros(now.0.saturating_sub(since.0))
 }
 
 impl LagMeter {
@@ -64,17 +70,69 @@ impl LagMeter {
         *written = (written.0 + events, written.1 + bytes);
     }
 
-    pub fn estimate(&self, groups: &mut [GroupDescription], streams: &Streams) {
+    pub fn estimate(&self, groups: &mut [GroupDescription], streams: &Streams, wall: Timestamp) {
         let mut steps_left = MAX_STEPS;
         for group in groups {
-            let sources = group.sources();
-            let places =
-                sources.iter().flat_map(|source| streams.next_places(&source.position, &mut steps_left));
-            let oldest_s =
-                places.filter_map(|(segment, offset)| self.growth.get(&segment)?.passed_by(offset)).min();
-            group.lag_seconds = oldest_s.map_or(0, |oldest_s| self.now.as_secs() - oldest_s);
-            group.lag_events = sources.iter().map(|source| self.events_behind(source)).sum();
+            let oldest = self.oldest_backlog(group, streams, wall, &mut steps_left);
+            group.lag_seconds = oldest.map_or(0, |(_, since)| age(since, wall).as_secs());
+            group.lag_events = group.sources().iter().map(|source| self.events_behind(source)).sum();
         }
+    }
+
+    /// Notes where each group is furthest behind. Gives what the next leader must know, if the log lacks any of it.
+    pub fn follow_groups(
+        &mut self,
+        groups: &[GroupDescription],
+        state: &State,
+        wall: Timestamp,
+    ) -> Option<Record> {
+        let mut steps_left = MAX_STEPS;
+        let oldest = |group| self.oldest_backlog(group, &state.streams, wall, &mut steps_left);
+        self.backlogs = groups.iter().filter_map(oldest).collect();
+        let mut old = Vec::from_iter(self.backlogs.clone());
+        old.retain(|(_, since)| age(*since, wall) >= LAG_LOGGED_FROM);
+        old.sort_by_key(|(_, since)| *since);
+        old.truncate(MAX_LOGGED_BACKLOGS);
+        let is_new = old.iter().any(|(end, _)| !state.backlogs.contains_key(end));
+        is_new.then(|| Record::Backlogs(old.into_iter().collect()))
+    }
+
+    fn oldest_backlog(
+        &self,
+        group: &GroupDescription,
+        streams: &Streams,
+        wall: Timestamp,
+        steps_left: &mut usize,
+    ) -> Option<(BacklogEnd, Timestamp)> {
+        let of_source = |SourceDescription { position, .. }| {
+            let places = streams.next_places(&position, steps_left).into_iter();
+            places.filter_map(move |(segment, offset)| {
+                self.backlog((position.stream, segment, offset), streams, wall)
+            })
+        };
+        let behind =
+            group.sources().into_iter().filter(|source| source.lag_bytes > 0 || group.is_lag_unknown);
+        behind.flat_map(of_source).min_by_key(|(_, since)| *since)
+    }
+
+    /// The earliest evidence that anything follows a place.
+    fn backlog(
+        &self,
+        (stream, segment, offset): (StreamId, SegmentId, Offset),
+        streams: &Streams,
+        wall: Timestamp,
+    ) -> Option<(BacklogEnd, Timestamp)> {
+        let next = (stream, segment, Offset(offset.0.saturating_add(1)));
+        let noted = self.backlogs.range(next..=(stream, segment, Offset(u64::MAX))).next();
+        let sampled = self.growth.get(&segment).and_then(|it| it.first_past(offset)).map(|(at_s, length)| {
+            let age = Duration::from_secs(self.now.as_secs() - at_s);
+            ((stream, segment, length), Timestamp(wall.0.saturating_sub(age.as_micros() as u64)))
+        });
+        // Only a place in a base names a segment that does not exist.
+        let is_behind =
+            streams.segment(segment).is_none_or(|it| offset < it.final_length().unwrap_or(it.start));
+        let all = [noted.map(|(end, since)| (*end, *since)), sampled, is_behind.then_some((next, wall))];
+        all.into_iter().flatten().min_by_key(|(_, since)| *since)
     }
 
     fn events_behind(&self, source: &SourceDescription) -> Option<u64> {
@@ -91,8 +149,8 @@ fn an_age_is_never_overstated_and_is_at_least_half_the_truth_even_after_a_day() 
     let mut growth = Growth::default();
     (1..=86_400).for_each(|second| growth.note(second, Offset(second)));
     for age in [0, 5, 60, 600, 3600, 80_000] {
-        let found = 86_400 - growth.passed_by(Offset(86_400 - age - 1)).unwrap();
+        let found = 86_400 - growth.first_past(Offset(86_400 - age - 1)).unwrap().0;
         assert!((age / 2..=age).contains(&found), "{found} for {age}");
     }
-    assert_eq!(growth.passed_by(Offset(86_400)), None);
+    assert_eq!(growth.first_past(Offset(86_400)), None);
 }

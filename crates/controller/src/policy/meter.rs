@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{ContainerId, Offset, OwnerEpoch, SegmentId, StreamId};
+use anabranch_model::{ContainerId, Offset, OwnerEpoch, SegmentId, StreamId, Timestamp};
+use anabranch_wire::calls::control::GroupDescription;
 use anabranch_wire::calls::orders::{ContainerReport, SegmentReport};
 
 use super::lag_meter::LagMeter;
-use crate::state::Streams;
+use crate::state::{Stream, Streams};
 
 /// The part of a smoothed rate that the latest sample makes up.
 const SMOOTHING: f64 = 0.1;
@@ -137,6 +138,34 @@ impl Meter {
     ) -> Option<u64> {
         let is_known = needed.into_iter().all(|container| self.stored.contains_key(&container));
         is_known.then(|| self.stored.values().filter_map(|(_, streams)| streams.get(&stream)).sum())
+    }
+
+    /// Adds the lag in events and seconds. No group is shown as caught up until hosts have said where its sources end.
+    pub fn complete_lag(&self, groups: &mut [GroupDescription], streams: &Streams, wall: Timestamp) {
+        self.mark_unknown_lags(groups, streams);
+        self.lag.estimate(groups, streams, wall);
+        for group in groups.iter_mut().filter(|group| group.is_lag_unknown) {
+            (group.lag_bytes, group.lag_events) = (group.lag_bytes.max(1), None);
+        }
+    }
+
+    pub fn mark_unknown_lags(&self, groups: &mut [GroupDescription], streams: &Streams) {
+        let is_unreported = |id| {
+            id <= self.inherited
+                && !self.gauges.contains_key(&id)
+                && streams.segment(id).is_some_and(|life| life.final_length().is_none())
+        };
+        let lacks_a_report = |stream: &Stream| {
+            let mut maps = stream.published.iter().chain([&stream.latest]);
+            maps.any(|map| map.segments.iter().any(|segment| is_unreported(segment.id)))
+        };
+        let mut verdicts = BTreeMap::new();
+        for group in groups {
+            group.is_lag_unknown =
+                group.sources().iter().map(|source| source.position.stream).any(|id| {
+                    *verdicts.entry(id).or_insert_with(|| streams.get(id).is_ok_and(lacks_a_report))
+                });
+        }
     }
 
     /// Exact for a sealed segment, and otherwise as last reported.

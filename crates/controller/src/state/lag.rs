@@ -3,10 +3,17 @@
 //! A segment's bytes, and those that follow it, are taken to be spread evenly over its keys. Each segment is visited once
 //! at most, however many positions are asked about, and none that is older than them all.
 
-use anabranch_model::{KeyRange, Offset, Position, Segment, SegmentId};
+use std::collections::BTreeMap;
+
+use anabranch_model::{KeyRange, Offset, Position, Segment, SegmentId, StreamId, Timestamp};
 
 use super::forgetting::starts;
 use super::{Stream, Streams};
+
+/// A length that a segment of a stream has reached.
+pub type BacklogEnd = (StreamId, SegmentId, Offset);
+/// Lengths that groups are behind, each with a time by which it had been reached. They are only for people to read.
+pub type Backlogs = BTreeMap<BacklogEnd, Timestamp>;
 
 pub struct Unread<'a> {
     streams: &'a Streams,

@@ -31,6 +31,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .dispensable("Stream", "last_shared_commit")
         .added("Stream", "accepted_losses")
         .dispensable("Stream", "accepted_losses")
+        .added("State", "backlogs")
         .added("PartContents", "tombstones_end")
         .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")

@@ -63,6 +63,7 @@ pub use commit::{MAX_ORDER_PIECES, Obstacle};
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
 pub use in_use::Objection;
+pub use lag::{BacklogEnd, Backlogs};
 pub use placement::{ContainerAssignment, Placement, PlacementChange};
 pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};
@@ -131,6 +132,7 @@ pub enum Record {
     Release(Membership, Vec<KeyRange>),
     LeaveGroup(Membership),
     DeleteGroup(GroupName),
+    Backlogs(Backlogs),
 
     /// Aborts the client's undecided transactions, removes its groups' members, and has containers forget its writers.
     /// Its streams stay, and so do its
@@ -203,6 +205,7 @@ pub struct State {
     pub cuts: cuts::Cuts,
     pub transactions: transactions::Transactions,
     pub groups: groups::Groups,
+    pub backlogs: Backlogs,
     pub requests: requests::Requests,
     pub accounts: accounts::Accounts,
     pub ancestry: catalog::Ancestry,
@@ -284,6 +287,7 @@ impl State {
             }
             Record::InheritGroup(inheritance) => self.inherit_group(*inheritance),
             Record::JoinAsGuest(request, owner, guest) => self.join_as_guest(*request, owner, guest),
+            Record::Backlogs(backlogs) => self.backlogs = backlogs,
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),

@@ -228,6 +228,7 @@ impl State {
             lag_bytes,
             lag_events: None,
             lag_seconds: 0,
+            is_lag_unknown: false,
             members: group.describe_members(),
             changelog: group.changelog.and_then(|id| Some(self.streams.get(id).ok()?.name.clone())),
         }

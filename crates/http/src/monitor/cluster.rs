@@ -43,12 +43,9 @@ pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
         readings.extend(both.map(|reading| reading.of("stream", &stream.name)));
     }
     for group in &contents.groups {
-        let known = [
-            LAG.is(group.lag_bytes),
-            LAG_SECONDS.is(group.lag_seconds),
-            MEMBERS.is(group.members.len() as u64),
-        ];
-        let all = known.into_iter().chain(group.lag_events.map(|events| LAG_EVENTS.is(events)));
+        let known = [LAG_SECONDS.is(group.lag_seconds), MEMBERS.is(group.members.len() as u64)];
+        let bytes = (!group.is_lag_unknown).then(|| LAG.is(group.lag_bytes));
+        let all = bytes.into_iter().chain(known).chain(group.lag_events.map(|events| LAG_EVENTS.is(events)));
         readings.extend(all.map(|reading| reading.of("group", &group.name)));
     }
     readings

@@ -117,7 +117,6 @@ async fn require_lag_to_age(rig: &Rig) {
 }
 
 #[test]
-#[should_panic(expected = "the lag is 0 s")] // Known bug 635
 fn the_lag_in_seconds_grows_for_a_group_that_is_stuck_at_the_head_of_a_base() {
     World::run(1, async |world| {
         let rig = start(&world, Default::default(), AGES).await;
@@ -129,7 +128,6 @@ fn the_lag_in_seconds_grows_for_a_group_that_is_stuck_at_the_head_of_a_base() {
 }
 
 #[test]
-#[should_panic(expected = "the lag is 0 s")] // Known bug 635
 fn the_lag_in_seconds_grows_under_a_new_leader_for_a_group_that_is_stuck_in_a_sealed_segment() {
     World::run(1, async |world| {
         let rig = Rig::start(&world, Default::default(), 1).await;

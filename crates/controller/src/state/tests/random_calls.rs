@@ -32,7 +32,7 @@ macro_rules! kinds {
 kinds! {
     Clock Placement Progress RequestIdsIssued Request CreateStream ConfigureStream DeleteStream OpenStream PlanScale Scale
     RetainAhead
-    CreateTrackedStream AcceptLosses
+    CreateTrackedStream AcceptLosses Backlogs
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
     ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
@@ -332,6 +332,7 @@ impl Caller {
             0 => return Some(Record::Placement(PlacementChange::VoucherKey(VoucherKey::default()))),
             1 => return self.story.state.admit_sweep(self.story.state.clock.uptime),
             2 if container.0 == 0 => {
+                self.story.apply(Record::Backlogs(Default::default()));
                 let streams = &self.story.state.streams;
                 let stream = streams.iter().next()?;
                 let (segment, from, to) = (stream.latest.segments[0].id, Offset(0), Offset(u64::MAX));

@@ -112,8 +112,10 @@ pub struct GroupDescription {
     pub lag_bytes: u64,
     /// The same, by the mean size of each source's events. `None` if the leader has seen none of those written.
     pub lag_events: Option<u64>,
-    /// For how long, at least, the oldest of that has been readable. It counts only the time of the present leader.
+    /// For how long, at least, the oldest of that has been readable.
     pub lag_seconds: u64,
+    /// The leader has yet to hear where some of its sources' segments end. `lag_bytes` may then be too low, but is not 0.
+    pub is_lag_unknown: bool,
     pub members: Vec<MemberDescription>,
     /// The stream that holds its keyed state, if it has ever had any.
     pub changelog: Option<StreamName>,
