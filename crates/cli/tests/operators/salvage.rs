@@ -209,6 +209,25 @@ fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_
     Ok(())
 }
 
+#[test]
+fn the_events_after_a_lost_object_can_be_read_once_its_loss_is_accepted() -> Result<()> {
+    let mut site = start()?;
+    text(&site, "", "stream create gap --segments 1")?;
+    text(&site, &round(0), "write gap --json")?;
+    wait_until_tiered(&site)?;
+    for (path, _) in site.objects()? {
+        fs::write(path, "gone")?;
+    }
+    site.restart(&[Role::Host])?;
+    site.wait_for_containers("the takeovers", |_| true)?;
+    text(&site, &round(1), "write gap --json")?;
+    ensure!(text(&site, "", "stream accept-loss gap --dry-run")?.contains("is not intact"));
+    ensure!(!run(&site, "", "read gap")?.status.success());
+    text(&site, "", "stream accept-loss gap")?;
+    ensure!(counts(&text(&site, "", "read gap --json")?)?.into_iter().eq(ROUND_EVENTS..2 * ROUND_EVENTS));
+    Ok(())
+}
+
 fn make_read_only(site: &mut Site) -> Result<()> {
     let registry = site.cluster.launcher.registry.parse::<Location>()?;
     let salvage = Salvage { evidence: "a test".into(), may_deliver_orders: false };
