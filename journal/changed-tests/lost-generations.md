@@ -7,3 +7,4 @@
 | `a_generation_that_began_after_the_backup_is_not_called_forgotten` | It required that forgetting a lost generation ends the current one, which is bug 411. `each_lost_generation_is_replayed_once_and_no_forgotten_one_returns` replaces it, and requires a refusal. |
 | `a_replay_without_a_generation_is_not_skipped_after_a_lost_forget` | It was expected to fail, and wanted the replay stored at once, which would end the earlier use unasked. It now requires a refusal, and that the replay is stored once after the advised steps. |
 | `a_generation_of_a_later_stream_is_not_called_forgotten` | Its function is gone. `a_generation_is_lost_whether_its_history_counted_higher_or_lower_than_this_one` has its cases. |
+| `a_registry_that_is_bound_to_one_backup_refuses_another` | Its binding differed in its folder too, so it passed without the comparison of backups. Now only the backup differs. |

@@ -116,7 +116,7 @@ def test_the_releases_backups_are_restored(location: str) -> None:
 
 
 def test_a_standby_goes_on_through_an_upgrade_and_each_stage_of_it_is_restored() -> None:
-    """Before the finalising, nodes restart as they do for a roll back, and only the release's formats are saved."""
+    """Until the finalising, nodes restart as for a roll back, and only the release's formats are saved."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         listen = f"--listen=127.0.0.2:{probe.getsockname()[1]}"
     stages = [(110, [], 1), (120, [], 1), (130, ["--finalise"], 2)]

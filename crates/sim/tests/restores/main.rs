@@ -420,7 +420,7 @@ fn a_registry_that_is_bound_to_one_backup_refuses_another() {
             backup: (first.number, first.time),
             containers: 1,
             nonce: 1,
-            folder: None,
+            folder: Some(last.heir()),
             gaps: Vec::new(),
         };
         bound.record(&site.registry(), site.cluster.id).await.unwrap();
