@@ -1,6 +1,6 @@
 # Bug 431: a declaration that has lapsed comes back with a stale registry
 
-This bug is **open**, though the case that was found is fixed. It loses acknowledged events. An independent test of the ledger's durability found it, on real processes.
+This bug is **fixed**. It lost acknowledged events. An independent test of the ledger's durability found it, on real processes.
 
 ## How it showed
 
@@ -12,21 +12,26 @@ Both m1 and m2 lost power, m2 returned with an empty disk, and m3 returned with 
 A takeover that has no witness of the registry does not wait for a server that is declared lost (`await_enough_servers` in `ledger/witnesses.rs`).
 It reads the declaration from the very registry whose age is in doubt, and that had lost the server's return.
 
-## Fix of the case that was found
+## Fix
 
-If a member of the open ledger is known to have lost its disk, a declaration excuses a silent server only if it was made after that member last started (`declared_before_a_start` in `ledger/lost_disk.rs`).
-The registry's revisions give the order, so no format changes. A declaration that is repeated is written again. Such a takeover reads two more lists from the registry at each try.
+- Such a takeover believes a declaration only if it was made after every server that answers last started (`declared_before_a_start` in `ledger/lost_disk.rs`). The registry's revisions give the order, so no format changes.
+- A declared server that starts again serves only once another has made a mark (`log-server/join.rs`). Otherwise two declared servers could return and make a quorum while all the others kept running, cut off.
+  The model showed that this witness must not itself have been declared since its start.
 
-## A fix that was rejected
+## Fixes that failed
 
-Doubting a declaration after any server's restart also covers old disks. But every power cut then needs an operator until the lost server is removed, and two older tests require that it does not:
-`a_claim_counts_though_half_of_the_log_servers_are_gone` and `an_entry_of_a_roll_that_the_registry_never_took_is_kept_or_dropped_for_good`.
-
-## What is left
-
-An old disk from the registry's own time looks like the right one, so the declaration is still believed then.
-From reading, it also is if the server that lost its disk is no member of the open ledger, or if two declared servers returned and made a quorum.
+Doubting a declaration only beside an empty disk missed an old disk from the registry's own time, which looks like the right one.
+Requiring two witnesses of a return would have left power cuts as they were. But a server that was only cut off returns without a start, and so without witnesses.
 
 ## Tests
 
-`a_declaration_that_has_lapsed_does_not_come_back_beside_an_empty_disk` passes. `a_declaration_that_has_lapsed_does_not_come_back_beside_an_old_disk` is expected to fail.
+`specs/src/absent_servers.rs` is the model, and loses entries without any one of these rules.
+In the simulator's `forgetful_nodes`, `a_declaration_that_has_lapsed_does_not_come_back_beside_an_old_disk` was expected to fail, and passes. `two_declared_servers_do_not_return_unseen` has the second rule.
+
+## Cost
+
+Until a lost server is removed or replaced, each power cut needs its declaration again. [Two older tests](../changed-tests/absent-servers.md) required that it does not.
+
+## What is not promised
+
+Two servers that are both declared lost while they still run can later make a quorum unseen. If the registry then loses that time and both are away again, what only they have is given up. The model has that case.

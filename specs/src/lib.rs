@@ -1,5 +1,6 @@
 //! Models of Anabranch's protocols. They share no code with the servers. See `README.md`.
 
+pub mod absent_servers;
 pub mod check;
 pub mod commit;
 pub mod early_reads;

@@ -77,7 +77,7 @@ pub enum Action {
     Elect { leader: u8, voter: u8 },
 }
 
-fn subsets(of: u8) -> impl Iterator<Item = Set> {
+pub(crate) fn subsets(of: u8) -> impl Iterator<Item = Set> {
     (0..1 << of).map(Set)
 }
 

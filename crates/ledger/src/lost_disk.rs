@@ -82,18 +82,18 @@ pub(crate) async fn not_declared_lost(
     Ok(servers)
 }
 
-/// The servers whose declarations were made before the last start of one that is `forgetful`.
+/// The servers whose declarations were made before the last start of a server that `has_answered`.
 ///
 /// Such a server may have returned and made a quorum with that one, in a time that both that one and the registry have lost.
 pub(crate) async fn declared_before_a_start(
     registry: &Registry,
-    forgetful: &[NodeName],
+    has_answered: impl Fn(&NodeName) -> bool,
 ) -> Result<BTreeSet<NodeName>> {
     let (declarations, servers) = futures::try_join!(
         registry.list_patiently::<LostDisk>(),
         registry.list_patiently::<LogServerRecord>()
     )?;
-    let records = servers.entries.into_iter().filter(|(_, it)| forgetful.contains(&it.value.name));
+    let records = servers.entries.into_iter().filter(|(_, it)| has_answered(&it.value.name));
     // Each start writes the server's record.
     let last_start = records.map(|(_, it)| it.revision).max();
     let earlier = declarations.entries.into_iter().filter(|(_, it)| Some(it.revision) < last_start);

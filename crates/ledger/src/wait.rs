@@ -70,7 +70,8 @@ impl fmt::Display for Wait {
 
 pub(crate) fn may_have_gone_on(silent: &[NodeName]) -> String {
     format!(
-        "its servers have restarted or been out of touch, and it may have gone on with those that are away: {}",
+        "its servers have restarted or been out of touch, and it may have gone on with those that are away: {} \
+         (a declaration from before another server's restart must be repeated)",
         Vec::from_iter(silent.iter().map(|it| format!("{it} has not answered"))).join(", ")
     )
 }

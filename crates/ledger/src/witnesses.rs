@@ -238,15 +238,9 @@ fn all_remember(heard: &Answers, roster: &Roster, earlier: &Roster, open: Option
         || heard.values().flat_map(|it| &it.recency.still_open).any(names_roster)
 }
 
-/// The members of the `open` ledger that are known to have lost their disks since it began.
-fn members_with_other_disks(open: Option<&Ledger>, heard: &Answers) -> Vec<NodeName> {
-    let has_other_disk =
-        |it: &&Member| heard.get(&it.server).is_some_and(|now| now.identity.lineage != it.identity.lineage);
-    open.iter().flat_map(|open| &open.members).filter(has_other_disk).map(|it| it.server.clone()).collect()
-}
-
 /// Returns once one of any quorum has been heard that would remember a later ledger, or all the silent servers are declared
-/// lost. A server that knows the registry to be stale does not start, and so stays among them. Gives all that it has `heard`.
+/// lost since the others last started. A server that knows the registry to be stale does not start, and so stays among them.
+/// Gives all that it has `heard`.
 ///
 /// The log may also have gone on with servers that came after the registry's time. Then a quorum of the named ones is
 /// silent, or less than a quorum of the ledger's members answers: see the log server's `join`. Servers that are
@@ -290,9 +284,8 @@ async fn await_enough_servers(
             let mut awaited = not_declared_lost(registry, silent.clone()).await?;
             // A server that is declared lost may have made a quorum with any that is not. One that has not joined did not.
             joining.retain(|it| awaited.contains(it));
-            let replaced = members_with_other_disks(ledger, &heard);
-            if !replaced.is_empty() && awaited.len() < silent.len() {
-                let doubted = declared_before_a_start(registry, &replaced).await?;
+            if forgetful > 0 && awaited.len() < silent.len() {
+                let doubted = declared_before_a_start(registry, |it| heard.contains_key(it)).await?;
                 let is_doubted = |it: &NodeName| doubted.contains(it) && roster.contains_key(it);
                 awaited = silent.into_iter().filter(|it| awaited.contains(it) || is_doubted(it)).collect();
             }

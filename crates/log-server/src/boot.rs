@@ -7,7 +7,8 @@
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 //! So it is if the disk is from another history of the cluster, since the registry may be the copy's and the disk the original's.
 //! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
-//! If it is new, it waits until other servers have noted its coming (`join`), or `anabranch init` has named it (`first_start`).
+//! If it is new or was declared lost, it waits until other servers have noted its coming (`join`), or `anabranch init` has
+//! named it (`first_start`).
 
 use std::io;
 use std::sync::Arc;

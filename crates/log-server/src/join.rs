@@ -1,8 +1,11 @@
 //! Keeps a new server out of the cluster until enough of the others would refuse a registry from before it came.
 //!
 //! Such a registry does not name it, so a takeover would not miss it, though a log had gone on there. But a takeover
-//! that has no witness waits while a quorum of the named servers is silent, or less than a quorum of its ledger's members
-//! answers. So it is enough that a quorum would refuse, or that less than a quorum would not.
+//! that has no witness waits while a quorum of the named servers is silent, or while one is and another has restarted.
+//! So it is enough that servers on two machines would refuse, even if one of those loses its disks.
+//!
+//! Nor does a takeover miss a server that is declared lost, unless another has restarted since. So one witness of its return
+//! is enough, and keeps two such servers from making a quorum unseen.
 //!
 //! The servers that `anabranch init` named need not join, since every registry that has the cluster names them.
 //!
@@ -37,34 +40,39 @@ pub async fn await_witnesses(
     Settings { name, address, .. }: &Settings,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<()> {
-    if registry.get_patiently::<LogServerRecord>(name).await?.is_some() {
+    let is_named = registry.get_patiently::<LogServerRecord>(name).await?.is_some()
+        || named_servers(registry).await?.contains_key(name);
+    if is_named && !is_declared_since_its_start(registry, name).await? {
         return Ok(());
     }
-    if named_servers(registry).await?.contains_key(name) {
-        return Ok(());
-    }
+    let (needed, news) =
+        if is_named { (1, "has returned after being declared lost") } else { (LEAST_QUORUM, "is new") };
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());
-    let makes_mark =
-        async |it: &LogServerRecord| before.are_passed_by(env, &peers, it).await.then(|| it.name.clone());
-    let (mut witnesses, mut last_awaited) = (BTreeSet::new(), Vec::new());
+    let makes_mark = async |it: &LogServerRecord| {
+        before.are_passed_by(env, &peers, it).await.then(|| (it.name.clone(), it.machine.clone()))
+    };
+    let (mut witnesses, mut last_awaited) = (BTreeMap::new(), Vec::new());
     loop {
         let servers = named_servers(registry).await?.into_values();
-        let servers = Vec::from_iter(servers.filter(|it| !witnesses.contains(&it.name)));
-        let (mut marks, mut others) =
-            (FuturesUnordered::from_iter(servers.iter().map(&makes_mark)), servers.len());
+        let mut candidates = Vec::new();
+        for server in servers.filter(|it| !witnesses.contains_key(&it.name)) {
+            if !(is_named && is_declared_since_its_start(registry, &server.name).await?) {
+                candidates.push(server);
+            }
+        }
+        let mut marks = FuturesUnordered::from_iter(candidates.iter().map(&makes_mark));
         while let Some(witness) = marks.next().await {
-            others -= usize::from(witness.is_some());
             witnesses.extend(witness);
-            if witnesses.len() >= LEAST_QUORUM || others < LEAST_QUORUM {
+            if BTreeSet::from_iter(witnesses.values()).len() >= needed {
                 return Ok(());
             }
         }
         drop(marks);
         let mut awaited = Vec::new();
-        for LogServerRecord { name, .. } in servers {
-            if !witnesses.contains(&name) && !is_declared_lost(registry, &name).await? {
+        for LogServerRecord { name, .. } in candidates {
+            if !witnesses.contains_key(&name) && !is_declared_lost(registry, &name).await? {
                 awaited.push(name);
             }
         }
@@ -72,12 +80,19 @@ pub async fn await_witnesses(
             return Ok(());
         }
         if env.now() > began + USUAL_WAIT && awaited != last_awaited {
-            report_wait(env, &awaited);
+            report_wait(env, news, &awaited);
             waiting();
             last_awaited = awaited;
         }
         env.sleep(RETRY_AFTER).await;
     }
+}
+
+/// A server registers only once it has its witnesses, so this holds through a crash while it waits for them.
+async fn is_declared_since_its_start(registry: &Registry, name: &NodeName) -> Result<bool> {
+    let Some(declaration) = registry.get_patiently::<LostDisk>(name).await? else { return Ok(false) };
+    let record = registry.get_patiently::<LogServerRecord>(name).await?;
+    Ok(record.is_none_or(|it| it.revision < declaration.revision))
 }
 
 /// The founders are read first, so that one which registers meanwhile is not missed.
@@ -87,9 +102,9 @@ async fn named_servers(registry: &Registry) -> Result<BTreeMap<NodeName, LogServ
     Ok(founders.chain(registered.map(|(_, it)| it.value)).map(|it| (it.name.clone(), it)).collect())
 }
 
-fn report_wait(env: &Env, awaited: &[NodeName]) {
+fn report_wait(env: &Env, news: &str, awaited: &[NodeName]) {
     let obstacle = format!(
-        "it is new, and joins once enough of the other log servers have noted that. Start {}, or run `{}` for one \
+        "it {news}, and joins once enough of the other log servers have noted that. Start {}, or run `{}` for one \
          that is gone for good",
         Vec::from_iter(awaited.iter().map(NodeName::as_str)).join(", "),
         LostDisk::COMMAND

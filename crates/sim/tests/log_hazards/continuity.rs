@@ -146,7 +146,13 @@ fn a_claim_counts_though_half_of_the_log_servers_are_gone() {
             world.sleep(30 * SECOND).await;
             rig.deployment.cluster.declare_lost(server).await.unwrap();
         }
-        power_cut(&rig).await;
+        let declare_again = async {
+            world.sleep(5 * SECOND).await;
+            for server in &rig.deployment.cluster.log_servers[2..] {
+                rig.deployment.cluster.declare_lost(server).await.unwrap();
+            }
+        };
+        futures::join!(power_cut(&rig), declare_again);
         DeletionClaim::make(&registry_on(&world, "registry"), false).await.unwrap();
         require_unbroken_since(&rig, 0).await;
     });

@@ -31,6 +31,9 @@ fn servers_that_first_start_one_by_one_join_though_one_is_lost() {
                     server.crash();
                 }
             }
+            if (copies, lost) == (3, 1) {
+                scene.admit_without(&scene.cluster.process("log-1")).await;
+            }
             // One that was lost before `init` never joined.
             scene.await_joined(copies - usize::from(lost < copies / 2)).await;
             begin_log(&scene, copies).await;

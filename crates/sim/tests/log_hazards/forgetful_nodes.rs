@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use anabranch_ledger::Log;
 use anabranch_sim::{Chance, Process};
 use anabranch_world::World;
 
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
+use crate::scene::{Scene, append, contents, restart};
+use crate::unwitnessed::restore;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {
@@ -133,11 +135,16 @@ fn forget_a_return(disk: Disk) {
             _ => forgetful.node.disk().wipe(),
         }
         [&registry, forgetful, other].iter().for_each(|it| it.start());
-        match scene.take_over(&scene.client("successor").await, 2, 20 * SECOND).await {
-            Ok(log) => panic!("it went on with {:?}", contents(&log).await),
-            Err(why) => assert!(why.contains(keeper.name().as_str()), "{why}"),
-        }
+        let why = require_wait(&scene).await;
+        assert!(why.contains(keeper.name().as_str()), "{why}");
     });
+}
+
+async fn require_wait(scene: &Scene) -> String {
+    match scene.take_over(&scene.client("successor").await, 2, 20 * SECOND).await {
+        Ok(log) => panic!("it went on with {:?}", contents(&log).await),
+        Err(why) => why,
+    }
 }
 
 #[test]
@@ -146,9 +153,99 @@ fn a_declaration_that_has_lapsed_does_not_come_back_beside_an_empty_disk() {
 }
 
 #[test]
-#[should_panic(expected = "it went on with [\"first\"]")] // Known bug 431
 fn a_declaration_that_has_lapsed_does_not_come_back_beside_an_old_disk() {
     forget_a_return(Disk::Old);
+}
+
+#[test]
+fn a_declaration_counts_again_once_it_is_repeated_after_a_power_cut() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (cluster, lost) = (&scene.cluster, scene.server(0));
+        lost.lose_for_good();
+        append(&scene.own(&scene.client("owner").await, 1).await, "first").await;
+        cluster.declare_lost(lost).await.unwrap();
+        cluster.processes().iter().for_each(restart);
+        let why = require_wait(&scene).await;
+        assert!(why.contains("log-0 has not answered") && why.contains("must be repeated"), "{why}");
+        cluster.declare_lost(lost).await.unwrap();
+        assert_eq!(contents(&scene.own(&scene.client("last").await, 3).await).await, ["first"]);
+    });
+}
+
+/// Whether the log takes entries on other servers. Only the last is never sent to the old ones.
+async fn goes_on(world: &World, log: Log) -> bool {
+    let appends = async {
+        append(&log, "second").await;
+        world.sleep(3 * SECOND).await;
+        append(&log, "third").await;
+    };
+    let is_acknowledged = world.env().timeout(20 * SECOND, appends).await.is_some();
+    world.sleep(3 * SECOND).await;
+    is_acknowledged
+}
+
+/// The three others keep running, out of touch. No disk fails.
+#[test]
+fn two_declared_servers_do_not_return_unseen() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 5).await;
+        let (cluster, (declared, others)) = (&scene.cluster, scene.cluster.log_servers.split_at(2));
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        declared.iter().for_each(|it| it.crash());
+        append(&log, "first").await;
+        for server in declared {
+            cluster.declare_lost(server).await.unwrap();
+        }
+        world.sleep(3 * SECOND).await;
+        let backup = cluster.registry_store.copy();
+        for server in others {
+            ["registry", "owner"].iter().for_each(|it| world.cut(&server.node, &world.node(it)));
+        }
+        declared.iter().for_each(Process::start);
+        let has_gone_on = goes_on(&world, log).await;
+        restore(&scene, &backup, &Vec::from_iter(others));
+        world.heal();
+        let kept = contents(&scene.own(&scene.client("successor").await, 2).await).await;
+        assert!(kept[0] == "first" && (kept.len() == 3) == has_gone_on, "it went on with {kept:?}");
+    });
+}
+
+/// The registry goes back to a time when it had only two servers, as when the third was being replaced.
+#[test]
+fn a_new_server_does_not_join_by_the_word_of_one_disk() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 2).await;
+        let (cluster, [forgetful, other]) = (&scene.cluster, [0, 1].map(|it| scene.server(it)));
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "first").await;
+        world.sleep(3 * SECOND).await;
+        let (backup, old_disk) = (cluster.registry_store.copy(), forgetful.node.disk().copy());
+        other.crash();
+        scene.add_server("log-2", "log-2");
+        let has_gone_on = goes_on(&world, log).await;
+        forgetful.lose_power();
+        restore(&scene, &backup, &[]);
+        forgetful.node.disk().restore(&old_disk);
+        [forgetful, other].iter().for_each(|it| it.start());
+        let kept = contents(&scene.own(&scene.client("successor").await, 2).await).await;
+        assert!(kept[0] == "first" && (kept.len() == 3) == has_gone_on, "it went on with {kept:?}");
+    });
+}
+
+#[test]
+fn two_witnesses_on_one_machine_count_as_one() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 2).await;
+        scene.add_server("log-2", "log-0");
+        scene.await_joined(3).await;
+        scene.server(1).crash();
+        scene.add_server("log-3", "log-3");
+        world.sleep(10 * SECOND).await;
+        assert_eq!(scene.joined().await.len(), 3);
+        scene.server(1).start();
+        scene.await_joined(4).await;
+    });
 }
 
 /// There is no witness, since the registry has restarted.
@@ -162,7 +259,7 @@ fn a_takeover_does_without_one_server_if_no_other_has_restarted() {
             world.sleep(3 * SECOND).await;
             drop(log);
             scene.server(lost).lose_for_good();
-            crate::scene::restart(&scene.cluster.processes()[0]);
+            restart(&scene.cluster.processes()[0]);
             assert_eq!(contents(&scene.own(&scene.client("successor").await, 2).await).await, ["first"]);
         });
     }

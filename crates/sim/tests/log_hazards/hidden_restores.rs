@@ -433,6 +433,9 @@ fn a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_
         scene.server(1).crash();
         ["log-2", "log-3"].iter().for_each(|name| drop(scene.add_server(name, name)));
         scene.init().await;
+        if moment == Moment::JustAfterInit {
+            scene.admit_without(scene.server(1)).await;
+        }
         scene.await_joined(if moment == Moment::JustAfterInit { 4 } else { 3 }).await;
         append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
         world.sleep(10 * SECOND).await;

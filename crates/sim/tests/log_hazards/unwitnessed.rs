@@ -548,7 +548,7 @@ fn a_new_log_server_joins_though_the_registry_is_slow() {
 
 /// Three servers start for the first time. The log begins on two before the third is ready, and one of those is lost.
 #[test]
-fn a_log_server_that_is_slow_in_a_clusters_first_start_waits_for_no_other() {
+fn a_log_server_that_is_slow_in_a_clusters_first_start_joins_like_any_new_one() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 2).await;
         let (owner, disk) = (scene.client("owner").await, world.node("log-2").disk());
@@ -558,6 +558,7 @@ fn a_log_server_that_is_slow_in_a_clusters_first_start_waits_for_no_other() {
         let log = scene.own(&owner, 1).await;
         scene.server(0).crash();
         disk.slow_writes(Default::default());
+        scene.admit_without(scene.server(0)).await;
         world.env().timeout(30 * SECOND, append(&log, "entry")).await.expect("the log goes on");
     });
 }
@@ -604,8 +605,10 @@ fn an_entry_of_a_roll_that_the_registry_never_took_is_kept_or_dropped_for_good()
             assert!(world.env().timeout(10 * SECOND, append(&log, "in doubt")).await.is_none());
             drop(log);
             members.iter().for_each(|server| server.start());
-            for server in others.iter().filter(|_| !is_seen_at_first) {
-                server.crash();
+            let away = if is_seen_at_first { &[][..] } else { &others };
+            away.iter().for_each(|server| server.crash());
+            for server in away {
+                world.sleep(SECOND).await;
                 scene.cluster.declare_lost(server).await.unwrap();
             }
             let successor = scene.client("successor").await;
@@ -769,6 +772,7 @@ fn a_log_goes_on_with_two_of_three_servers_though_one_of_them_first_starts_late(
         append(&log, "before").await;
         scene.server(0).crash();
         scene.add_server("log-2", "log-2");
+        scene.admit_without(scene.server(0)).await;
         world.env().timeout(60 * SECOND, append(&log, "after")).await.expect("the log goes on");
     });
 }

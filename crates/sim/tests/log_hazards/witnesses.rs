@@ -151,8 +151,11 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_with_one_of_two_members_and_a
         append(&log, "before the backup").await;
         world.sleep(3 * SECOND).await;
         let (backup, absent) = (scene.cluster.registry_store.copy(), scene.server(0));
-        ["owner", "registry", "log-2"].iter().for_each(|other| world.cut(&absent.node, &world.node(other)));
+        ["owner", "registry", "log-2", "world"]
+            .iter()
+            .for_each(|other| world.cut(&absent.node, &world.node(other)));
         scene.add_server("log-2", "log-2");
+        scene.admit_without(absent).await;
         world.env().timeout(30 * SECOND, append(&log, "since the backup")).await.expect("the log goes on");
         world.sleep(10 * SECOND).await;
         append(&log, "after the roll").await;
