@@ -19,6 +19,7 @@ No rule for takeovers could do instead, since they see the same as after a plain
 ## Tests
 
 `a_new_server_does_not_join_by_the_word_of_one_disk` lost an entry before the fix. `two_witnesses_on_one_machine_count_as_one` has the machines.
+The test that found the bug now gives no verdict, since the writes that it would lose wait, and are not acknowledged.
 
 ## Cost
 

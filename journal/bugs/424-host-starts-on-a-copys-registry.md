@@ -1,6 +1,6 @@
 # Bugs 424 and 425: a host that is started on a copy's registry takes the original's writes
 
-Bug 424 is **fixed**, and bug 425, which is what remains of it, is **open**. An independent test of suspected bugs showed it on real processes, from the last section of [bug 235](235-a-host-writes-to-a-copys-log-servers.md).
+Both are **fixed**. An independent test of suspected bugs showed it on real processes, from the last section of [bug 235](235-a-host-writes-to-a-copys-log-servers.md).
 
 ## How it showed
 
@@ -33,6 +33,15 @@ A replacement can no longer take the name of a host that is still running. Nor c
 
 ## Bug 425: one of the two clusters is not there to ask
 
-The host still joins the copy if that has started no host or controller under one of the original's names. The original's nodes deny it then too, but so would its own cluster's if they had lost the registry.
-It also joins if it has no running namesake and cannot reach the original. That looks just like a cluster that has been moved while this host stayed.
-`a_host_does_not_start_on_the_registry_of_a_copy_that_has_no_nodes_yet` is expected to fail.
+The host still joined a copy that had started no host or controller under one of the original's names, or if it could not reach the original.
+
+A running host now keeps a record of its log servers' addresses and folders (`registry/known_servers.rs`), which a copy inherits. When it starts again under the same name and address, it writes a nonce, and serves only once one of those servers has found that.
+It refuses to start if one of them has another registry, or if this registry lists none of them in its place. While they are all silent, it waits.
+
+A cluster whose log servers have all been moved while the host was stopped looks just like a copy. That needs an operator's word, `--accept-moved-log-servers`, which `anabranch up` always gives.
+
+`a_host_does_not_start_on_the_registry_of_a_copy_that_has_no_nodes_yet` was expected to fail, and passes. `a_host_does_not_start_on_the_registry_of_a_copy_though_no_host_or_controller_objects` has the other case.
+
+A host's restart makes one more write to the registry, and asks up to five log servers, each of which makes one read. A host that restarts while it reaches no log server no longer passes requests on meanwhile. Each host writes its record when a log server comes, goes or moves.
+
+Release 0.2.0 made no such record, so a copy from its time has only the two checks above. So has a host that joined the original after the snapshot, which the copy cannot tell from a new host of its own.

@@ -79,6 +79,10 @@ struct Server {
 
 impl Server {
     async fn append(&self, entry: &Entry) -> Stored {
+        self.try_append(entry).await.unwrap()
+    }
+
+    async fn try_append(&self, entry: &Entry) -> anabranch_model::Result<Stored> {
         let append = Append {
             log: LOG,
             owner: OWNER,
@@ -89,7 +93,7 @@ impl Server {
             space_class: SpaceClass::Data,
             entry: entry.info,
         };
-        self.peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]).await.unwrap().0
+        self.peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]).await.map(|it| it.0)
     }
 
     async fn store(&self, entries: &[Entry]) {
@@ -213,6 +217,34 @@ async fn a_server_whose_files_are_taken_from_under_it_claims_no_copy_and_stops()
         // The server may add a file to a folder that is being emptied.
         while let Err(error) = fault(&cluster.data_dir()) {
             assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+        }
+        assert!(server.peer.call(&census).await.is_err(), "it still claims its copy");
+        assert!(!server.process.wait().unwrap().success());
+    }
+}
+
+/// Each file keeps its number and its length. The server may write to its journal again before it looks.
+#[tokio::test]
+async fn a_server_whose_files_get_old_contents_claims_no_copy_and_stops() {
+    let census = GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(LOG) };
+    for (restarts_first, writes_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let cluster = Cluster::start().await;
+        let mut server = cluster.log_server().await;
+        server.store(&[entry(0, 100)]).await;
+        let old = cluster.files();
+        server.store(&[entry(1, 100)]).await;
+        if restarts_first {
+            drop(server);
+            server = cluster.log_server().await;
+        }
+        assert_eq!(server.peer.call(&census).await.unwrap().held, [(LEDGER, Lsn(0)..Lsn(2))]);
+        server.process.freeze().unwrap();
+        for (path, contents) in old {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(&contents, 0).unwrap();
+        }
+        server.process.resume().unwrap();
+        if writes_again {
+            server.try_append(&entry(2, 100)).await.ok();
         }
         assert!(server.peer.call(&census).await.is_err(), "it still claims its copy");
         assert!(!server.process.wait().unwrap().success());

@@ -37,7 +37,7 @@ use crate::storage_identity::badge::Badged;
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
-use crate::wrong_registry::require_own_registry;
+use crate::wrong_registry::{record_log_servers, require_own_registry};
 use crate::{Settings, continuity, first_start};
 
 pub(crate) struct Host {
@@ -73,11 +73,12 @@ pub async fn run(
 ) -> Result<Infallible> {
     let cluster = first_start::await_cluster(&registry, &node.name, &*storage).await?;
     let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
-    require_own_registry(env, &node, &registry, &logs, &settings).await?;
+    let known = require_own_registry(env, &node, &registry, &logs, &settings).await?;
     let fork_guard = logs.guard_against_forks().await?;
     tokio::select! {
         biased;
         error = fork_guard => Err(error),
+        failed = record_log_servers(env, node.clone(), registry.clone(), logs.clone(), known) => failed,
         ended = serve(env, (node, cluster), registry, logs, storage, listener, settings) => ended,
     }
 }

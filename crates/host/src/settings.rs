@@ -40,6 +40,8 @@ pub struct Settings {
     /// Whether it looks for a copy of its cluster on the same storage. Only the simulator turns this off, to show that an
     /// undetected copy destroys nothing (journal/object-identity.md).
     pub looks_for_copies: bool,
+    /// An operator's word that the registry is the right one, even if it lists no log server that the host has known.
+    pub accepts_moved_log_servers: bool,
     /// How long an anonymous writer's retries can be checked, unless there are more than `max_writers`.
     pub marks_for: Duration,
     /// The most anonymous writers that a container remembers, and the most named ones that it accepts, for all clients.
@@ -67,6 +69,7 @@ impl Default for Settings {
             cache_for: Duration::from_secs(15),
             collect_interval: Duration::from_secs(5),
             looks_for_copies: true,
+            accepts_moved_log_servers: false,
             marks_for: Duration::from_secs(3600),
             max_writers: 400_000,
             max_shadows: 2_000_000,

@@ -29,8 +29,8 @@ pub trait Disk: Send + Sync + 'static {
 
     async fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// Fails if someone else has deleted, moved, replaced or shortened a file that this has opened. Reads and writes of such a
-    /// file go on succeeding, but the next process will not find what they stored.
+    /// Fails if someone else has deleted, moved, replaced, shortened or written over a file that this has opened. Reads and writes
+    /// of such a file go on succeeding, but the next process will not find what they stored.
     async fn require_files_in_place(&self) -> io::Result<()>;
 }
 

@@ -24,6 +24,7 @@ mod lull;
 mod metrics;
 mod movable_socket;
 mod net;
+mod overwrites;
 mod real;
 mod real_datagrams;
 mod real_disk;

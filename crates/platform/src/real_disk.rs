@@ -7,7 +7,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use crate::buffer::ALIGNMENT_BYTES;
+use crate::overwrites::{OwnWrites, SAMPLE_BYTES};
 use crate::standby_thread::block_briefly;
 use crate::{AlignedBuffer, Disk, DiskFile};
 
@@ -28,9 +29,11 @@ struct Folder {
     path: PathBuf,
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
-    /// Each file as it was when it was opened.
-    opened: Mutex<BTreeMap<PathBuf, Metadata>>,
+    /// Each file as it was when it was last opened, and what has been written to it since.
+    opened: Mutex<BTreeMap<PathBuf, (Metadata, SharedWrites)>>,
 }
+
+type SharedWrites = Arc<Mutex<OwnWrites>>;
 
 impl RealDisk {
     /// Takes the folder for this process, creating it if need be. The lock is on the folder, and adds no file.
@@ -130,21 +133,51 @@ impl Disk for RealDisk {
 
     async fn require_files_in_place(&self) -> io::Result<()> {
         on_thread(&self.0, |folder| {
-            folder.opened.lock().iter().try_for_each(|(path, was)| require_in_place(path, was))
+            folder
+                .opened
+                .lock()
+                .iter()
+                .try_for_each(|(path, (was, writes))| require_in_place(path, was, writes))
         })
         .await
     }
 }
 
 /// No other file can get the number of one that is open.
-fn require_in_place(path: &Path, was: &Metadata) -> io::Result<()> {
+fn require_in_place(path: &Path, was: &Metadata, writes: &Mutex<OwnWrites>) -> io::Result<()> {
     let fault = match fs::metadata(path) {
         Ok(now) if (now.dev(), now.ino()) != (was.dev(), was.ino()) => "it has been replaced".into(),
         Ok(now) if now.len() < was.len() => "it has been cut short".into(),
+        Ok(now) if is_overwritten(path, now.modified()?, writes) => "it has been written over".into(),
         Ok(_) => return Ok(()),
         Err(error) => error.to_string(),
     };
     Err(io::Error::other(format!("{} is no longer in place: {fault}", path.display())))
+}
+
+/// A read that fails shows nothing, and is tried again at the next check.
+fn is_overwritten(path: &Path, modified: SystemTime, writes: &Mutex<OwnWrites>) -> bool {
+    let Some(samples) = writes.lock().to_check(modified) else { return true };
+    for &sample in &samples {
+        let mut block = AlignedBuffer::padded(&[0], ALIGNMENT_BYTES);
+        match File::open(path).and_then(uncached).and_then(|file| file.read_at(&mut block, sample.offset)) {
+            Ok(_) if block[..SAMPLE_BYTES] != sample.bytes && writes.lock().still_expects(sample) => {
+                return true;
+            }
+            Ok(_) => {}
+            Err(_) => return false,
+        }
+    }
+    writes.lock().note_checked(modified, &samples);
+    false
+}
+
+fn uncached(file: File) -> io::Result<File> {
+    match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+        Err(Errno::INVAL) => tracing::debug!("this file system has no direct I/O"),
+        set => set?,
+    }
+    Ok(file)
 }
 
 struct RealFile {
@@ -154,20 +187,19 @@ struct RealFile {
 
 struct OpenFile {
     file: File,
+    writes: SharedWrites,
     /// The folder stays locked until the last write has returned.
     _folder: Arc<Folder>,
 }
 
 impl RealFile {
     fn wrap(folder: &Arc<Folder>, file: File, path: PathBuf) -> io::Result<Arc<dyn DiskFile>> {
-        match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
-            Err(Errno::INVAL) => tracing::debug!("this file system has no direct I/O"),
-            set => set?,
-        }
+        let file = uncached(file)?;
         // By its path, as it will be compared. Layered file systems may name an open file otherwise.
         let (bytes, found) = (file.metadata()?.len(), fs::metadata(&path)?);
-        folder.opened.lock().insert(path, found);
-        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, _folder: folder.clone() }), bytes }))
+        let writes = Arc::new(Mutex::new(OwnWrites::new(found.modified()?)));
+        folder.opened.lock().insert(path, (found, writes.clone()));
+        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, writes, _folder: folder.clone() }), bytes }))
     }
 }
 
@@ -200,7 +232,9 @@ impl DiskFile for RealFile {
     async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer> {
         let (open, is_brief) = (self.open.clone(), buffer.len() <= MAX_BRIEF_WRITE_BYTES);
         let write = move || {
+            open.writes.lock().begin_write(offset, buffer.len());
             open.file.write_all_at(&buffer, offset)?;
+            open.writes.lock().end_write(offset, &buffer);
             open.file.sync_data()?;
             Ok(buffer)
         };

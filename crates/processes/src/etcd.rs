@@ -65,6 +65,18 @@ impl Etcd {
         peers: &[Address],
         certs: Option<&Path>,
     ) -> Result<Process> {
+        let command = Self::command(folder, index, clients, metrics, peers, certs)?;
+        Process::start(command).context("etcd must be installed; `make tools` does that")
+    }
+
+    fn command(
+        folder: &Path,
+        index: usize,
+        clients: &Address,
+        metrics: &Address,
+        peers: &[Address],
+        certs: Option<&Path>,
+    ) -> Result<Command> {
         let scheme = if certs.is_some() { "https" } else { "http" };
         fs::create_dir_all(folder)?;
         let (name, output) = (format!("etcd-{index}"), File::create(log(folder, index))?);
@@ -104,7 +116,24 @@ impl Etcd {
         command.env("GOMAXPROCS", "1").arg("--backend-batch-interval=1s");
         command.arg(format!("--listen-metrics-urls=http://{metrics}"));
         command.stdout(output.try_clone()?).stderr(output);
-        Process::start(command).context("etcd must be installed; `make tools` does that")
+        Ok(command)
+    }
+
+    /// Starts a member again without its data or TLS. It must have been removed, and its successor added.
+    pub fn start_successor(&mut self, index: usize) -> Result<()> {
+        let peers = self.peer_addresses();
+        let Member { process, log, ports } = &mut self.members[index];
+        let folder = log.parent().expect("it is in one");
+        fs::remove_dir_all(folder.join(format!("etcd-{index}")))?;
+        let mut command =
+            Self::command(folder, index, &ports.clients.address(), &ports.metrics.address(), &peers, None)?;
+        command.arg("--initial-cluster-state=existing");
+        *process = Process::start(command)?;
+        self.wait_until_healthy()
+    }
+
+    pub fn peer_addresses(&self) -> Vec<Address> {
+        self.members.iter().map(|member| member.ports.peers.address()).collect()
     }
 
     /// A member that was started in `folder`, for whoever treats it like any other server.

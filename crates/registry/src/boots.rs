@@ -36,7 +36,7 @@ const READ_INTERVAL: Duration = Duration::from_secs(5);
 const READ_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A machine's host, log server and controller may share a name.
-fn key_of(name: &NodeName, at: &Address) -> String {
+pub(crate) fn key_of(name: &NodeName, at: &Address) -> String {
     format!("{name}@{at}")
 }
 

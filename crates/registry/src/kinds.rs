@@ -25,6 +25,7 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<Salvage>();
     kinds.add::<Boots>();
     kinds.add::<HostRecord>();
+    kinds.add::<crate::KnownServers>();
     kinds.add::<ControllerRecord>();
     kinds.add::<LogRecord>();
     kinds.add::<TokenRecord>();

@@ -7,13 +7,17 @@
 use std::sync::Arc;
 
 use anabranch_model::formats::STORED;
-use anabranch_model::{Build, Error, Level, NodeName, Result};
+use anabranch_model::{Address, Build, Error, Level, LogId, NodeName, Result};
+use anabranch_wire::calls::health::Probe;
+use anabranch_wire::calls::log_server::GetAcknowledged;
 use anabranch_wire::calls::releases::{NodeBuild, ServerRole};
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, mpsc};
 
-use crate::records::{Cluster, HostRecord, LogServerRecord};
+use crate::records::{Cluster, ControllerRecord, HostRecord, LogServerRecord};
 use crate::registry::{decode_all, is_record};
+use crate::tuning::GONE_AFTER;
 use crate::upgrade::require_runnable;
 use crate::watched::keep_following;
 use crate::{Record, Registry, Security, Update, Versioned};
@@ -141,12 +145,54 @@ impl Registry {
         Ok(())
     }
 
-    /// Forgets the nodes with these names, but only if no other would hold the upgrade up.
+    /// Forgets the nodes with these names, but only if no other would hold the upgrade up. A node that answers is
+    /// not gone: a machine's host, log server and controller may share a name.
     pub async fn forget_for_finalising(&self, gone: &[NodeName]) -> Result<()> {
         let (build, (_, nodes)) = (self.env.level().build, self.builds().await?);
-        let (named, rest): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|it| gone.contains(&it.name));
+        let (mut named, mut rest) = (Vec::new(), Vec::new());
+        for node in nodes {
+            let is_gone = gone.contains(&node.name) && !self.is_running(&node).await?;
+            if is_gone { named.push(node) } else { rest.push(node) }
+        }
         require_upgraded(&rest, build)?;
         self.forget_builds(named).await
+    }
+
+    async fn is_running(&self, NodeBuild { role, name, .. }: &NodeBuild) -> Result<bool> {
+        let listed = match role {
+            ServerRole::Host => self
+                .get_patiently::<HostRecord>(name)
+                .await?
+                .map(|it| (it.value.address, Some(it.value.boot))),
+            ServerRole::LogServer => self
+                .get_patiently::<LogServerRecord>(name)
+                .await?
+                .map(|it| (it.value.address, Some(it.value.identity.boot))),
+            ServerRole::Controller => self.controller_address(name).await?.map(|it| (it, None)),
+        };
+        let Some((address, boot)) = listed else { return Ok(false) };
+        let settings = PeerSettings { cluster: Some(self.cluster().await?), rpc_timeout: GONE_AFTER };
+        let peer = Peer::new(&self.env, address, settings);
+        let peer = boot.map_or(&peer, |boot| peer.expect_boot(boot)).call_as_any_node();
+        Ok(match role {
+            ServerRole::LogServer => peer
+                .call(&GetAcknowledged { log: LogId::Controller, ledger: Default::default() })
+                .await
+                .is_ok(),
+            ServerRole::Host | ServerRole::Controller => peer.call(&Probe).await.is_ok(),
+        })
+    }
+
+    /// A controller's record names no boot, so its address counts only until another has registered there.
+    async fn controller_address(&self, name: &NodeName) -> Result<Option<Address>> {
+        let all = Vec::from_iter(
+            self.list_patiently::<ControllerRecord>().await?.entries.into_iter().map(|(_, it)| it),
+        );
+        let own = all.iter().find(|it| it.value.name == *name);
+        let own = own.filter(|own| {
+            all.iter().all(|it| it.value.address != own.value.address || it.revision <= own.revision)
+        });
+        Ok(own.map(|it| it.value.address.clone()))
     }
 
     /// Raises the cluster to this build's level, for good. It is safe to repeat after a crash.

@@ -15,6 +15,7 @@ mod fork_guard;
 mod health;
 mod incarnations;
 mod kinds;
+mod known_servers;
 mod levels;
 mod location;
 mod mark_history;
@@ -35,7 +36,8 @@ pub use anabranch_wire::calls::registry::{
 };
 pub use backend::{Backend, MAX_VALUE_BYTES, Membership, Session, Update};
 pub use boots::KnownBoots;
-pub use fork_guard::{ForkGuard, IfStale, MarkRequirement};
+pub use fork_guard::{ForkGuard, IfStale, MarkRequirement, SessionNonce};
+pub use known_servers::KnownServers;
 pub use levels::Finalised;
 pub use location::Location;
 pub use mark_history::MarkHistory;

@@ -29,8 +29,14 @@ pub const SEARCH_PAUSE: (Duration, Duration) = (Duration::from_millis(500), Dura
 /// While etcd refuses writes, or all requests, until an operator acts, a process tries one of them this often.
 pub const REFUSAL_PAUSE: Duration = Duration::from_secs(2);
 
+/// A node that an operator calls gone for good is believed to be so if it is silent for this long.
+pub const GONE_AFTER: Duration = Duration::from_secs(3);
+
 /// A member that is not taken for one of the registry's is asked this often which cluster it is in.
 pub const FOREIGN_RECHECK: Duration = Duration::from_secs(3);
+
+/// Within a term, a member is asked for its list of members at most this often, since one that is cut off keeps an old list.
+pub const RECOUNT_PAUSE: Duration = Duration::from_secs(3);
 
 /// How much longer than the first of etcd's members the others may take to give their incarnations.
 pub const STRAGGLERS_WAIT: Duration = Duration::from_millis(100);

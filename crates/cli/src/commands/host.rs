@@ -53,6 +53,11 @@ pub struct Settings {
     #[arg(long, value_name = "COUNT")]
     max_writers: Option<usize>,
 
+    /// Start even if no log server is where it was when this host last ran. A copy's registry looks the same, so give this
+    /// only for the first start after a move
+    #[arg(long)]
+    accept_moved_log_servers: bool,
+
     #[command(flatten)]
     logs: LogArgs,
 
@@ -69,6 +74,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let defaults = defaults.within(memory_bytes);
     let chosen = anabranch_host::Settings {
         containers: settings.containers,
+        accepts_moved_log_servers: settings.accept_moved_log_servers,
         gather: settings.gather.unwrap_or(defaults.gather),
         relay_gather: settings.gather.unwrap_or(defaults.relay_gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),

@@ -179,13 +179,16 @@ impl Settings {
         let http = USUAL_HTTP.into_iter().filter(|(_, address)| is_usable(*address));
         flags.extend(self.config.iter().map(|path| format!("--config={}", path.display())));
         flags.extend(self.insecure.then(|| "--insecure".into()));
+        let mut flags = std::collections::BTreeMap::from(Role::ALL.map(|role| (role, flags.clone())));
+        // The folder has the whole cluster, so its registry is the right one wherever that has been moved.
+        flags.entry(Role::Host).or_default().push("--accept-moved-log-servers".into());
         Ok(Plan {
             secure: self.secure,
             skips_init: self.from_backup.is_some(),
             hosts: self.hosts.get(),
             first_hosts: first_hosts.collect::<Result<_>>()?,
             http: Some(http.map(|(role, address)| Ok((role, address.parse()?))).collect::<Result<_>>()?),
-            flags: Role::ALL.map(|role| (role, flags.clone())).into(),
+            flags,
             ..Plan::new(std::env::current_exe()?, &self.data_dir)
         })
     }

@@ -15,14 +15,20 @@ use crate::deployment::set;
 use crate::lone_etcd::{LoneEtcd, location};
 
 /// Does what `etcdctl` would, through etcd's JSON gateway.
-fn administer(address: &Address, call: &str, request: Value) -> Value {
+pub fn administer(address: &Address, call: &str, request: Value) -> Value {
+    try_to_administer(address, call, &request).unwrap_or_else(|answer| panic!("{call}: {answer}"))
+}
+
+pub fn try_to_administer(address: &Address, call: &str, request: &Value) -> Result<Value, String> {
     let (mut socket, body) = (TcpStream::connect(address.as_str()).unwrap(), request.to_string());
     let head = format!("POST /v3/{call} HTTP/1.0\r\nHost: localhost\r\nContent-Length: {}", body.len());
     socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
     let mut answer = String::new();
     socket.read_to_string(&mut answer).unwrap();
-    assert!(answer.starts_with("HTTP/1.0 200"), "{call}: {answer}");
-    serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+    if !answer.starts_with("HTTP/1.0 200") {
+        return Err(answer);
+    }
+    Ok(serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap())
 }
 
 async fn await_health(env: &Env, registry: &Registry, kind: Option<RegistryFaultKind>) {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anabranch_platform::Backoff;
-use anabranch_processes::Process;
+use anabranch_processes::{Process, wait_for};
 use anabranch_registry::{Incarnation, Registry};
+use serde_json::json;
 
 use crate::deployment::Deployment;
+use crate::etcd_errors::{administer, try_to_administer};
 
 async fn learn(deployment: &Deployment, registry: &Registry, wanted: usize) -> Vec<Incarnation> {
     let (mut all, mut backoff) = (Vec::new(), Backoff::default());
@@ -59,6 +61,35 @@ async fn an_incarnation_of_etcd_outlasts_its_leader() {
         let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
         let leader = deployment.cluster().leader().unwrap();
         deployment.cluster().member(leader).kill().unwrap();
+        await_still_in(deployment, &registry, &before).await;
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+/// No election follows the replacement.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_replaced_another_vouches_for_etcd_with_the_leader() {
+    let test = async |deployment: &mut Deployment| {
+        let registry = Registry::new(&deployment.env, deployment.connect());
+        learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
+        let etcd = deployment.cluster();
+        let (leader, addresses) = (etcd.leader().unwrap(), etcd.addresses());
+        let [replaced, other] = [1, 2].map(|it| (leader + it) % anabranch_processes::Etcd::MEMBERS);
+        let status = administer(&addresses[replaced], "maintenance/status", json!({}));
+        etcd.member(replaced).kill().unwrap();
+        for (call, request) in [
+            ("cluster/member/remove", json!({ "ID": status["header"]["member_id"] })),
+            (
+                "cluster/member/add",
+                json!({ "peerURLs": [format!("http://{}", etcd.peer_addresses()[replaced])] }),
+            ),
+        ] {
+            // It refuses until its members have been in touch for some seconds.
+            wait_for(call, || Ok(try_to_administer(&addresses[leader], call, &request).ok())).unwrap();
+        }
+        etcd.start_successor(replaced).unwrap();
+        let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
+        deployment.cluster().member(other).kill().unwrap();
         await_still_in(deployment, &registry, &before).await;
     };
     Deployment::etcd().within_reason(test).await;

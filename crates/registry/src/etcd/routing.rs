@@ -22,8 +22,8 @@ use super::faults::{Handling, handling, unreachable};
 use super::identity::Identity;
 use super::messages::{Range, Txn, TxnReply};
 use crate::tuning::{
-    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN,
-    retry_pause,
+    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, RECOUNT_PAUSE, REQUEST_TIMEOUT, SEARCH_PAUSE,
+    STAY_MARGIN, retry_pause,
 };
 use crate::{Incarnation, Membership, RegistryFault, RegistryFaultKind, Session};
 
@@ -52,6 +52,7 @@ struct State {
     pinned: Option<u64>,
     route: Option<Route>,
     searching_since: Option<Instant>,
+    connections_ended: u64,
 }
 
 struct Member {
@@ -84,6 +85,12 @@ impl State {
         self.usable(index).is_some_and(|present| present.incarnation == connection.incarnation)
     }
 
+    fn do_lists_differ(&self) -> bool {
+        let usable = (0..self.members.len()).filter(|index| self.usable(*index).is_some());
+        let lists = usable.filter_map(|index| Some(&self.members[index].identity.as_ref()?.members));
+        BTreeSet::from_iter(lists).len() > 1
+    }
+
     fn faults(&self) -> Vec<(Address, RegistryFault)> {
         let faults = self.members.iter().enumerate().filter_map(|(index, member)| {
             let foreign = member.connection.as_ref().and_then(|_| self.require_registry(index).err());
@@ -102,7 +109,13 @@ impl Router {
             env: env.clone(),
             probe: Txn::reading([absent_key.clone()]),
             absent_key,
-            state: watch::Sender::new(State { members, pinned: None, route: None, searching_since: None }),
+            state: watch::Sender::new(State {
+                members,
+                pinned: None,
+                route: None,
+                searching_since: None,
+                connections_ended: 0,
+            }),
             suspicion: Notify::new(),
             pace: Mutex::new(Pace { last_answer: env.now(), usual: Default::default() }),
         }
@@ -260,7 +273,7 @@ impl Router {
                         biased;
                         fault = connection.ended(self.absent_key.clone()) => fault,
                         never = self.recheck_while_foreign(index, &connection) => match never {},
-                        never = self.recount_after_elections(index, &connection) => match never {},
+                        never = self.recount_after_changes(index, &connection) => match never {},
                     };
                     if self.env.now() > opened + REQUEST_TIMEOUT {
                         failing_since = self.env.now();
@@ -269,7 +282,9 @@ impl Router {
                 }
                 Err(fault) => fault,
             };
-            self.state.send_modify(|state| state.members[index].connection = None);
+            self.state.send_modify(|state| {
+                state.connections_ended += u64::from(state.members[index].connection.take().is_some())
+            });
             self.set_fault(index, Some(fault));
             self.pause(failing_since).await;
         }
@@ -298,13 +313,20 @@ impl Router {
         }
     }
 
-    /// Members may have been added or removed before an election, which changes how many are most.
-    async fn recount_after_elections(&self, index: usize, connection: &Connection) -> Infallible {
-        let term = |state: &State| state.route.as_ref().map(|route| route.term);
-        let mut counted_in = self.wait_for(term).await;
+    /// Members may be added, removed or replaced, which changes which are most. The signs of that are an election, the end
+    /// of a connection, and a member that gives another list.
+    async fn recount_after_changes(&self, index: usize, connection: &Connection) -> Infallible {
+        let signs = |state: &State| Some((state.route.as_ref()?.term, state.connections_ended));
+        let mut counted_at = self.wait_for(signs).await;
         loop {
-            counted_in = self.wait_for(|state| term(state).filter(|it| *it != counted_in)).await;
-            self.within_timeout(self.identify(index, connection)).await.ok();
+            let now = self
+                .wait_for(|state| signs(state).filter(|it| *it != counted_at || state.do_lists_differ()))
+                .await;
+            if self.within_timeout(self.identify(index, connection)).await.is_ok() {
+                counted_at = now;
+            }
+            let election = self.wait_for(|state| signs(state).filter(|(term, _)| *term != now.0));
+            self.env.timeout(RECOUNT_PAUSE, election).await;
         }
     }
 

@@ -31,7 +31,7 @@ use crate::{Marks, Record, Registry, Session, Watched};
 
 /// The last nonce that the node at an address has written, to find out who shares its registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SessionNonce(u64);
+pub struct SessionNonce(pub u64);
 
 impl Record for SessionNonce {
     const FOLDER: &str = "session-nonces/";

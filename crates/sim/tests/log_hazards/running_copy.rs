@@ -356,6 +356,7 @@ fn a_host_takes_no_routes_from_a_copys_host_that_has_been_given_its_neighbours_a
         let (name, address) = (gone.name().clone(), gone.node.address(PORT));
         let node = Node { machine: name.as_str().parse().unwrap(), name, address, zone: None };
         let (storage, settings) = (copy.start_own_storage(), rig.deployment.tuning.host.clone());
+        let settings = anabranch_host::Settings { accepts_moved_log_servers: true, ..settings };
         let copys_own = copy.start_host(storage.clone());
         let registry = Location::Embedded(world.node("copy-registry").address(PORT));
         let shared_storage = storage.clone();

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anabranch_ledger::Node;
-use anabranch_registry::Location;
+use anabranch_registry::records::{HostRecord, LogServerRecord};
+use anabranch_registry::{KnownServers, Location, Registry};
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::FileStore;
@@ -144,8 +145,19 @@ fn a_host_does_not_restart_on_a_copy_that_lacks_marks_which_it_has_heard_of() {
     });
 }
 
-/// A copy that runs has only `host-0`.
-fn restart_a_host_on_a_copys_registry(name: &'static str, copy_runs: bool, original_runs: bool) {
+fn registry_of(world: &World, node: &str) -> Registry {
+    Location::Embedded(world.node(node).address(PORT)).connect(&world.env())
+}
+
+/// Tells whether the host joins.
+///
+/// A copy that runs has only `host-0`. A host that `accepts_moves` is as one that last ran release 0.2.0.
+fn restart_a_host_on_a_copys_registry(
+    name: &'static str,
+    copy_runs: bool,
+    original_runs: bool,
+    accepts_moves: bool,
+) -> bool {
     World::run(0, async |world| {
         let rig = super::original(&world).await;
         let copy = Copy::start_registry(&rig, snapshots(&rig));
@@ -157,7 +169,11 @@ fn restart_a_host_on_a_copys_registry(name: &'static str, copy_runs: bool, origi
         let nodes = [rig.deployment.hosts(), rig.deployment.controllers.clone()].concat();
         nodes.iter().filter(|it| !original_runs || it.name().as_str() == name).for_each(|it| it.crash());
 
+        let listed =
+            registry_of(&world, "copy-registry").get_patiently::<HostRecord>(&name.parse().unwrap()).await;
+        let last_boot = listed.unwrap().unwrap().value.boot;
         let (machine, settings) = (world.node(name), rig.deployment.tuning.host.clone());
+        let settings = anabranch_host::Settings { accepts_moved_log_servers: accepts_moves, ..settings };
         let address = machine.address(PORT);
         let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
         let registry = Location::Embedded(world.node("copy-registry").address(PORT));
@@ -174,24 +190,53 @@ fn restart_a_host_on_a_copys_registry(name: &'static str, copy_runs: bool, origi
             }
         });
         world.sleep(60 * SECOND).await;
-        assert_eq!(world.count("host_refused"), 10, "the host has joined the copy at the original's address");
-    });
+        let listed =
+            registry_of(&world, "copy-registry").get_patiently::<HostRecord>(&name.parse().unwrap()).await;
+        let has_joined = listed.unwrap().unwrap().value.boot != last_boot;
+        assert_eq!(world.count("host_refused"), if has_joined { 0 } else { 10 });
+        has_joined
+    })
 }
 
 #[test]
 fn a_host_does_not_start_on_the_registry_of_a_copy_in_which_its_namesake_runs() {
-    restart_a_host_on_a_copys_registry("host-0", true, false);
+    for accepts_moves in [false, true] {
+        assert!(!restart_a_host_on_a_copys_registry("host-0", true, false, accepts_moves));
+    }
 }
 
 #[test]
 fn a_host_does_not_start_on_the_registry_of_a_copy_while_its_own_cluster_runs() {
-    restart_a_host_on_a_copys_registry("host-1", true, true);
+    for accepts_moves in [false, true] {
+        assert!(!restart_a_host_on_a_copys_registry("host-1", true, true, accepts_moves));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the host has joined the copy at the original's address")] // Known bug 425
 fn a_host_does_not_start_on_the_registry_of_a_copy_that_has_no_nodes_yet() {
-    restart_a_host_on_a_copys_registry("host-1", false, true);
+    assert!(!restart_a_host_on_a_copys_registry("host-1", false, true, false));
+}
+
+#[test]
+fn a_host_does_not_start_on_the_registry_of_a_copy_though_no_host_or_controller_objects() {
+    assert!(!restart_a_host_on_a_copys_registry("host-1", true, false, false));
+}
+
+#[test]
+fn a_host_that_is_told_of_a_move_starts_among_other_log_servers() {
+    assert!(restart_a_host_on_a_copys_registry("host-1", true, false, true));
+}
+
+#[test]
+fn a_host_comes_to_know_a_log_server_that_joins_while_it_runs() {
+    World::run(0, async |world| {
+        let (rig, registry) = (original_with(&world, "log server").await, registry_of(&world, "registry"));
+        let host = &rig.deployment.hosts()[0];
+        let known = KnownServers::read(&registry, &host.name(), &host.node.address(PORT)).await.unwrap();
+        let servers = registry.list_patiently::<LogServerRecord>().await.unwrap().entries;
+        assert!(servers.len() > rig.deployment.cluster.log_servers.len());
+        assert!(servers.iter().all(|(_, it)| known.includes(&it.value)));
+    });
 }
 
 #[test]
