@@ -144,6 +144,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [review-controller](review-controller.md): the same for the controller.
 - [review-host](review-host.md): the same for the host.
 - [review-wrong-answers](review-wrong-answers.md): an independent check of the fixes for wrong answers, with real processes.
+- [fuzzing-texts](fuzzing-texts.md): which fuzz target covers each parser of users' text.
 - [review-backups](review-backups.md): an independent check of backups, deletion and the migration, and a run of every fuzz target.
 - [review-short-commits](review-short-commits.md): an independent check of overlapping commits and early reads, and of how they meet keyed state.
 - [suspected-client](suspected-client.md): faults of the clients that reviews suspected from reading, and what became of each.
