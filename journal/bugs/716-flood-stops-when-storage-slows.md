@@ -8,6 +8,6 @@
 
 The first guess was that one append was too large to save up for. But each writer has its own, which here held one event.
 
-**Test.** The same one, with its seed and limits, was expected to fail, and passes.
+**Tests.** The same one, with its seed and limits, was expected to fail, and passes. Since other draws can hide the bug there, `writers_hear_of_every_event_that_got_into_a_log_before_it_was_full` fills a log in the middle of a call. Without the fix, 172 saved events go unanswered.
 
 **Cost.** While a throttle is that slow, a client sends the rest of such a call again, once in two seconds at most.

@@ -247,8 +247,9 @@ impl Window {
         ledger.followers.iter_mut().find(|follower| follower.member.server == *server)
     }
 
+    /// Late answers of a member that has been left behind do not count, or they could leave the rest of the quorum behind too.
     pub fn note_durable(&mut self, ledger: LedgerNumber, server: &NodeName, lsn: Lsn, room: LogSpace) {
-        if let Some(follower) = self.follower(ledger, server) {
+        if let Some(follower) = self.follower(ledger, server).filter(|it| it.health != Health::LeftBehind) {
             follower.durable = follower.durable.max(lsn.next());
             follower.room = room;
             follower.set_health(Health::Well);

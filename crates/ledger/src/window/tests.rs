@@ -83,6 +83,15 @@ fn a_slow_third_copy_is_left_behind_before_it_exhausts_memory() {
 }
 
 #[test]
+fn late_answers_of_a_member_that_was_left_behind_cost_no_quorum() {
+    let window = &mut window_of(100, 10 * ENTRY_OVERHEAD_BYTES);
+    store(window, OLD, "ab", 20);
+    store(window, OLD, "ac", 50);
+    assert!(window.has_quorum());
+    assert_eq!(store(window, OLD, "b", 50), 51);
+}
+
+#[test]
 fn an_unacknowledged_entry_is_as_urgent_as_any_behind_it() {
     let window = &mut window_of(2, u64::MAX);
     window.append(Bytes::new(), Bytes::new(), SpaceClass::Reclaim);

@@ -250,6 +250,28 @@ fn writers_keep_their_usual_rate_through_an_overload_that_they_did_not_cause() {
     });
 }
 
+/// The log fills in the middle of a call that holds many writers' appends.
+#[test]
+fn writers_hear_of_every_event_that_got_into_a_log_before_it_was_full() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (8 << 20, 128 << 10);
+        let rig = Rig::start(&world, tuning, 1).await;
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        let heard = Cell::new(0);
+        let flood = write(&rig, &rig.stream, (250, 2000), SECOND / 10, |_| heard.update(|it| it + 1));
+        beside(flood, world.sleep(900 * SECOND)).await;
+
+        let until = Some(rig.stream.tail().await.unwrap());
+        let options = anabranch_client::ReadOptions { until, ..Default::default() };
+        let (mut reader, mut stored) = (rig.stream.reader(options).await.unwrap(), 0);
+        while let Some(batch) = reader.next_batch().await.unwrap() {
+            stored += batch.len();
+        }
+        assert_eq!(heard.get(), stored);
+    });
+}
+
 /// Writers offer ten times what storage takes. The budgets are those of a small cluster, and objects have their usual size.
 #[test]
 fn slow_storage_slows_writers_evenly_and_stops_none() {
