@@ -10,7 +10,7 @@ The package saw only the loop that made the copy, and that loop reaches its end.
 
 ## Fix
 
-The exception is the only difference, so the package now watches for that. From the end of a loop over the batch until the next batch, a trace function records the thread's exceptions and the lines after them.
+The exception is the only difference, so the package now watches for that. From the end of a loop over the batch until the next batch, a trace function records the thread's exceptions and the lines after them. Any other thread is traced once it looks at one of the batch's events.
 The batch is unfinished if an exception has ended a `for` loop over its events or timers, in any function. So it is if one has ended a loop that uses the batch, in the function that made the copy or in a caller.
 
 | rejected | why |
@@ -22,15 +22,16 @@ The batch is unfinished if an exception has ended a `for` loop over its events o
 
 ## Tests
 
-`python/tests/test_copies.py` has twelve forms that must be stopped, and nine that must not.
+`python/tests/test_copies.py` has thirteen forms that must be stopped, and nine that must not. It was also run on Python 3.10, 3.12 and 3.14, whose bytecode differs.
 
 ## Cost
 
-Python code runs more slowly while it is traced.
+Python code runs more slowly while it is traced. A stage that parses JSON and writes in a loop over `list(batch)` took 13.4 to 15.4 µs of CPU an event, against 10.5 to 12.6 without the trace.
+With a loop over the batch itself there was no clear difference. That is three runs of each, in a debug build on a busy machine.
 
 A stage that tries a whole copy first, and after an exception goes through it event by event, is refused too, as it is for the batch itself.
 
 ## What is left
 
-Nothing is seen under a debugger or another trace function, on another thread than the one that made the copy, or in a `while` loop. Nor is an exception that skips a loop before it begins.
-`test_an_exception_that_ends_another_threads_loop_over_a_copy_stops_the_stage` is expected to fail.
+Nothing is seen under a debugger or another trace function, or in a `while` loop. Nor is an exception that skips a loop before it begins.
+`test_an_exception_that_ends_a_while_loop_over_a_copy_stops_the_stage` is expected to fail.

@@ -14,8 +14,10 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
+static STARTED: Mutex<Vec<Weak<Log>>> = Mutex::new(Vec::new());
+
 thread_local! {
-    /// Those that have been started on this thread. It is traced for as long as one is open.
+    /// Those that record this thread. It is traced for as long as one is open.
     static LOGS: RefCell<Vec<Weak<Log>>> = RefCell::default();
 }
 
@@ -53,24 +55,11 @@ impl ExceptionLog {
         Self(Mutex::new(Some(Arc::new(Log { items, handles, trails: Mutex::default() }))))
     }
 
-    /// Records this thread from now on, unless a debugger or the like is tracing it.
+    /// Records this thread from now on, and any other once it looks at one of the batch's events.
     fn start(&self, py: Python<'_>) -> PyResult<()> {
-        let (sys, log) = (py.import(intern!(py, "sys"))?, lock(&self.0).clone());
-        let tracer = sys.call_method0(intern!(py, "gettrace"))?;
-        let Some(log) = log.filter(|_| tracer.is_none() || tracer.is_instance_of::<Tracer>()) else {
-            return Ok(());
-        };
-        LOGS.with_borrow_mut(|logs| {
-            logs.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(&log));
-            logs.push(Arc::downgrade(&log));
-        });
-        let mut frame = sys.call_method0(intern!(py, "_getframe"))?;
-        while !frame.is_none() {
-            let (id, offset) = (Tracer::of(&frame)?.get().0, offset_of(&frame)?);
-            lock(&log.trails).entry(id).or_default().origin.get_or_insert(offset);
-            frame = frame.getattr(intern!(py, "f_back"))?;
-        }
-        sys.call_method1(intern!(py, "settrace"), (Tracer(0),)).map(drop)
+        let Some(log) = lock(&self.0).clone() else { return Ok(()) };
+        add(&mut lock(&STARTED), &log);
+        trace_thread(py, &log, true)
     }
 
     /// Gives the code, origin and steps of each frame that has had an exception while it held some of the batch.
@@ -80,6 +69,38 @@ impl ExceptionLog {
         let trails = trails.into_iter().flat_map(BTreeMap::into_values);
         Ok(trails.filter_map(|it| Some((it.code?, it.origin, it.steps))).collect())
     }
+}
+
+/// A thread that looks at an event may have been given a copy of its batch.
+pub fn on_look(event: &Bound<'_, PyAny>) -> PyResult<()> {
+    let is_new = |log: &&Weak<Log>| LOGS.with_borrow(|own| own.iter().all(|it| !it.ptr_eq(log)));
+    let has_event = |log: &Arc<Log>| log.items.contains(&event.as_ptr().addr());
+    let log = lock(&STARTED).iter().filter(is_new).filter_map(Weak::upgrade).find(has_event);
+    log.map_or(Ok(()), |log| trace_thread(event.py(), &log, false))
+}
+
+/// It leaves a thread alone that a debugger or the like is tracing.
+fn trace_thread(py: Python<'_>, log: &Arc<Log>, has_ended_a_loop: bool) -> PyResult<()> {
+    let sys = py.import(intern!(py, "sys"))?;
+    let tracer = sys.call_method0(intern!(py, "gettrace"))?;
+    LOGS.with_borrow_mut(|logs| add(logs, log));
+    if !tracer.is_none() && !tracer.is_instance_of::<Tracer>() {
+        return Ok(());
+    }
+    let mut frame = sys.call_method0(intern!(py, "_getframe"))?;
+    while !frame.is_none() {
+        let (id, offset) = (Tracer::of(&frame)?.get().0, offset_of(&frame)?);
+        if has_ended_a_loop {
+            lock(&log.trails).entry(id).or_default().origin.get_or_insert(offset);
+        }
+        frame = frame.getattr(intern!(py, "f_back"))?;
+    }
+    sys.call_method1(intern!(py, "settrace"), (Tracer(0),)).map(drop)
+}
+
+fn add(logs: &mut Vec<Weak<Log>>, log: &Arc<Log>) {
+    logs.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(log));
+    logs.push(Arc::downgrade(log));
 }
 
 type ClosedTrail = (Py<PyAny>, Option<i64>, Vec<Step>);

@@ -28,6 +28,7 @@ CARELESS = [
     "for check in parse, id:\n with quiet:\n  for e in [*batch, *batch]:\n   check(e)",
     "with quiet:\n for e in list(batch):\n  try: parse(e)\n  except KeyError: continue",
     "with suppress(StopIteration):\n for e in list(batch):\n  next(iter([]))",
+    "pool.submit(lambda copy: [parse(e) for e in copy], list(batch)).exception()",
 ]
 
 CAREFUL = [
@@ -88,10 +89,10 @@ def test_an_exception_that_skips_only_its_own_event_is_the_stages_business(
     assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 478: only one thread is traced")
-def test_an_exception_that_ends_another_threads_loop_over_a_copy_stops_the_stage(
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 478: only `for` loops are seen")
+def test_an_exception_that_ends_a_while_loop_over_a_copy_stops_the_stage(
     cluster: Cluster, client: Client, stream: str, output: str
 ) -> None:
-    work = "pool.submit(lambda copy: [parse(e) for e in copy], list(batch)).exception()"
+    work = "copy = list(batch)\nwith quiet:\n while copy: await write(batch, parse(copy.pop(0)))"
     with pytest.raises(UnfinishedBatchError):
         run(work, cluster, client, stream, output)
