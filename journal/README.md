@@ -153,6 +153,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [suspected-interfaces](suspected-interfaces.md): suspicions about the HTTP API and the command, and what became of them.
 - [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
 - [changes-that-need-force](changes-that-need-force.md): one judge of all that a request would take from groups.
+- [unruly-applications](unruly-applications.md): programs that misuse the client at random, and what they find in release 0.2.0.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
 - [changed-tests/](changed-tests/README.md): every test that has changed since release 0.1.0, with a verdict on each.

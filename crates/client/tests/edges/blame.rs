@@ -41,10 +41,14 @@ fn makes_a_letter(
             if has_outage {
                 client.disconnect_for(20 * SECOND);
             }
-            let block = async |_: &mut Worker| work(&env, call).await.and(Err::<(), _>("a bad event".into()));
+            let block = async |_: &mut Worker| {
+                let worked = work(&env, call).await;
+                // The outage must be over, or it would stop the letter too.
+                env.sleep(25 * SECOND).await;
+                worked.and(Err::<(), _>("a bad event".into()))
+            };
             _ = worker.or_dead_letter(&event, &letters, block).await;
         }
-        cluster.world.sleep(20 * SECOND).await;
         let is_committed = worker.commit().await.is_ok();
         made.set(!read(&letters).await.is_empty());
         assert_eq!(is_committed, made.get());

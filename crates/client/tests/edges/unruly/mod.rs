@@ -16,7 +16,7 @@ use crate::{MILLISECOND, SECOND};
 
 fn require_whole_books(options: WorkerOptions) {
     for origin in ORIGINS {
-        run_with(false, 3, 3, async |cluster| {
+        run_with(false, 3, 1, async |cluster| {
             let (node, client) = (cluster.world.node("application"), cluster.client("application").await);
             let misdeeds = Misdeeds::new(cluster.world.env());
             let bank = Bank::open(&misdeeds, client, origin, options.clone(), SECOND / 2).await;
