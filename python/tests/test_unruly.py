@@ -280,3 +280,47 @@ def test_an_unruly_application_books_each_transfer_whole_and_once(
             signal.signal(signal.SIGUSR1, usual)
     storing.result()
     assert not errors
+
+
+class HastyPayer(Unruly):
+    """It wraps its writes, repeats those that it has cancelled, and commits before they have ended."""
+
+    async def pay(self, client: aio.Client, stream: str, transfer: int) -> None:
+        async def wrapped(write: Coroutine[Any, Any, None]) -> None:
+            await self.dawdle()
+            await write
+
+        def start(leg: int) -> asyncio.Task[None]:
+            writes.append(txn.write(stream, bytes(1 << 20) if self.misbehaves(0.1) else "key", str(leg)))
+            tasks.append(
+                asyncio.create_task(wrapped(writes[-1]) if self.random.random() < 0.5 else writes[-1])
+            )
+            return tasks[-1]
+
+        writes, tasks = list[Coroutine[Any, Any, None]](), list[asyncio.Task[None]]()
+        try:
+            async with await client.transaction() as txn:
+                for leg in 2 * transfer, 2 * transfer + 1:
+                    task = start(leg)
+                    await self.dawdle()
+                    if self.misbehaves(0.1) and task.cancel():
+                        start(leg)
+        finally:
+            await asyncio.gather(*tasks, return_exceptions=True)
+            for write in writes:
+                write.close()
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEEDS))
+def test_a_hasty_payer_commits_each_transfer_whole_and_once(
+    cluster: Cluster, client: Client, stream: str, seed: int
+) -> None:
+    async def main() -> None:
+        payer, own, paid = HastyPayer(f"hasty {seed}"), await aio.connect(cluster.address), 0
+        while paid < TRANSFERS:
+            with suppress(AbortedError):
+                await payer.pay(own, stream, paid)
+                paid += 1
+
+    asyncio.run(main())
+    assert numbers(client, stream) == list(range(2 * TRANSFERS))

@@ -6,12 +6,15 @@ mod bank;
 mod misdeeds;
 mod programs;
 
+use std::collections::BTreeMap;
+
 use anabranch_client::{CommitMode, WorkerOptions};
 use bank::{Bank, ORIGINS, ROLES};
 use futures::future::join_all;
 use misdeeds::Misdeeds;
 
 use crate::cluster::run_with;
+use crate::events::read;
 use crate::{MILLISECOND, SECOND};
 
 fn require_whole_books(options: WorkerOptions) {
@@ -50,4 +53,25 @@ fn an_unruly_application_books_each_transfer_whole_and_once_in_shared_transactio
 #[test]
 fn an_unruly_application_books_each_transfer_whole_and_once_with_overlapping_commits() {
     require_whole_books(WorkerOptions { commit_every: 100 * MILLISECOND, ..Default::default() });
+}
+
+#[test]
+fn an_unruly_application_with_heartbeats_commits_no_count_that_goes_back() {
+    run_with(false, 3, 3, async |cluster| {
+        let (statements, client) =
+            (cluster.stream("statements", 1).await, cluster.client("application").await);
+        let options = WorkerOptions { explicit_finish: true, commit_every: SECOND, ..Default::default() };
+        let misdeeds = Misdeeds::new(cluster.world.env());
+        let bank = Bank::open(&misdeeds, client, ORIGINS[0], options, SECOND / 5).await;
+        join_all((0..ROLES).map(|role| bank.play(role))).await;
+        assert_eq!(bank.audit().await, Ok(()));
+        let (events, mut counts) = (read(&statements).await, BTreeMap::new());
+        for event in &events {
+            assert!(
+                counts.insert(event.key(), event.payload()) <= Some(event.payload()),
+                "a count went back"
+            );
+        }
+        assert_eq!(counts.len() as u64, programs::ACCOUNTS);
+    });
 }

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anabranch_client::{
-    Client, Error, Result, Sink, SinkOptions, StoredEvent, Stream, Timestamp, Worker, WorkerOptions,
+    Batch, Client, Error, Result, Sink, SinkOptions, StoredEvent, Stream, Timestamp, Worker, WorkerOptions,
 };
 
 use super::misdeeds::Misdeeds;
@@ -83,8 +83,25 @@ impl Programs<'_> {
     }
 
     async fn take_a_batch(&self, worker: &mut Worker) -> Option<()> {
+        let batch = self.misdeeds.call(2, worker.next_batch()).await?;
+        self.work_on(worker, batch).await
+    }
+
+    /// At each heartbeat, it writes one account's count.
+    async fn take_a_batch_amid_heartbeats(&self, worker: &mut Worker, statements: &Stream) -> Option<()> {
+        for account in (0..ACCOUNTS).map(account) {
+            if let Some(batch) = self.misdeeds.env.timeout(MOMENT, worker.next_batch()).await {
+                return self.work_on(worker, batch.ok()?).await;
+            }
+            if let Ok(count) = worker.state().get(account) {
+                worker.write(statements, account, count.unwrap_or_default()).await.ok()?;
+            }
+        }
+        None
+    }
+
+    async fn work_on(&self, worker: &mut Worker, batch: Batch) -> Option<()> {
         let Self { misdeeds, streams, .. } = self;
-        let batch = misdeeds.call(2, worker.next_batch()).await?;
         (!misdeeds.one_in(200)).then_some(())?;
         for event in &batch {
             (!misdeeds.one_in(300)).then_some(())?;
@@ -110,10 +127,17 @@ impl Programs<'_> {
 
     pub async fn run_stage(&self, options: WorkerOptions) {
         let misdeeds = self.misdeeds;
+        let statements = match options.explicit_finish {
+            true => Some(self.client.stream("statements").await.unwrap()),
+            false => None,
+        };
         while misdeeds.goes_on() {
             let mut worker = self.join(&options).await;
             while misdeeds.goes_on() && !misdeeds.one_in(200) {
-                self.take_a_batch(&mut worker).await;
+                match &statements {
+                    Some(statements) => self.take_a_batch_amid_heartbeats(&mut worker, statements).await,
+                    None => self.take_a_batch(&mut worker).await,
+                };
                 if misdeeds.one_in(20) {
                     misdeeds.call(2, worker.commit()).await;
                 }
