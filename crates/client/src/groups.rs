@@ -77,6 +77,7 @@ impl Client {
             to: to.clone(),
             state,
             is_dry_run,
+            is_to_head: matches!(options.to, ResetTo::Head),
         };
         let mut after = match is_dry_run {
             true => self.hosts.query(&request(RequestId::default())).await?,

@@ -28,6 +28,8 @@ fn changes() -> Changes {
         .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")
         .dispensable("PartContents", "intact_from")
+        .added("ResetGroup", "is_to_head")
+        .dispensable("ResetGroup", "is_to_head")
         .added("events::Registration", "is_restored")
         .dispensable("events::Registration", "is_restored")
         .added("events::Registration", "meaning")

@@ -305,6 +305,7 @@ impl Scene {
                     to: Vec::new(),
                     state: None,
                     is_dry_run: true,
+                    is_to_head: false,
                 }),
                 OF_GROUP,
             ),

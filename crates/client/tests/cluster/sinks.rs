@@ -222,6 +222,22 @@ fn a_reset_that_is_undone_leaves_a_sinks_start_as_it_was() {
 }
 
 #[test]
+fn a_reset_to_a_tail_that_is_also_the_head_leaves_a_sinks_start_lost() {
+    run(1, async |cluster| {
+        let (input, admin) = (cluster.stream("in", 2).await, cluster.client("admin").await);
+        input.sink("ledger", options()).await.unwrap().leave().await.unwrap();
+        write(&input, 0..50).await;
+        truncate(&cluster, &input).await;
+        for to in [ResetTo::Tail, ResetTo::Cut(admin.cut(&[&input]).await.unwrap())] {
+            admin.reset_group("ledger", ResetOptions { to, ..Default::default() }).await.unwrap();
+        }
+        write(&input, 50..60).await;
+        let mut sink = input.sink("ledger", options()).await.unwrap();
+        assert!(matches!(fill(&cluster, &mut sink, &empty_rows()).await, Err(Error::Truncated { .. })));
+    });
+}
+
+#[test]
 fn empty_rows_are_filled_from_expired_events_that_are_held_for_the_group() {
     run(1, async |cluster| {
         let input = cluster.stream("in", 2).await;

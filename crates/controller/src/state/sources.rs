@@ -96,7 +96,8 @@ impl State {
         let to: Vec<_> =
             to.iter().map(|it| self.admit_start(name, it.stream, it, bounds)).collect::<Result<_>>()?;
         to.iter().try_for_each(|position| self.streams.require_kept(position))?;
-        let sets_start = may_set_start && to.iter().any(|it| self.replaces_start(group, it));
+        let sets_start =
+            may_set_start && request.is_to_head && to.iter().any(|it| self.replaces_start(group, it));
         let copies = |it: &Position| 1 + usize::from(sets_start && it.stream == group.stream);
         let held =
             group.places() + group.start.as_ref().filter(|_| sets_start).map_or(0, |it| it.places.len());

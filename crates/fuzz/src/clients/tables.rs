@@ -80,7 +80,14 @@ async fn group(scene: &mut Scene<'_>) -> Option<()> {
     let to = vec![caller.dice.pick(positions); caller.dice.pick(&[1, 1, 0, 2])];
     let state = caller.dice.pick(&[None, Some(StateReset::Keep), Some(StateReset::Clear)]);
     caller.call(LeaveGroup { member: scene.member.clone() }).await;
-    let reset = caller.call(ResetGroup { request_id, group: name("group"), to, state, is_dry_run: false });
+    let reset = caller.call(ResetGroup {
+        request_id,
+        group: name("group"),
+        to,
+        state,
+        is_dry_run: false,
+        is_to_head: true,
+    });
     positions.push(reset.await?.position);
     Some(())
 }

@@ -69,6 +69,7 @@ impl Group {
             to: Vec::new(),
             state: None,
             is_dry_run: true,
+            is_to_head: false,
         };
         match self.caller.client.change(Some(request_id), |_| dry_run.clone()).await {
             Err(Error::Superseded) => Ok(true),

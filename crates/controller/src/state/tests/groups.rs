@@ -252,6 +252,7 @@ fn group_that_recorded_no_start_has_none_until_it_is_reset() {
             to: vec![to.clone()],
             state: None,
             is_dry_run: false,
+            is_to_head: true,
         };
         story.apply(story.state.admit_reset(&reset, true, &story.bounds()).unwrap());
         assert_eq!(start(&story), if is_head { to } else { at(stream, &[]) });

@@ -199,8 +199,14 @@ impl Caller {
                 let sources = self.story.state.groups.sources_of(&group)?;
                 let to = sources.into_iter().map(|id| self.position(id)).collect::<Option<_>>()?;
                 let state = self.any([StateReset::Keep, StateReset::Clear]);
-                let reset =
-                    ResetGroup { request_id: RequestId::default(), group, to, state, is_dry_run: false };
+                let reset = ResetGroup {
+                    request_id: RequestId::default(),
+                    group,
+                    to,
+                    state,
+                    is_dry_run: false,
+                    is_to_head: true,
+                };
                 self.story.state.admit_reset(&reset, true, &self.story.bounds()).ok()?
             }
         };

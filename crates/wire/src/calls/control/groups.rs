@@ -175,6 +175,8 @@ pub struct ResetGroup {
     /// Changes nothing, and describes the group as it would be. If it has an id, it is superseded once that request or a
     /// later one has dealt with the group.
     pub is_dry_run: bool,
+    /// The head was asked for, and not just a place that happens to be there. Only that replaces a lost start.
+    pub is_to_head: bool,
 }
 
 /// What becomes of a group's keyed state when it is reset. State cannot be wound back, so neither is always right.
