@@ -14,6 +14,8 @@ The search gave the head for such a time, which passed the check of bug 442.
 
 If the head has passed any event, a reset to a time needs a kept event before its position. Otherwise it is refused. A new group's start is left as it was, since it deletes nothing.
 
+Bug 1183 has since changed that rule.
+
 ## Tests
 
 `state_is_not_cleared_for_a_time_that_retention_has_passed`

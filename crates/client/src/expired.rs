@@ -1,6 +1,6 @@
 //! Finds out whether a stream's head has passed any events. It may also have passed only segments without events.
 
-use anabranch_model::{Epoch, Error, KeyRange, Offset, Place, Position, Result};
+use anabranch_model::{Epoch, Error, KeyRange, Offset, Place, Position, Result, Timestamp};
 use anabranch_wire::calls::control::GetSegments;
 
 use crate::reader::time::Found;
@@ -24,27 +24,48 @@ pub async fn first_after(source: &Stream, start: &Position, head: &Position) -> 
     first_between(source, start, Position { places: Found::first_of(places), ..*head }).await
 }
 
-/// Refuses the position of a time if events of that time or later may have expired. Their times are not recorded, so only
-/// an earlier event that is still kept shows that none has.
-pub async fn require_none_since(source: &Stream, time: &Position) -> Result<()> {
+/// Refuses `time`, whose position is `start`, if events of that time or later may have expired. Their times are not
+/// recorded, but an event is timed before it is stored. A kept earlier event proves nothing, since it may have been slow.
+///
+/// Only for a time from before the stream was made does such an event have to do, since a writer has dated those.
+pub async fn require_none_since(source: &Stream, time: Timestamp, start: &Position) -> Result<()> {
+    let Some(head) = head_past_events(source).await? else { return Ok(()) };
+    let stream = source.describe().await?;
+    let is_history = stream.first_epoch == Epoch(0) && stream.epochs.first().is_some_and(|made| time < *made);
+    let is_safe = !position::is_behind(start, &head)
+        && (stream.head_time.is_some_and(|head_time| time > head_time)
+            || (is_history && first_between(source, &head, start.clone()).await?.is_some()));
+    is_safe.then_some(()).ok_or_else(|| refusal(source))
+}
+
+/// Refuses a time's position if all the kept events follow it. A writer may have dated expired ones ahead too.
+pub async fn require_none_dated_ahead(source: &Stream, start: &Position) -> Result<()> {
+    let Some(head) = head_past_events(source).await? else { return Ok(()) };
+    let is_safe = first_between(source, &head, start.clone()).await?.is_some()
+        || first_between(source, &head, source.tail().await?).await?.is_none();
+    is_safe.then_some(()).ok_or_else(|| refusal(source))
+}
+
+/// The head, if retention may have moved it past any event.
+async fn head_past_events(source: &Stream) -> Result<Option<Position>> {
     let head = source.head().await?;
     if head.places.iter().any(Place::is_compacted) {
-        return Ok(());
+        return Ok(None);
     }
     let beginning = beginning_of(source).await?;
     match first_after(source, &beginning, &head).await {
-        Ok(None) if position::keys(&beginning) != [KeyRange::ALL] => {}
-        Ok(Some(_)) | Err(Error::Truncated { .. }) => {}
-        other => return other.map(drop),
+        Ok(None) if position::keys(&beginning) == [KeyRange::ALL] => Ok(None),
+        Ok(_) | Err(Error::Truncated { .. }) => Ok(Some(head)),
+        Err(error) => Err(error),
     }
-    if !position::is_behind(time, &head) && first_between(source, &head, time.clone()).await?.is_some() {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!(
-        "retention may have removed events of that time or later, since {} keeps none that is earlier; give a later \
-         time, or start or reset the group at the head, to go on with the events that are kept",
+}
+
+fn refusal(source: &Stream) -> Error {
+    Error::Invalid(format!(
+        "retention may have removed events of that time or later from {}; give a later time, or start or reset the \
+         group at the head or at that time's position, to go on with the events that are kept",
         source.name()
-    )))
+    ))
 }
 
 async fn first_between(source: &Stream, from: &Position, until: Position) -> Result<Option<StoredEvent>> {

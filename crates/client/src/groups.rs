@@ -66,9 +66,11 @@ impl Client {
             options.state,
             options.dry_run,
         );
-        if matches!(options.to, ResetTo::Time(_)) {
+        if let ResetTo::Time(time) = options.to {
             for (source, position) in sources.iter().zip(&to) {
-                Box::pin(expired::require_none_since(source, position)).await?;
+                Box::pin(expired::require_none_since(source, time, position)).await?;
+                // Unlike a new group, a reset can delete state.
+                Box::pin(expired::require_none_dated_ahead(source, position)).await?;
             }
         }
         let request = |request_id| ResetGroup {

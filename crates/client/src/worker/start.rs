@@ -34,10 +34,7 @@ pub async fn resolve(sources: &[&Stream], start: &Start) -> Result<Vec<Position>
     let starts = group_start::resolve(sources, &to).await?;
     if let Start::Time(time) = start {
         for (source, start) in sources.iter().zip(&starts) {
-            // A quiet stream may keep no earlier event, though all that has expired was stored long before.
-            if source.describe().await?.head_time.is_none_or(|head| *time <= head) {
-                Box::pin(expired::require_none_since(source, start)).await?;
-            }
+            Box::pin(expired::require_none_since(source, *time, start)).await?;
         }
     }
     Ok(starts)

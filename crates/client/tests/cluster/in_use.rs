@@ -216,6 +216,42 @@ fn state_is_not_cleared_for_a_time_that_retention_has_passed() {
 }
 
 #[test]
+fn a_slow_transaction_does_not_hide_that_retention_has_passed_a_time() {
+    run(1, async |cluster| {
+        let ((input, _), client) = (streams(&cluster).await, cluster.client("admin").await);
+        count_and_stop(&cluster, &["in"]).await;
+        let mut txn = client.begin(600 * SECOND).await.unwrap();
+        txn.write(&client.stream("in").await.unwrap(), "early", "").await.unwrap();
+        cluster.world.sleep(SECOND).await;
+        let time = cluster.world.node("admin").env().wall_clock();
+        cluster.world.sleep(SECOND).await;
+        write(&input, KEYS..2 * KEYS).await;
+        truncate(&cluster, &input).await;
+        txn.commit().await.unwrap();
+        txn.wait_until_readable().await.unwrap();
+        assert_refused(
+            client.reset_group("counts", clearing(ResetTo::Time(time), false)).await,
+            "retention may have removed",
+        );
+        let options = WorkerOptions { start: Start::Time(time), ..named("ann") };
+        assert_refused(input.worker("new", options).await, "retention may have removed");
+    });
+}
+
+#[test]
+fn a_join_is_reset_to_a_time_after_a_source_that_has_wholly_expired() {
+    run(1, async |cluster| {
+        let ((input, _), client) = (streams(&cluster).await, cluster.client("admin").await);
+        cluster.stream("limits", 1).await;
+        count_and_stop(&cluster, &["in", "limits"]).await;
+        truncate(&cluster, &input).await;
+        let reset = async |time| client.reset_group("counts", clearing(ResetTo::Time(time), false)).await;
+        assert_refused(reset(Timestamp(1)).await, "retention may have removed");
+        reset(cluster.world.node("admin").env().wall_clock() - 3 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
 fn state_is_not_cleared_under_a_stopped_reader_of_the_changelog_that_has_caught_up() {
     run(1, async |cluster| {
         let (_, client) = (streams(&cluster).await, cluster.client("admin").await);

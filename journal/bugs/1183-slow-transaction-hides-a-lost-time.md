@@ -1,0 +1,27 @@
+# Bug 1183: one slow transaction let state be cleared for a time that retention had passed
+
+## How it showed
+
+An independent check of the promises found it. A transaction was open for 8 s, and a reset to a time within those succeeded. The stage got 100 of 200 events, and a count of 2 became 1. A new group had the same check.
+It also found that a join could be reset to no time at all, once one quiet source had wholly expired.
+
+## Cause
+
+The fix of bug 568 took any kept earlier event as proof. But a transaction's events are timed when they are written, and stored at its commit.
+
+## Fix
+
+The time must be later than the cut that has become the head, since all that has expired was stored before that.
+A reset is still refused if only later events are kept, in case a writer dates them ahead. A source that keeps none passes.
+
+That alone refused every time in a stream that is filled from history, as an older test showed. So the old check stays for times from before the stream was made.
+
+## Tests
+
+`a_slow_transaction_does_not_hide_that_retention_has_passed_a_time`, `a_join_is_reset_to_a_time_after_a_source_that_has_wholly_expired`.
+
+## Cost
+
+Once a stream has lost any event, more times are refused: those of events that were dated long before they were stored, and all while a controller of release 0.2.0 leads.
+The head's time is worked out from uptime, so it is too late by as long as no controller has led since. The time's position can be given in each case.
+An expired event that was dated ahead, or that is out of order in such a history, can still go unnoticed.
