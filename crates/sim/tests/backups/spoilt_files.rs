@@ -59,12 +59,12 @@ fn no_spoilt_file_goes_unnoticed_or_makes_a_backup_or_a_prune_delete_the_last_wh
 
 #[test]
 fn a_standby_that_can_list_its_location_quickly_confirms_no_backup_that_needs_a_lost_file() {
-    for kind in ["cluster-", "backup-attachments/"] {
+    for (kind, lost_at_ms) in [("cluster-", 3500), ("cluster-", 4500), ("backup-attachments/", 3500)] {
         World::run(1, async |world| {
             world.set_tls(Credential::node());
             let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
             let _standby = standby(&world, &client, &target);
-            world.sleep(Duration::from_millis(3500)).await;
+            world.sleep(Duration::from_millis(lost_at_ms)).await;
             let last = newest(&target).await.name.number;
             location.0.lock().files.retain(|name, _| !name.starts_with(kind));
             world.sleep(Duration::from_secs(2)).await;
