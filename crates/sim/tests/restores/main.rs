@@ -423,7 +423,9 @@ fn a_registry_that_is_bound_to_one_backup_refuses_another() {
             folder: Some(last.heir()),
             gaps: Vec::new(),
         };
-        bound.record(&site.registry(), site.cluster.id).await.unwrap();
+        let registry = site.registry();
+        registry.use_newest_formats();
+        bound.record(&registry, site.cluster.id).await.unwrap();
         let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
         assert!(
             matches!(&outcome, Some(Err(Error::Invalid(why))) if why.contains("to backup 1")),
