@@ -26,6 +26,29 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Events cannot go to long-term storage, so the logs will fill. `anabranch status` says why."
+      - alert: AnabranchReadOnly
+        expr: anabranch_problems{cause="read_only"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The cluster is read-only for good, so all writes are refused. `anabranch status` says why."
+      - alert: AnabranchCannotRead
+        expr: anabranch_problems{cause="cannot_read"} > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "An object in long-term storage is damaged or cannot be read, so its readers fail or wait. `anabranch status` says why."
+      - alert: AnabranchCannotDelete
+        expr: anabranch_problems{cause="cannot_delete"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Objects that nothing needs are not being deleted. `anabranch status` says why."
+      - alert: AnabranchZoneNeeded
+        expr: anabranch_problems{cause="zone_needed"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster would not survive the loss of a zone. `anabranch status` says which, and why."
       - alert: AnabranchRecoveryWaits
         expr: anabranch_recovery_waiting == 1
         for: 1m

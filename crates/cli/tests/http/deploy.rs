@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use anabranch_model::Right;
 use anabranch_processes::{Plan, Port, Process, Role};
+use anabranch_wire::calls::control::Cause;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -70,6 +71,31 @@ fn prometheus_scrapes_every_role_and_has_all_that_the_rules_name() {
     wait_until("an alert", || series("ALERTS{alertname='AnabranchHostDown',host='host-1'}") == 1);
     (0..3).for_each(|index| site.cluster.node(Role::Controller, index).process.kill().unwrap());
     wait_until("a page", || series("ALERTS{alertname='AnabranchNoLeader'}") == 1);
+}
+
+#[test]
+fn every_cause_of_a_problem_has_an_alert() {
+    let rules = deployed("alerts.yml");
+    let named = rules.split("{cause=").skip(1).flat_map(|rest| rest.split('"').nth(1).unwrap().split('|'));
+    let named = BTreeSet::from_iter(named);
+    for (cause, name) in Cause::all() {
+        let by_own_metric = match cause {
+            Cause::NodeDown => "NodeDown",
+            Cause::NodeSick => "NodeSick",
+            Cause::ObjectsMissing => "ObjectsMissing",
+            Cause::ObjectsHeld => "ObjectsHeld",
+            Cause::ContainerNotServed => "ContainerNotServed",
+            Cause::MergesOverdue => "MergesOverdue",
+            Cause::LogFilling => "LogFilling",
+            Cause::Throttled => "Throttling",
+            Cause::GroupWithoutWorkers => "GroupAbandoned",
+            _ => {
+                assert!(named.contains(name), "no alert covers {name}");
+                continue;
+            }
+        };
+        assert!(rules.contains(&format!("alert: Anabranch{by_own_metric}\n")), "no alert covers {name}");
+    }
 }
 
 #[test]

@@ -237,6 +237,7 @@ impl Container {
         let _reading = [
             self.env.spawn(read::fetch::fetch_entries(this())),
             self.env.spawn(read::unread::drop_read_blocks(this())),
+            self.env.spawn(read::failures::retry_failed_block(this())),
         ];
         let _changing = (!self.is_read_only).then(|| {
             [
@@ -385,7 +386,7 @@ impl Container {
             held_bytes,
             tiering_error: self.tiering_error.lock().clone(),
             collection_error: self.collection_error.lock().clone(),
-            read_error: self.read_failures.reason(self.env.now()),
+            read_error: self.read_failures.reason(),
             object_check: self.object_check.lock().clone(),
             unreadable,
         }

@@ -95,6 +95,32 @@ fn a_claim_on_storage_that_takes_no_puts_counts_once_it_takes_some_or_if_the_cha
     }
 }
 
+#[test]
+fn deletions_are_shown_as_put_off_while_no_leader_can_rule_out_a_break() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..tiering_soon() };
+        (tuning.shape.log_servers, tuning.shape.copies) = (4, 3);
+        let rig = Rig::start(&world, tuning, 1).await;
+        make_objects(&rig).await;
+        let processes = ["log-2", "log-3", "registry"].map(|name| rig.deployment.cluster.process(name));
+        for process in &processes {
+            process.crash();
+            world.sleep(5 * SECOND).await;
+        }
+        processes[2].start();
+        world.sleep(10 * SECOND).await;
+        rig.deployment.finish("a deletion", rig.stream.delete()).await;
+        assert!(settled_bytes(&rig).await.0 > 0);
+        let reason = rig.containers().await[0].collection_error.clone().unwrap_or_default();
+        assert!(reason.contains("claim-storage"), "the status says: {reason}");
+
+        processes[..2].iter().for_each(|it| it.start());
+        DeletionClaim::make(&rig.deployment.registry(), false).await.unwrap();
+        settled_bytes(&rig).await;
+        assert_eq!(rig.containers().await[0].collection_error, None);
+    });
+}
+
 /// An owner that has outlived a break needs a new maker for its next object, and its log takes nothing just then.
 #[test]
 fn no_object_is_put_before_its_maker_is_durable() {

@@ -328,3 +328,30 @@ fn accepting_the_loss_of_an_object_lets_readers_pass_no_other_damage() {
         assert!(matches!(rig.stream.find_losses().await, Err(Error::Unreadable(_))));
     });
 }
+
+#[test]
+fn an_object_is_shown_as_unreadable_for_just_as_long_as_it_is() {
+    for is_deleted in [false, true] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, Tuning { hosts: 1, ..tiering_soon() }, 1).await;
+            rig.deployment.finish("a write", rig.write(10, 100)).await;
+            rig.await_tiering().await;
+            rig.deployment.hosts()[0].lose_power();
+            rig.deployment.hosts()[0].start();
+            world.sleep(10 * SECOND).await;
+            let objects = rig.deployment.objects();
+            let flip =
+                || objects.keys().for_each(|name| rig.deployment.backend.damage(name, |it| it[9] ^= 1));
+            flip();
+            read(&rig, Start::Head, KeyRange::ALL).await.unwrap_err();
+            world.sleep(90 * SECOND).await;
+            assert!(rig.containers().await[0].read_error.is_some());
+            match is_deleted {
+                true => rig.deployment.finish("a deletion", rig.stream.delete()).await,
+                false => flip(),
+            }
+            world.sleep(10 * SECOND).await;
+            assert_eq!(rig.containers().await[0].read_error, None);
+        });
+    }
+}

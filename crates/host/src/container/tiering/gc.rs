@@ -24,7 +24,13 @@ use super::object_set::ObjectSet;
 use super::sizes::Listed;
 use crate::container::Container;
 use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
-use crate::tuning::{OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT};
+use crate::tuning::{
+    OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, PUT_OFF_SHOWN_AFTER, ROUNDS_PER_LISTING,
+    UNUSED_MAKERS_KEPT,
+};
+
+const PUT_OFF: &str = "no leader can tell whether the cluster has had a break; start the log servers that are down, \
+                       or run `node claim-storage` if this cluster is not a copy";
 
 pub(crate) async fn collect(container: Arc<Container>) {
     let mut collector = Collector {
@@ -35,6 +41,7 @@ pub(crate) async fn collect(container: Arc<Container>) {
         unbroken_since: None,
         reserve: ReserveBackoff::default(),
     };
+    let mut put_off_since = None;
     loop {
         container.env.sleep(container.settings.collect_interval).await;
         let outcome = collector.round().await;
@@ -43,7 +50,11 @@ pub(crate) async fn collect(container: Arc<Container>) {
             .require_none()
             .inspect_err(|_| container.env.count("foreign_objects_found"))
             .and(outcome);
-        *container.collection_error.lock() = outcome.as_ref().err().map(ToString::to_string);
+        let (now, is_unsure) = (container.env.now(), container.makers.unbroken_since().is_none());
+        put_off_since = put_off_since.or(Some(now)).filter(|_| collector.has_put_off && is_unsure);
+        let put_off =
+            put_off_since.filter(|since| now >= *since + PUT_OFF_SHOWN_AFTER).map(|_| PUT_OFF.into());
+        *container.collection_error.lock() = outcome.as_ref().err().map(ToString::to_string).or(put_off);
         if let Err(error) = outcome {
             tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
             container.env.count("collection_failed");
