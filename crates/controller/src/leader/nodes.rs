@@ -8,13 +8,15 @@
 //! admitted in the log, and write the record unless it has been written since. A request is finished only by such a
 //! write, even if that changes nothing. So a leader that pauses between two steps cannot undo a later request.
 //! Any copy of a request may finish what another began, until a later request about the node has been admitted.
+//! A log server can also be undrained without the controller, so a copy of its drain needs the record as the first found it.
 
 use anabranch_ledger::FailureDomains;
 use anabranch_model::{Error, NodeName, Result};
-use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
+use anabranch_registry::records::{Drainable, HostRecord, LogRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 use anabranch_wire::calls::control::{
-    Cause, ChangeNode, GetDrain, GetPending, NodeChange, NodeRole, Pending, Problem, RequestId, RotateKey,
+    Cause, ChangeNode, GetDrain, GetPending, NodeChange, NodeRole, Pending, Problem, RequestId,
+    RequestReport, RotateKey,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::VoucherKey;
@@ -30,6 +32,8 @@ pub struct Checked {
     subject: Subject,
     /// Whether it would change the record.
     verdict: Result<bool>,
+    /// The record's revision, for the drain of a log server.
+    found: Option<Revision>,
     /// Whether it may go on. A repeat may not if it has been refused since, or would undo a later request.
     reply: oneshot::Sender<Result<bool>>,
 }
@@ -71,20 +75,28 @@ impl Leader {
         self.context.env.spawn(change.map(|pending| responder.finish(pending))).detach();
     }
 
-    pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, reply }: Checked) {
+    pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, found, reply }: Checked) {
         let (mut is_first, would_change) = (false, verdict.clone());
         let admitted = self.require_log_for_administrator().and_then(|()| {
-            self.once(id, subject.clone(), |leader| {
+            let admit = |leader: &mut Self| {
                 is_first = true;
                 if verdict? {
                     leader.state().requests.require_latest(id, &subject)?;
                 }
                 Ok(None)
-            })
+            };
+            let found = found.filter(|_| self.context.env.level().is_finalised());
+            let report = found.map(|found| RequestReport::NodeChange { found });
+            self.once_with_report(id, subject.clone(), false, admit, |_, _, _| report)
         });
+        let first_found = match self.state().requests.report(self.own(id)) {
+            Some(RequestReport::NodeChange { found }) => Some(*found),
+            _ => None,
+        };
+        let is_overtaken = found != first_found || self.state().requests.is_overtaken(id, &subject);
         let may_go_on = is_first
             || match would_change {
-                Ok(would_change) => !would_change || !self.state().requests.is_overtaken(id, &subject),
+                Ok(would_change) => !would_change || !is_overtaken,
                 Err(error) => !error.is_refusal(),
             };
         self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| may_go_on))));
@@ -203,8 +215,12 @@ async fn take<R: Drainable>(
     step: Result<Step<R>>,
 ) -> Result<Pending> {
     let verdict = step.as_ref().map(|it| matches!(it, Step::Mark(_) | Step::Delete(_))).map_err(Error::clone);
+    let found = match (&step, role, change) {
+        (Ok(Step::Mark(record)), NodeRole::LogServer, NodeChange::Drain) => Some(record.revision),
+        _ => None,
+    };
     let (subject, (reply, admitted)) = (Subject::Node(role, name.clone()), oneshot::channel());
-    events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, reply })).ok();
+    events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, found, reply })).ok();
     if !admitted.await.map_err(|_| Error::Interrupted("the controller has stopped leading".into()))?? {
         return Err(Error::Overtaken(format!("the change of {role} {name}")));
     }
@@ -235,7 +251,11 @@ async fn require_another_host(registry: &Registry, leaving: &NodeName, up: &[Nod
 async fn require_quorum(context: &ControllerContext, leaving: &NodeName) -> Result<()> {
     let servers: Vec<_> = survey_log_servers(context).await?.collect().await;
     let others = servers.iter().filter(|it| it.name != *leaving && !it.draining && it.room.is_some());
-    let domains = FailureDomains::new(context.settings.log.copies, servers.iter().map(|it| &it.zone));
+    // Hosts may have been given more copies than this controller.
+    let logs = context.registry.list::<LogRecord>().await?.entries;
+    let copies = logs.iter().filter_map(|(_, log)| Some(log.value.ledgers.last()?.copies));
+    let copies = copies.fold(context.settings.log.copies, usize::max);
+    let domains = FailureDomains::new(copies, servers.iter().map(|it| &it.zone));
     let (machines, quorum) = (domains.count(others.map(|it| (&it.machine, &it.zone))), domains.quorum());
     let zones = if domains.limits_zones() { " that are not all in one zone" } else { "" };
     if machines >= quorum {

@@ -344,6 +344,36 @@ fn a_late_drain_or_undrain_does_not_undo_the_other() {
     });
 }
 
+fn deliver_a_drain_after_a_direct_undrain(fate: Fate, restarts_controller: bool) {
+    with_gateway(async |cluster @ Cluster { world, .. }, gateway, _| {
+        let drain = gateway.client.drain_node(NodeRole::LogServer, LOG_SERVERS[2], |_| {});
+        let (copy, _) = gateway.copy::<ChangeNode, _>(fate, drain).await;
+        let is_drained =
+            async || cluster.client.status().await.unwrap().log_servers.iter().any(|it| it.draining);
+        assert_eq!(is_drained().await, fate != Fate::Abandoned);
+        anabranch_ledger::undrain(&registry(world, &world.env()), &copy.name).await.unwrap();
+        if restarts_controller {
+            world.node(CONTROLLERS[0]).crash();
+            start(world, CONTROLLERS[0]);
+        }
+        world.sleep(10 * SECOND).await;
+        gateway.deliver(&copy).await.ok();
+        assert!(!is_drained().await, "it is drained again");
+    });
+}
+
+#[test]
+fn a_copy_of_a_drain_does_not_undo_a_direct_undrain() {
+    deliver_a_drain_after_a_direct_undrain(Fate::Answered, false);
+    deliver_a_drain_after_a_direct_undrain(Fate::Retried, true);
+}
+
+#[test]
+#[should_panic(expected = "it is drained again")] // Known bug 1243
+fn a_drain_that_was_given_up_and_first_arrives_after_a_direct_undrain_does_nothing() {
+    deliver_a_drain_after_a_direct_undrain(Fate::Abandoned, false);
+}
+
 #[test]
 fn a_late_removal_spares_a_node_that_has_joined_again() {
     with_gateway(async |cluster, gateway, _| {
