@@ -9,7 +9,8 @@ use std::time::Duration;
 use anabranch_model::{LogId, Lsn, NodeName, Result, Zone};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 
 use crate::ranges::holds_all;
 use crate::settings::quorum;
@@ -26,13 +27,24 @@ fn checked_status(log: LogId) -> GetReplicaStatus {
 impl LogClient {
     /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
     /// or one on each of the remaining machines if those are fewer. Unless a server is leaving, which may be while a zone
-    /// is down, they must also be in as many zones as they can be.
+    /// is down, they must also be in as many zones as they can be, and no drained zone may cost new entries a copy.
     pub async fn census(&self, leaving: Option<&NodeName>) -> Result<Vec<String>> {
-        let mut counts = Vec::new();
+        let (mut counts, excused) = (Vec::new(), self.gone_with(leaving).boxed().shared());
         for (log, stored) in self.registry.list::<LogRecord>().await?.entries {
-            counts.push(self.count_copies(log.parse()?, stored.value, leaving));
+            counts.push(self.count_copies(log.parse()?, stored.value, leaving, excused.clone()));
         }
         Ok(join_all(counts).await.into_iter().flatten().collect())
+    }
+
+    /// The servers that do not answer, if `leaving` is one of them. Its going then takes no copy away, so it need not wait
+    /// for the others to return and take one.
+    async fn gone_with(&self, leaving: Option<&NodeName>) -> BTreeSet<NodeName> {
+        let Some(leaving) = leaving else { return BTreeSet::new() };
+        let (request, servers) =
+            (GetReplicaStatus::of(LogId::Controller), Vec::from_iter(self.roster().keys().cloned()));
+        let is_there = |answers: &Answers| answers.contains_key(leaving);
+        let answers = self.survey_until(request, servers.clone(), usize::MAX, is_there).await;
+        servers.into_iter().filter(|it| !is_there(&answers) && !answers.contains_key(it)).collect()
     }
 
     /// Those of `zones` without which the log could not be taken over, or read whole, from the servers that are `up`.
@@ -72,14 +84,18 @@ impl LogClient {
         log: LogId,
         record: LogRecord,
         leaving: Option<&NodeName>,
+        excused: impl Future<Output = BTreeSet<NodeName>>,
     ) -> Option<String> {
         let holders = BTreeSet::from_iter(record.servers().cloned());
-        let answers = self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX).await;
+        let (answers, excused) =
+            join(self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX), excused).await;
         let roster = self.roster();
         let stays = |server: &NodeName| Some(server) != leaving && self.is_staying(server);
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);
         let machines = BTreeSet::from_iter(machines).len();
-        let wanted = |ledger: &Ledger| ledger.copies.min(machines);
+        let is_awaited = |server: &NodeName| stays(server) && !excused.contains(server);
+        let awaited = self.machines_of(roster.keys().filter(|it| is_awaited(it)));
+        let wanted = |ledger: &Ledger| awaited.clamp(quorum(ledger.copies), ledger.copies).min(machines);
         let zones = if leaving.is_none() { self.zones_of(roster.keys().filter(|it| stays(it))) } else { 0 };
 
         let open = record.ledgers.last()?;
@@ -92,10 +108,18 @@ impl LogClient {
                 open.servers().filter_map(|server| roster.get(server)).any(|it| it.zone == *zone);
             leaving.is_some() && domains.limits_zones() && !has_member
         };
-        let usable = roster.values().filter(|it| stays(&it.name) && !may_be_down(&it.zone));
+        let usable = roster.values().filter(|it| is_awaited(&it.name) && !may_be_down(&it.zone));
         let members = domains.count(usable.map(|it| (&it.machine, &it.zone)));
         if open.members.len() < members || !open.members.iter().all(is_sound) {
             return Some(format!("log {log} to roll to {members} sound servers"));
+        }
+        let undrained = domains.count(roster.values().map(|it| (&it.machine, &it.zone)));
+        if leaving.is_none() && members < wanted(open).min(undrained) {
+            return Some(format!(
+                "drained log servers to be undrained or removed, since the zones of the rest give log {log} \
+                 {members} of {} copies",
+                open.copies
+            ));
         }
         if self.zones_of(open.servers()) < zones.min(wanted(open)) {
             return Some(format!("log {log} to roll to servers in {} zones", zones.min(wanted(open))));

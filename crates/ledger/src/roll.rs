@@ -123,9 +123,33 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         followers.iter().any(|follower| follower.member == candidate.member && !follower.health.is_final())
     };
     let usable: Vec<_> = candidates.iter().filter(is_usable).cloned().collect();
+    let usable = domains.spread(usable, Candidate::place, Candidate::cost);
     let chosen = choose(candidates, domains);
     note_enough(chosen.is_some());
+    if chosen.is_none() && domains.limits_zones() {
+        give_up_crowded_members(log, &followers);
+    }
     chosen.filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
+}
+
+/// A ledger that was opened before the cluster had its third zone may have a quorum in one. With no servers to roll to,
+/// it must stop acknowledging.
+fn give_up_crowded_members(log: &Shared, followers: &[Follower]) {
+    let roster = log.client.roster();
+    let members =
+        Vec::from_iter(followers.iter().filter_map(|it| Some((roster.get(&it.member.server)?, it.health))));
+    let kept = log.client.failure_domains().spread(
+        members.clone(),
+        |(server, _)| (&server.machine, &server.zone),
+        |(_, health), _| (health.is_final(), *health != Health::Well),
+    );
+    for (server, _) in members.iter().filter(|it| !kept.contains(it)) {
+        log.change_window(|window| {
+            if let Some(follower) = window.follower(window.newest_ledger().number, &server.name) {
+                follower.set_health(Health::Broken);
+            }
+        });
+    }
 }
 
 /// A ledger whose members are all sound can gain only by servers that come earlier in the ring, or are in another zone.

@@ -47,6 +47,16 @@ impl Site {
         }
     }
 
+    /// Then leaves the logs time to roll, and to be repaired.
+    async fn edit_records(&self, servers: &[usize], edit: impl Fn(&mut LogServerRecord)) {
+        for name in servers.iter().map(|it| self.cluster.log_servers[*it].name()) {
+            let mut record = self.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().value;
+            edit(&mut record);
+            self.registry.put(&name, &record).await.unwrap();
+        }
+        self.world.sleep(30 * SECOND).await;
+    }
+
     /// Appends without waiting for acknowledgements.
     async fn write_for(&self, log: &Log, span: Duration) {
         for _ in 0..span.as_millis() / 10 {
@@ -222,4 +232,61 @@ fn a_takeover_that_needs_a_drained_server_for_the_last_entries_says_so() {
         assert!(site.world.env().timeout(10 * SECOND, takeover).await.is_none());
         assert!(waits.borrow().contains("undrain log-server log-2"), "{}", *waits.borrow());
     });
+}
+
+#[test]
+fn one_zone_stops_acknowledging_alone_once_a_third_is_named() {
+    for does_third_answer in [true, false] {
+        World::run(0, async |world| {
+            let site = Site::start(world, 9, 3).await;
+            site.edit_records(&[2, 5, 8], |it| it.zone = "zone-1".parse().ok()).await;
+            let log = take_over(&site.owner, LOG, 1).await;
+            site.cut_owner_from(OTHER_ZONES);
+            site.write_for(&log, 5 * SECOND).await;
+            append(&log, 10).await;
+            if does_third_answer {
+                site.mend_owner_with("log-2");
+            }
+            site.edit_records(&[2], |it| it.zone = "zone-2".parse().ok()).await;
+            site.cut_owner_from("log-2");
+            let before = log.acknowledged();
+            site.write_for(&log, SECOND).await;
+            assert_eq!(log.acknowledged(), before, "one zone has acknowledged alone");
+            site.mend_owner_with("log-2");
+            append(&log, 10).await;
+        });
+    }
+}
+
+#[test]
+fn logs_are_not_whole_while_a_drained_zone_costs_them_a_copy() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 6, 3).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        append(&log, 10).await;
+        site.edit_records(&[2, 5], |it| it.draining = true).await;
+        let pending = site.other.census(None).await.unwrap().concat();
+        assert!(pending.contains("2 of 3 copies") && pending.contains("undrained or removed"), "{pending}");
+        site.edit_records(&[2], |it| it.draining = false).await;
+        assert_eq!(site.other.census(None).await.unwrap(), [""; 0]);
+    });
+}
+
+#[test]
+fn only_the_drain_of_a_server_that_answers_waits_for_copies_on_one_that_does_not() {
+    for is_alive in [false, true] {
+        World::run(0, async |world| {
+            let site = Site::start(world, 4, 1).await;
+            site.edit_records(&[3], |it| it.draining = true).await;
+            let log = take_over(&site.owner, LOG, 1).await;
+            append(&log, 10).await;
+            let servers = &site.cluster.log_servers;
+            servers[if is_alive { 3 } else { 2 }..].iter().for_each(|it| it.lose_for_good());
+            site.edit_records(&[3, 2], |it| it.draining = !it.draining).await;
+            let pending = async || site.other.census(Some(&servers[2].name())).await.unwrap();
+            assert_eq!(pending().await.is_empty(), !is_alive, "{:?}", pending().await);
+            servers[1].lose_for_good();
+            assert_ne!(pending().await, [""; 0], "one copy is left");
+        });
+    }
 }
