@@ -8,15 +8,19 @@ A damaged object was mended, and `status` said `CANNOT READ` for another 61 s.
 
 ## Cause
 
-A failure was shown for a minute, unless a reader happened to read the same block. So an object that stayed damaged also dropped out of the status, once its readers had given up.
+A failure was shown for a minute, unless a reader happened to read the same block.
 
 ## Fix
 
-The container reads the block of its latest failure again every five seconds, and shows the failure until the block is read or is gone.
+While it shows a failure, the container reads the block again every five seconds, and drops the failure once the block is read or is gone.
+
+## What failed on the way
+
+A first version showed the failure for as long as the block stayed unreadable. Hosts do not know which losses an operator has accepted, so that would have paged for ever. The failure therefore still lapses a minute after the last reader met it.
 
 ## Test
 
-`an_object_is_shown_as_unreadable_for_just_as_long_as_it_is`, and the mutant `failed-block-not-read-again`.
+`an_object_that_is_mended_or_deleted_is_soon_no_longer_shown_as_unreadable`, and the mutant `failed-block-not-read-again`.
 
 ## Cost
 

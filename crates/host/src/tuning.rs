@@ -301,7 +301,9 @@ pub const BUSY_SHARE: f64 = 2.0 / 3.0;
 pub const BLOCKED_TAKEOVER_AWAITED_FOR: Duration = Duration::from_secs(5);
 /// Every change of leader puts deletions off for a moment, which is no problem to report.
 pub const PUT_OFF_SHOWN_AFTER: Duration = Duration::from_secs(10);
-/// A reader that was refused does not ask again, so its container reads the block this often, for the status.
+/// A reader that was refused does not ask again, so the status keeps the reason for long enough to be looked up.
+pub const READ_FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// Meanwhile the container reads the block this often, to see whether it has been mended.
 pub const READ_FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Thousands of readers may be failing at once.
 pub const READ_FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);

@@ -386,7 +386,7 @@ impl Container {
             held_bytes,
             tiering_error: self.tiering_error.lock().clone(),
             collection_error: self.collection_error.lock().clone(),
-            read_error: self.read_failures.reason(),
+            read_error: self.read_failures.reason(self.env.now()),
             object_check: self.object_check.lock().clone(),
             unreadable,
         }

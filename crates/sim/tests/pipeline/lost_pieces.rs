@@ -330,7 +330,7 @@ fn accepting_the_loss_of_an_object_lets_readers_pass_no_other_damage() {
 }
 
 #[test]
-fn an_object_is_shown_as_unreadable_for_just_as_long_as_it_is() {
+fn an_object_that_is_mended_or_deleted_is_soon_no_longer_shown_as_unreadable() {
     for is_deleted in [false, true] {
         World::run(0, async |world| {
             let rig = Rig::start(&world, Tuning { hosts: 1, ..tiering_soon() }, 1).await;
@@ -344,7 +344,7 @@ fn an_object_is_shown_as_unreadable_for_just_as_long_as_it_is() {
                 || objects.keys().for_each(|name| rig.deployment.backend.damage(name, |it| it[9] ^= 1));
             flip();
             read(&rig, Start::Head, KeyRange::ALL).await.unwrap_err();
-            world.sleep(90 * SECOND).await;
+            world.sleep(30 * SECOND).await;
             assert!(rig.containers().await[0].read_error.is_some());
             match is_deleted {
                 true => rig.deployment.finish("a deletion", rig.stream.delete()).await,
