@@ -17,3 +17,5 @@ For [bug 1000](../bugs/1000-new-server-has-one-witness.md), these let a server j
 - `a_takeover_does_not_go_on_from_a_stale_registry_with_one_of_two_members_and_a_new_server`
 
 For [bug 425](../bugs/424-host-starts-on-a-copys-registry.md), `a_host_takes_no_routes_from_a_copys_host_that_has_been_given_its_neighbours_address` set its scene by that very bug. Its copy's host is now told to accept moved log servers.
+
+An independent review, by reading, found them weaker on availability, and as strict on safety.

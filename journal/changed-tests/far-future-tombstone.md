@@ -4,3 +4,5 @@
 That is the wrong answer of [bug 631](../bugs/631-time-read-misses-a-deletion.md): a deletion of that time or later was missed in silence.
 
 With the same seed and settings, it still demands that the read succeed. It now also demands that the read give the tombstone, that an ordinary tombstone beside it goes, and that a read from just after that one is not refused.
+
+An independent review, by reading, found it stricter.

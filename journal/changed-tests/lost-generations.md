@@ -8,3 +8,5 @@
 | `a_replay_without_a_generation_is_not_skipped_after_a_lost_forget` | It was expected to fail, and wanted the replay stored at once, which would end the earlier use unasked. It now requires a refusal, and that the replay is stored once after the advised steps. |
 | `a_generation_of_a_later_stream_is_not_called_forgotten` | Its function is gone. `a_generation_is_lost_whether_its_history_counted_higher_or_lower_than_this_one` has its cases. |
 | `a_registry_that_is_bound_to_one_backup_refuses_another` | Its binding differed in its folder too, so it passed without the comparison of backups. Now only the backup differs. |
+
+An independent review, by reading, found them stricter, except that only a unit test now refuses to forget a generation far ahead.

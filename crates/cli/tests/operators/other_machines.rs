@@ -17,10 +17,14 @@ fn a_cluster_that_starts_on_other_machines_tiers_once_its_storage_is_claimed() -
     wait_until_tiered(&site)?;
 
     stop_all(&mut site)?;
-    let launcher = site.cluster.launcher.clone();
+    let mut launcher = site.cluster.launcher.clone();
+    launcher.flags.entry(Role::Host).or_default().push("--accept-moved-log-servers".into());
     for node in &mut site.cluster.nodes {
         if node.role == Role::LogServer {
             *node = launcher.start(node.role, node.index, format!("127.0.0.2:{}", node.port()).parse()?)?;
+            node.wait_until_serving()?;
+        } else if node.role == Role::Host {
+            *node = launcher.start(node.role, node.index, node.address.clone())?;
             node.wait_until_serving()?;
         } else {
             node.restart()?;
