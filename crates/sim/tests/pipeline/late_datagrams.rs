@@ -28,7 +28,11 @@ struct Terminal {
 impl Terminal {
     /// Its host forgets marks almost at once, and the network keeps copies of its next datagrams.
     async fn start(world: &World, settings: Settings) -> Self {
-        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        Self::tuned(world, Tuning::default(), settings).await
+    }
+
+    async fn tuned(world: &World, mut tuning: Tuning, settings: Settings) -> Self {
+        tuning.hosts = 1;
         (tuning.host.marks_for, tuning.host.log.upkeep_interval) = (20 * MILLISECOND, 20 * MILLISECOND);
         Self::of(Rig::start(world, tuning, 1).await, settings).await
     }
@@ -124,7 +128,10 @@ fn an_event_that_has_been_read_is_not_called_refused_because_a_copy_is() {
 fn a_write_that_was_turned_down_is_unknown_since_a_copy_may_yet_be_stored() {
     World::run(0, async |world| {
         let settings = Settings { write_deadline: Some(SECOND), ..Settings::default() };
-        let Terminal { rig, stream, .. } = Terminal::start(&world, settings).await;
+        let mut tuning = Tuning::default();
+        // Otherwise the host would wait for a log server before it answered anything.
+        tuning.host.accepts_moved_log_servers = true;
+        let Terminal { rig, stream, .. } = Terminal::tuned(&world, tuning, settings).await;
         let host = rig.deployment.hosts().swap_remove(0);
         // It comes back to answer, but not to serve.
         rig.deployment.cluster.surviving_log_servers().for_each(|server| world.cut(&host.node, &server.node));
