@@ -3,6 +3,7 @@
 use anabranch_controller::Limits;
 use anabranch_model::{AbortReason, Autoscale, Epoch, Error, StreamSettings};
 use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::{Draft, ObjectBackend};
 use anabranch_wire::calls::control::GetSegments;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
@@ -28,6 +29,34 @@ fn tiering_goes_on_after_a_takeover_though_the_newest_object_cannot_be_read() {
         rig.deployment.hosts().iter().for_each(|host| host.start());
         rig.deployment.finish("a write", rig.write(30, 10)).await;
         rig.await_tiering().await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "tiering never resumed")] // Known bug 1161
+fn tiering_resumes_once_a_missing_object_is_back_though_another_cannot_be_read() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 1).await;
+        for _ in 0..3 {
+            rig.write(30, 10).await.unwrap();
+            rig.await_tiering().await;
+        }
+        let [(_, unreadable), (name, late), _] = Vec::from_iter(rig.deployment.objects()).try_into().unwrap();
+        rig.deployment.backend.spoil_reads(move |read| {
+            if unreadable.starts_with(&read) { pending().boxed() } else { ready(read).boxed() }
+        });
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.backend.lose(&name);
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        rig.deployment.finish("a write", rig.write(30, 10)).await;
+        world.sleep(60 * SECOND).await;
+        assert!(rig.backlog_bytes().await > 0, "an object was put into storage that lacks {name}");
+
+        let mut draft = rig.deployment.backend.begin(&name, 0).await.unwrap();
+        draft.push(&late);
+        draft.publish().await.unwrap();
+        world.sleep(120 * SECOND).await;
+        assert_eq!(rig.backlog_bytes().await, 0, "tiering never resumed");
     });
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_client::{ReadOptions, Retention, StreamSettings};
+use anabranch_client::{ReadOptions, Retention, Stream, StreamSettings};
 use anabranch_platform::Task;
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
@@ -17,7 +17,7 @@ use anabranch_world::World;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::rig::{Rig, SECOND};
+use crate::rig::{AGES, Rig, SECOND};
 
 const BUDGET_BYTES: u64 = 8 << 20;
 const KEYS: u32 = 25;
@@ -112,6 +112,22 @@ impl Load {
         let servers = client.status().await.unwrap().log_servers;
         let full = servers.iter().filter(|it| it.room.unwrap().control_bytes < ENTRY_CHARGE_BYTES);
         assert!(full.count() >= 2, "{servers:?}");
+    }
+
+    async fn has_objects_of(&self, stream: &Stream) -> bool {
+        let folder = format!("/stream-{}/", stream.map().await.unwrap().stream);
+        self.rig.deployment.objects().keys().any(|name| name.contains(&folder))
+    }
+
+    /// Once `stream` has an object, storage takes no more puts, as when it is full. Cuts then use up the reserve.
+    async fn fill_up_around(&self, stream: &Stream) {
+        let is_stored =
+            async || self.has_objects_of(stream).await.then_some(()).ok_or("it has none".to_owned());
+        self.rig.deployment.require("an object", is_stored).await;
+        self.stop_storage().await;
+        self.require_full_log().await;
+        self.use_up_the_reserve().await;
+        assert!(self.has_objects_of(stream).await);
     }
 
     /// Until one leads, and has more waiting for its log than it may.
@@ -413,4 +429,43 @@ fn a_deletion_frees_storage_though_the_reserve_is_used_up() {
 #[test]
 fn retention_frees_storage_though_the_reserve_is_used_up() {
     require_objects_to_go_though_the_reserve_is_used_up(Some(200 * SECOND));
+}
+
+#[test]
+#[should_panic(expected = "the expired objects stay")] // Known bug 1160
+fn a_first_retention_frees_storage_though_the_reserve_is_used_up() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        let old = load.rig.client.create_stream("old", 1, Default::default()).await.unwrap();
+        old.writer().write("key", "event").await.unwrap().await.unwrap();
+        load.fill_up_around(&old).await;
+        let retention = Retention { age: Some(5 * SECOND), bytes: None };
+        let configure = old.configure(StreamSettings { retention, autoscale: None });
+        load.rig.deployment.finish("setting a retention", configure).await;
+        world.sleep(120 * SECOND).await;
+        assert!(!load.has_objects_of(&old).await, "the expired objects stay");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the abort gets no answer")] // Known bug 1162
+fn an_abort_frees_storage_though_the_reserve_is_used_up() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        let old = load.rig.client.create_stream("old", 1, Default::default()).await.unwrap();
+        let mut transaction = load.rig.client.begin(AGES).await.unwrap();
+        for _ in 0..200 {
+            transaction.write(&old, "key", vec![0; FILLER_BYTES]).await.unwrap();
+        }
+        transaction.flush().await.unwrap();
+        load.fill_up_around(&old).await;
+        world
+            .env()
+            .timeout(60 * SECOND, transaction.abort())
+            .await
+            .expect("the abort gets no answer")
+            .unwrap();
+        world.sleep(120 * SECOND).await;
+        assert!(!load.has_objects_of(&old).await, "the aborted transaction's objects stay");
+    });
 }
