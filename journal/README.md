@@ -152,6 +152,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [suspected-host](suspected-host.md): faults that reading the host suggested, and what became of each.
 - [suspected-interfaces](suspected-interfaces.md): suspicions about the HTTP API and the command, and what became of them.
 - [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
+- [advisories](advisories.md): the dependencies, checked against a public database.
+- [cost-since-0.2.0](cost-since-0.2.0.md): what the fixes since that release cost.
 - [changes-that-need-force](changes-that-need-force.md): one judge of all that a request would take from groups.
 - [unruly-applications](unruly-applications.md): programs that misuse the client at random, and what they find in release 0.2.0.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
