@@ -19,7 +19,7 @@ use clap::Args;
 use tokio::runtime::Builder;
 
 use super::own_storage;
-use super::up_security::LastStart;
+use super::up_security::EarlierStarts;
 use crate::connection::DEFAULT_HOSTS;
 use crate::node::run_until_stopped;
 use crate::output::{LogFormat, joined, shell_word};
@@ -85,9 +85,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     let folder = &settings.data_dir;
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
-    let last_start = LastStart::of(folder);
+    let earlier = EarlierStarts::of(folder);
     let mut cluster =
-        settings.plan()?.start_with(|launcher, certs| settings.prepare(launcher, certs, last_start))?;
+        settings.plan()?.start_with(|launcher, certs| settings.prepare(launcher, certs, earlier))?;
     if let Some(backups) = &settings.from_backup {
         ensure!(
             cluster.launcher.restore_command(backups).status()?.success(),
@@ -137,7 +137,7 @@ pub fn run(settings: &Settings) -> Result<()> {
 
 impl Settings {
     /// Only the registry and the file store are running.
-    fn prepare(&self, launcher: &Launcher, certs: Option<&Path>, last_start: LastStart) -> Result<()> {
+    fn prepare(&self, launcher: &Launcher, certs: Option<&Path>, earlier: EarlierStarts) -> Result<()> {
         let certs = certs.map(NodeCerts::load).transpose()?;
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             let env = Env::real().with_tls(certs);
@@ -149,7 +149,7 @@ impl Settings {
                     registry.find_cluster().await.ok();
                     Security::set(&registry, self.secure).await?;
                 }
-                _ => last_start.require_same(&registry, &self.data_dir, self.secure).await?,
+                _ => earlier.require_same(&registry, &self.data_dir, self.secure).await?,
             }
             super::upgrade::upgrade_if_released(&env, &registry, launcher, self.finalise).await
         })

@@ -1,6 +1,7 @@
 //! `anabranch up` needs no steps.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use anabranch_processes::{Port, Process, wait_for};
@@ -40,14 +41,37 @@ fn up_upgrades_its_own_folder_once_and_says_so() {
     runtime.block_on(expected.check(&hosts));
 }
 
-#[test]
-fn up_does_not_serve_a_secure_folder_of_the_release_without_security() {
-    let (folder, mut command) = (unpack("cluster"), Command::new(BINARY));
-    let log = folder.path().join("up.log");
+fn assert_refused_without_security(folder: &Path) {
+    let (mut command, log) = (Command::new(BINARY), folder.join("up.log"));
+    let output = fs::File::create(&log).unwrap();
     command.args("up --data-dir . --listen 127.0.0.1:0".split(' '));
-    command.current_dir(&folder).stderr(fs::File::create(&log).unwrap());
+    command.current_dir(folder).stdout(output.try_clone().unwrap()).stderr(output);
     let mut process = Process::start(command).unwrap();
-    assert!(!wait_for("the refusal", || process.ended()).unwrap().success());
+    let status = wait_for("the refusal", || {
+        let said = fs::read_to_string(&log)?;
+        anyhow::ensure!(!said.contains("Anabranch is ready"), "{said}");
+        process.ended()
+    });
+    assert!(!status.unwrap().success());
     let said = fs::read_to_string(log).unwrap();
     assert!(said.contains("has been run with --secure") && !said.contains("Upgraded"), "{said}");
+}
+
+#[test]
+fn up_does_not_serve_a_secure_folder_of_the_release_without_security() {
+    assert_refused_without_security(unpack("cluster").path());
+}
+
+#[test]
+fn up_does_not_take_restarts_of_nodes_for_a_start_without_security() {
+    let folder = unpack("cluster");
+    let path = |name: &str| folder.path().join(name);
+    fs::create_dir_all(path("certs/localhost")).and(fs::create_dir_all(path("logs"))).unwrap();
+    let certificate = fs::File::options().create(true).append(true).open(path("certs/localhost/node.pem"));
+    certificate.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let start = "2027-01-02T09:17:50.816495Z  INFO anabranch_cli::node: serving HTTP\n";
+    for node in ["host-0", "controller-0", "log-server-0"] {
+        fs::write(path(&format!("logs/{node}.log")), start.repeat(2)).unwrap();
+    }
+    assert_refused_without_security(folder.path());
 }
