@@ -160,3 +160,60 @@ fn a_later_use_that_begins_with_the_same_event_is_not_skipped() {
         );
     });
 }
+
+/// Gives the restored stream, and the generation of a Monday that came after its backup.
+async fn lose_monday(world: &World) -> (Arc<Deployment>, Stream, GenerationInStream) {
+    let (old, client, stream) = start(world).await;
+    let backup = back_up(&old, &client).await;
+    let mon = pay(&stream, "mon").await.unwrap();
+    let (site, client) = promote(&old, &backup, 1).await;
+    (site, client.stream("payments").await.unwrap(), mon)
+}
+
+#[test]
+#[should_panic(expected = "a forgotten generation has returned")] // Known bug 1041
+fn a_lost_generation_stays_forgotten_once_its_stream_is_replaced() {
+    World::run(1, async |world| {
+        let create =
+            async |client: &Client| client.create_stream("tills", 1, Default::default()).await.unwrap();
+        let (old, client, _) = start(&world).await;
+        let backup = back_up(&old, &client).await;
+        let mon = pay(&create(&client).await, "mon").await.unwrap();
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = create(&client).await;
+        replay(&stream, "mon", mon).await.unwrap();
+        stream.forget_writer_in("till", mon).await.unwrap();
+        assert_eq!(replay(&stream, "mon", mon).await, Err(Error::WriterForgotten));
+        stream.delete().await.unwrap();
+        let late = replay(&create(&client).await, "mon", mon).await;
+        assert!(late.is_err(), "a forgotten generation has returned");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is called forgotten without its events")] // Known bug 1042
+fn a_forget_before_the_replay_does_not_end_a_lost_generation() {
+    World::run(1, async |world| {
+        let (_site, stream, mon) = lose_monday(&world).await;
+        // A refusal would be right.
+        stream.forget_writer_in("till", mon).await.ok();
+        let replayed = replay(&stream, "mon", mon).await;
+        assert_ne!(replayed, Err(Error::WriterForgotten), "it is called forgotten without its events");
+        assert_eq!(days(&stream).await, "mon");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the late copy was stored")] // Known bug 1044
+fn a_use_that_was_replayed_without_its_generation_is_not_adopted_again() {
+    World::run(1, async |world| {
+        let (_site, stream, mon) = lose_monday(&world).await;
+        let opened = pay(&stream, "mon").await.unwrap();
+        stream.forget_writer_in("till", opened).await.unwrap();
+        assert_eq!(days(&stream).await, "mon");
+        replay(&stream, "mon", mon).await.ok();
+        pay(&stream, "tue").await.unwrap();
+        assert_eq!(days(&stream).await, "mon tue", "the late copy was stored");
+    });
+}

@@ -1,0 +1,11 @@
+# Bug 1043: a later use is taken for one that began under 0.2.0
+
+It is open, and is a form of [bug 407](407-restore-revives-a-forgotten-writer.md).
+
+**How it showed.** An independent test of writers' names began a use under 0.2.0, finalised the upgrade and took a backup. After the restore, a later use that gave no generation was acknowledged and wholly skipped.
+
+**Cause.** The sample is of the first event after finalising. The later use never reached that number.
+
+**No fix has been tried.** Release 0.2.0 kept no sample. Refusing every such replay would stop programs that follow its documents.
+
+**Test.** None yet.
