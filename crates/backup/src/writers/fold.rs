@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_host::backup::{SavedWriter, SavedWriters};
-use anabranch_model::{ContainerId, SegmentId, StreamId};
+use anabranch_model::{ContainerId, SegmentId, Sequence, StreamId};
 use anabranch_wire::calls::backup::{WriterEvent, WriterFact, WriterLife};
 
 /// `segments` are those that the backup has.
@@ -53,7 +53,17 @@ pub fn fold(
             .retain(|(other, anchor)| registered.contains(&(*other, life)) && anchors.contains(anchor));
         saved.enlisted.sort_unstable_by_key(|&(other, anchor)| (other, std::cmp::Reverse(anchor)));
         saved.enlisted.dedup_by_key(|(other, _)| *other);
+        // A first event has no offset, so it is saved even if it lies beyond the cut.
+        saved.first_event = saved.first_event.filter(|_| has_numbers(&saved));
         folded.entry(container).or_default().living.push((life, saved));
     }
     folded
+}
+
+fn has_numbers(saved: &SavedWriter) -> bool {
+    !saved.stored.is_empty()
+        || saved
+            .used
+            .iter()
+            .any(|(used, _)| used.series().next().is_some() || used.evicted_through() > Sequence(0))
 }

@@ -185,7 +185,11 @@ impl Clerk {
             client.create_stream(SCRATCH, 2, Default::default()).await.map(drop).or_else(unless_raced)?;
             let stream = client.stream(SCRATCH).await?;
             for _ in 0..rng.u8(..3) {
-                stream.named_writer("temp").await?.write(Sequence(1), [rng.u8(..)], "note").await?.await?;
+                match stream.named_writer("temp").await?.write(Sequence(1), [rng.u8(..)], "note").await {
+                    // Each note has its own key, so a use of the name that a restore brought back must be forgotten first.
+                    Err(Error::Invalid(why)) if why.contains("has an earlier use of the name") => {}
+                    written => _ = written?.await?,
+                }
                 env.sleep(rng.span(Duration::from_millis(500))).await;
                 stream.forget_writer("temp").await?;
             }

@@ -1,0 +1,9 @@
+# The restore storm's scribbler may meet an earlier use of its name
+
+| test | change | reason |
+| --- | --- | --- |
+| The `restore` storm, in `Clerk::scribble` | If its write is refused since the backup has an earlier use of the name, it goes on to forget the name. That failed the storm | Both branches write number 1 of `temp` with a random key each time, though a number must always mean the same event (docs/http.md). Since [bug 407](../bugs/407-restore-revives-a-forgotten-writer.md), that is refused after a restore, where it was skipped |
+
+Any other refusal of the scribbler still fails the storm, as does this refusal of any other clerk. No seed, draw or limit has changed.
+
+The scribbler cannot tell whether this refusal is deserved, so only a unit test shows [bug 1050](../bugs/1050-unused-number-refused-after-a-restore.md). This change has had no independent review.
