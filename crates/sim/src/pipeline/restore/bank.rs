@@ -188,7 +188,7 @@ impl Clerk {
                 match stream.named_writer("temp").await?.write(Sequence(1), [rng.u8(..)], "note").await {
                     // Each note has its own key, so a use of the name that a restore brought back must be forgotten first.
                     Err(Error::Invalid(why)) if why.contains("has an earlier use of the name") => {}
-                    written => _ = written?.await?,
+                    written => written?.await?,
                 }
                 env.sleep(rng.span(Duration::from_millis(500))).await;
                 stream.forget_writer("temp").await?;
