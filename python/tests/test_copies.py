@@ -96,3 +96,12 @@ def test_an_exception_that_ends_a_while_loop_over_a_copy_stops_the_stage(
     work = "copy = list(batch)\nwith quiet:\n while copy: await write(batch, parse(copy.pop(0)))"
     with pytest.raises(UnfinishedBatchError):
         run(work, cluster, client, stream, output)
+
+
+@pytest.mark.xfail(strict=True, raises=UnfinishedBatchError, reason="bug 1130: a sound stage is stopped")
+def test_a_check_that_stops_at_a_bad_event_may_be_followed_by_a_whole_loop(
+    cluster: Cluster, client: Client, stream: str, output: str
+) -> None:
+    check = "with quiet:\n for e in list(batch): parse(e)\n"
+    run(check + CAREFUL[0], cluster, client, stream, output)
+    assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
