@@ -1,7 +1,7 @@
 # Tests that now need an operator's declaration
 
 Each went on unaided in a state that no node can tell from one in which going on loses events. All are in the simulator's `log_hazards`, and their final assertions are unchanged.
-They are weaker on availability, as the product now is. No one else has checked these changes yet.
+They are weaker on availability, as the product now is.
 
 For [bug 431](../bugs/431-lapsed-declaration-comes-back.md):
 

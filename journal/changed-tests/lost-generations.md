@@ -1,6 +1,6 @@
 # Tests that changed with the heirs of lost generations
 
-[Bug 410](../bugs/410-second-use-of-a-name-is-skipped.md) has the design. No one else has checked these yet.
+[Bug 410](../bugs/410-second-use-of-a-name-is-skipped.md) has the design.
 
 | test | change |
 | --- | --- |
