@@ -14,3 +14,5 @@ An independent check, by reading, judged the first stricter, and the other tests
 
 - The auditor is stricter while every zone has a server, and **weaker** once a zone has none. It then accepts two members, and still accepts three with a quorum in one zone.
 - The drainer is **weaker**. It undrains directly after any loss for good, and while it connects, even if the other servers make a quorum. So a storm would miss a needless stall in that state.
+
+The auditor has since been narrowed: it fails any open ledger with a quorum in one zone of three.

@@ -53,6 +53,9 @@ impl Auditor {
             if within_limits(members.iter().map(|it| it.server.clone()).collect()) < copies.min(possible) {
                 return Err(format!("the open ledger of {log} has only {members:?}"));
             }
+            if within_limits(members.iter().map(|it| it.server.clone()).collect()) < members.len() {
+                return Err(format!("one zone has a quorum of the open ledger of {log}: {members:?}"));
+            }
             for member in members {
                 self.unrestarted(log, member).await?;
             }

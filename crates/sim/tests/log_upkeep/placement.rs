@@ -2,6 +2,7 @@
 
 use anabranch_ledger::{Parts, Wait};
 use anabranch_registry::records::{LogRecord, LogServerRecord};
+use anabranch_sim::Chance;
 use anabranch_world::Impairment;
 
 use super::*;
@@ -55,6 +56,15 @@ impl Site {
             self.registry.put(&name, &record).await.unwrap();
         }
         self.world.sleep(30 * SECOND).await;
+    }
+
+    async fn await_drain(&self, server: usize) {
+        let name = self.cluster.log_servers[server].name();
+        let record = self.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().value;
+        self.registry.put(&name, &LogServerRecord { draining: true, ..record }).await.unwrap();
+        while !self.other.census(Some(&name)).await.unwrap().is_empty() {
+            self.world.sleep(SECOND / 4).await;
+        }
     }
 
     /// Appends without waiting for acknowledgements.
@@ -288,5 +298,61 @@ fn only_the_drain_of_a_server_that_answers_waits_for_copies_on_one_that_does_not
             servers[1].lose_for_good();
             assert_ne!(pending().await, [""; 0], "one copy is left");
         });
+    }
+}
+
+/// Zones are far apart and briefly cut off, and servers are drained and then wiped. In the end a zone goes with its disks.
+async fn storm_among_zones(world: World) {
+    let (mut rng, site) = (world.rng_for("zone storm"), Site::start(world, 9, 3).await);
+    let zones = [0, 1, 2].map(|zone| FIRST_ZONE.map(|it| it + zone));
+    let names = zones.map(|zone| zone.map(|it| format!("log-{it}")).join(" "));
+    for zone in &names {
+        let delay = Duration::from_millis(rng.pick(&[0, 10, 100]));
+        site.impair_owner(zone, Impairment { delay, ..Impairment::default() });
+    }
+    let log = take_over(&site.owner, LOG, 1).await;
+    append(&log, 10).await;
+    let write = async {
+        for number in 0..u32::MAX {
+            // It is there twice, so that one is whole on the disk wherever the journal splits the entry.
+            let text = format!("<entry {number}>");
+            log.acknowledgement(log.append(Bytes::new(), text.repeat(2).into(), SpaceClass::Data))
+                .await
+                .unwrap();
+            let has_it =
+                |it: &usize| site.cluster.log_servers[*it].node.disk().find(text.as_bytes()).is_some();
+            let holding = zones.iter().filter(|zone| zone.iter().any(has_it)).count();
+            assert!(holding >= 2, "{text} was acknowledged with copies in {holding} zones");
+            site.world.sleep(SECOND / 10).await;
+        }
+    };
+    let drain = async |(server, after): (usize, Duration)| {
+        site.world.sleep(after).await;
+        site.await_drain(server).await;
+        site.cluster.log_servers[server].lose_for_good();
+        site.cluster.log_servers[server].node.disk().wipe();
+    };
+    let drains =
+        futures::future::join_all(zones.map(|zone| (rng.pick(&zone), rng.span(20 * SECOND))).map(&drain));
+    let breaks = async {
+        for _ in 0..rng.usize(1..8) {
+            names.iter().for_each(|zone| site.mend_owner_with(zone));
+            site.world.sleep(rng.span(2 * SECOND)).await;
+            names.iter().filter(|_| rng.bool()).for_each(|zone| site.cut_owner_from(zone));
+            site.world.sleep(Duration::from_millis(rng.u64(..4000))).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = breaks => {}
+        _ = futures::future::join(write, drains) => {}
+    }
+    site.require_whole_without(log, &rng.pick(&zones)).await;
+}
+
+#[test]
+fn every_acknowledged_entry_is_in_two_zones_through_storms_of_breaks_and_drains() {
+    for seed in 0..30 {
+        World::run(seed, storm_among_zones);
     }
 }
