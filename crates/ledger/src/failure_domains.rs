@@ -6,14 +6,26 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_model::{Machine, Zone};
+use anabranch_model::{Machine, NodeName, Zone};
 
+use crate::client::Roster;
 use crate::settings::quorum;
 
 /// With fewer, the loss of one zone stops the registry anyway.
 const LEAST_ZONES: usize = 3;
 
 pub type Place<'a> = (&'a Machine, &'a Option<Zone>);
+
+/// Whether the copies on `holders` make a quorum without those on draining servers. Until they do, no other may be let go.
+pub(crate) fn quorum_stays<'a>(
+    roster: &Roster,
+    copies: usize,
+    holders: impl IntoIterator<Item = &'a NodeName>,
+) -> bool {
+    let staying = holders.into_iter().filter_map(|server| roster.get(server)).filter(|it| !it.draining);
+    FailureDomains::new(copies, roster.values().map(|it| &it.zone))
+        .is_quorum(staying.map(|it| (&it.machine, &it.zone)))
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct FailureDomains {
@@ -44,6 +56,10 @@ impl FailureDomains {
     /// How many of a ledger's copies could be in these places.
     pub fn count<'a>(self, places: impl IntoIterator<Item = Place<'a>>) -> usize {
         self.spread(Vec::from_iter(places), |place| *place, |_, _| ()).len()
+    }
+
+    pub(crate) fn is_quorum<'a>(self, places: impl IntoIterator<Item = Place<'a>>) -> bool {
+        self.count(places) >= self.quorum()
     }
 
     /// Takes as many of `items` as can have a copy. Each time, it takes the first of those with the least `cost`,

@@ -16,8 +16,8 @@ use anabranch_wire::calls::log_server::{Parts, SpaceClass};
 
 use crate::copier::Copier;
 use crate::ensemble::{Candidate, is_cramped};
+use crate::failure_domains::quorum_stays;
 use crate::ranges::{holds_all, missing_from};
-use crate::settings::quorum;
 use crate::shared::Shared;
 use crate::survey::Answers;
 use crate::{FailureDomains, LogClient, LogReader, Stopped};
@@ -52,12 +52,13 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
             };
             let holders = || ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole);
             let whole = log.client.machines_of(holders());
-            if whole >= ledger.copies && log.client.zones_of(holders()) >= zones.min(ledger.copies) {
+            let is_spread = log.client.zones_of(holders()) >= zones.min(ledger.copies);
+            let is_at_risk = !quorum_stays(&log.client.roster(), ledger.copies, holders());
+            if whole >= ledger.copies && is_spread && !is_at_risk {
                 short_since.remove(&ledger.number);
                 continue;
             }
             let since = *short_since.entry(ledger.number).or_insert(env.now());
-            let is_at_risk = log.client.independent_copies(holders()) < quorum(ledger.copies);
             if is_at_risk || env.now() >= since + settings.repair_after {
                 repair(log, ledger, entries, &answers, &mut refusals).await?;
             }
@@ -146,7 +147,15 @@ async fn add_stand_ins(log: &Shared, ledger: &Ledger, usable: &Answers) -> Resul
         let is_new = !is_holder(&it.member.server);
         (is_new && it.sick, in_zone, is_new)
     };
-    let chosen = FailureDomains::machines_only(ledger.copies).spread(candidates, Candidate::place, cost);
+    let domains = FailureDomains::new(ledger.copies, client.roster().values().map(|it| &it.zone));
+    let mut chosen =
+        FailureDomains::machines_only(ledger.copies).spread(candidates.clone(), Candidate::place, cost);
+    if !domains.is_quorum(chosen.iter().map(Candidate::place)) {
+        // A sick server in another zone is better than none.
+        let mut others = domains.spread(candidates, Candidate::place, cost);
+        others.retain(|other| chosen.iter().all(|it| it.member != other.member));
+        chosen.extend(others);
+    }
     let added = Vec::from_iter(chosen.into_iter().map(|it| it.member.server).filter(|it| !is_holder(it)));
     if added.is_empty() {
         return Ok(());

@@ -7,11 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{LogId, Lsn, NodeName, Result, Zone};
-use anabranch_registry::records::{Ledger, LogRecord, Member};
+use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord, Member};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join};
 
+use crate::client::Roster;
+use crate::failure_domains::quorum_stays;
 use crate::ranges::holds_all;
 use crate::settings::quorum;
 use crate::survey::Answers;
@@ -28,10 +30,17 @@ impl LogClient {
     /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
     /// or one on each of the remaining machines if those are fewer. Unless a server is leaving, which may be while a zone
     /// is down, they must also be in as many zones as they can be, and no drained zone may cost new entries a copy.
+    /// In every case, the copies that stay must make a quorum.
     pub async fn census(&self, leaving: Option<&NodeName>) -> Result<Vec<String>> {
+        // The watched roster may not have heard of another drain yet, and two must not count on each other's copies.
+        let (logs, servers) =
+            try_join(self.registry.list::<LogRecord>(), self.registry.list::<LogServerRecord>()).await?;
+        let roster = Roster::new(
+            servers.entries.into_iter().map(|(_, it)| (it.value.name.clone(), it.value)).collect(),
+        );
         let (mut counts, excused) = (Vec::new(), self.gone_with(leaving).boxed().shared());
-        for (log, stored) in self.registry.list::<LogRecord>().await?.entries {
-            counts.push(self.count_copies(log.parse()?, stored.value, leaving, excused.clone()));
+        for (log, stored) in logs.entries {
+            counts.push(self.count_copies(log.parse()?, stored.value, &roster, leaving, excused.clone()));
         }
         Ok(join_all(counts).await.into_iter().flatten().collect())
     }
@@ -83,14 +92,15 @@ impl LogClient {
         &self,
         log: LogId,
         record: LogRecord,
+        roster: &Roster,
         leaving: Option<&NodeName>,
         excused: impl Future<Output = BTreeSet<NodeName>>,
     ) -> Option<String> {
         let holders = BTreeSet::from_iter(record.servers().cloned());
         let (answers, excused) =
             join(self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX), excused).await;
-        let roster = self.roster();
-        let stays = |server: &NodeName| Some(server) != leaving && self.is_staying(server);
+        let stays =
+            |server: &NodeName| Some(server) != leaving && roster.get(server).is_some_and(|it| !it.draining);
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);
         let machines = BTreeSet::from_iter(machines).len();
         let is_awaited = |server: &NodeName| stays(server) && !excused.contains(server);
@@ -124,20 +134,31 @@ impl LogClient {
         if self.zones_of(open.servers()) < zones.min(wanted(open)) {
             return Some(format!("log {log} to roll to servers in {} zones", zones.min(wanted(open))));
         }
+        if !quorum_stays(roster, open.copies, open.servers()) {
+            return Some(format!(
+                "log {log} to roll to another zone or machine, since its servers make no quorum"
+            ));
+        }
         if let Some(server) = self.lagging_member(log, &record, answers.clone()).await {
             return Some(format!("log server {server} to catch up with log {log}"));
         }
-        let short = record.closed_ledgers().filter(|(ledger, entries)| {
+        let (mut short, mut without_quorum) = (0, 0);
+        for (ledger, entries) in record.closed_ledgers().filter(|(_, entries)| !entries.is_empty()) {
             let is_whole = |server: &&NodeName| {
                 answers.get(*server).is_some_and(|held| holds_all(held, ledger.number, entries.clone()))
             };
             let whole = || ledger.servers().filter(|server| stays(server)).filter(is_whole);
-            !entries.is_empty()
-                && (self.machines_of(whole()) < wanted(ledger)
-                    || self.zones_of(whole()) < zones.min(wanted(ledger)))
-        });
-        let entries: u64 = short.map(|(_, entries)| entries.end - entries.start).sum();
-        (entries > 0).then(|| format!("log {log} to be copied or truncated (entries left: {entries})"))
+            if self.machines_of(whole()) < wanted(ledger)
+                || self.zones_of(whole()) < zones.min(wanted(ledger))
+            {
+                short += entries.end - entries.start;
+            } else if !quorum_stays(roster, ledger.copies, whole()) {
+                without_quorum += entries.end - entries.start;
+            }
+        }
+        let (entries, place) =
+            (short + without_quorum, if without_quorum > 0 { " to another zone or machine," } else { "" });
+        (entries > 0).then(|| format!("log {log} to be copied{place} or truncated (entries left: {entries})"))
     }
 
     /// A member of the open ledger that lacks any of what a quorum had at the time of `answers`. In a busy log some

@@ -1,9 +1,11 @@
 //! Where the copies of an acknowledged entry are: never all in one zone, and never on drained servers.
 
 use anabranch_ledger::{Parts, Wait};
+use anabranch_model::NodeName;
 use anabranch_registry::records::{LogRecord, LogServerRecord};
 use anabranch_sim::Chance;
 use anabranch_world::Impairment;
+use futures::TryFutureExt;
 
 use super::*;
 
@@ -41,9 +43,8 @@ impl Site {
     }
 
     async fn drain(&self, servers: [usize; 2]) {
-        for name in servers.map(|it| self.cluster.log_servers[it].name()) {
-            let record = self.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().value;
-            self.registry.put(&name, &LogServerRecord { draining: true, ..record }).await.unwrap();
+        for server in servers {
+            let name = self.begin_drain(server).await;
             assert_eq!(self.other.census(Some(&name)).await.unwrap(), [""; 0]);
         }
     }
@@ -58,10 +59,30 @@ impl Site {
         self.world.sleep(30 * SECOND).await;
     }
 
-    async fn await_drain(&self, server: usize) {
+    /// Of the open ledger.
+    async fn members(&self) -> Vec<usize> {
+        let record = self.registry.get::<LogRecord>(&LOG).await.unwrap().unwrap().value;
+        let number = |name| self.cluster.log_servers.iter().position(|it| it.name() == name).unwrap();
+        record.ledgers.last().unwrap().servers().cloned().map(number).collect()
+    }
+
+    async fn begin_drain(&self, server: usize) -> NodeName {
         let name = self.cluster.log_servers[server].name();
         let record = self.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().value;
         self.registry.put(&name, &LogServerRecord { draining: true, ..record }).await.unwrap();
+        name
+    }
+
+    async fn finish_drains_and_lose_first_zone(&self, log: Log, drained: &[usize]) {
+        for &server in drained {
+            self.world.env().timeout(60 * SECOND, self.await_drain(server)).await.expect("the drain ends");
+            self.cluster.log_servers[server].lose_for_good();
+        }
+        self.require_whole_without(log, &FIRST_ZONE).await;
+    }
+
+    async fn await_drain(&self, server: usize) {
+        let name = self.begin_drain(server).await;
         while !self.other.census(Some(&name)).await.unwrap().is_empty() {
             self.world.sleep(SECOND / 4).await;
         }
@@ -299,6 +320,88 @@ fn only_the_drain_of_a_server_that_answers_waits_for_copies_on_one_that_does_not
             assert_ne!(pending().await, [""; 0], "one copy is left");
         });
     }
+}
+
+/// The log rolls away from its two members outside the first zone, which are drained. Its owner is then cut off from their
+/// zones, so that repair can copy only within the first.
+async fn drain_just_before_a_break(site: &Site) -> (Log, Vec<usize>) {
+    let log = take_over(&site.owner, LOG, 1).await;
+    site.world.sleep(5 * SECOND).await;
+    append(&log, 10).await;
+    let mut drained = site.members().await;
+    drained.retain(|it| !FIRST_ZONE.contains(it));
+    futures::future::join_all(drained.iter().map(|it| site.begin_drain(*it))).await;
+    while site.members().await.iter().any(|it| drained.contains(it)) {
+        site.world.sleep(SECOND / 100).await;
+    }
+    site.cut_owner_from(OTHER_ZONES);
+    site.world.sleep(30 * SECOND).await;
+    (log, drained)
+}
+
+#[test]
+fn a_drain_waits_while_the_other_copies_of_a_closed_ledger_are_in_one_zone() {
+    for do_drained_answer in [true, false] {
+        World::run(0, async |world| {
+            let site = Site::start(world, 9, 3).await;
+            let (log, drained) = drain_just_before_a_break(&site).await;
+            for server in drained.iter().map(|it| &site.cluster.log_servers[*it]) {
+                if !do_drained_answer {
+                    site.world.cut(&site.world.node("other"), &server.node);
+                }
+                let pending = site.other.census(Some(&server.name())).await.unwrap().concat();
+                assert!(pending.contains("another zone"), "the drain waits for {pending:?}");
+            }
+            site.mend_owner_with(OTHER_ZONES);
+            site.finish_drains_and_lose_first_zone(log, &drained).await;
+        });
+    }
+}
+
+#[test]
+fn two_drains_do_not_count_on_each_others_copies_when_news_of_them_is_late() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let site = Site::start(world, 9, 3).await;
+            let (late, _) = add_client(&site.cluster, "late").await;
+            site.world.sleep(SECOND).await;
+            site.world.cut(&site.world.node("late"), &site.world.node("registry"));
+            let (_log, drained) = drain_just_before_a_break(&site).await;
+            site.world.mend(&site.world.node("late"), &site.world.node("registry"));
+            let name = site.cluster.log_servers[drained[0]].name();
+            // The first call may find its connection still broken.
+            let census = || late.census(Some(&name));
+            assert_ne!(census().or_else(|_| census()).await.unwrap(), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn repair_takes_an_avoided_server_rather_than_leave_all_copies_in_one_zone() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        let (log, drained) = drain_just_before_a_break(&site).await;
+        site.owner.avoid(OTHER_ZONES.split(' ').map(|it| it.parse().unwrap()).collect());
+        site.mend_owner_with(OTHER_ZONES);
+        site.finish_drains_and_lose_first_zone(log, &drained).await;
+    });
+}
+
+/// The ledger was opened before the cluster had its third zone, and has no owner to roll it.
+#[test]
+fn a_drain_waits_while_an_open_ledger_is_in_one_zone() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        site.edit_records(&[2, 5, 8], |it| it.zone = "zone-1".parse().ok()).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        site.cut_owner_from(OTHER_ZONES);
+        site.world.sleep(30 * SECOND).await;
+        append(&log, 10).await;
+        drop(log);
+        site.edit_records(&[2], |it| it.zone = "zone-2".parse().ok()).await;
+        let name = site.begin_drain(1).await;
+        assert_ne!(site.other.census(Some(&name)).await.unwrap(), [""; 0]);
+    });
 }
 
 /// Zones are far apart and briefly cut off, and servers are drained and then wiped. In the end a zone goes with its disks.
