@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, Either, select};
 
 use crate::confine::confine;
 use crate::handshakes::Handshakes;
+use crate::isolated::Isolated;
 use crate::{Caller, ClusterLevel, DatagramRole, DatagramSocket, Listener, Metrics, Socket, Task, TlsLayer};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
@@ -103,6 +104,12 @@ impl Env {
     #[must_use]
     pub fn as_build(&self, build: Build) -> Self {
         Self { level: Arc::new(ClusterLevel::new(build)), ..self.clone() }
+    }
+
+    /// The same machine without TLS, on a new network that lies wholly within this process.
+    #[must_use]
+    pub fn isolated(&self) -> Self {
+        Self::new(Isolated::new(self.platform.clone()))
     }
 
     pub fn level(&self) -> &Arc<ClusterLevel> {

@@ -18,6 +18,7 @@ mod disk;
 mod env;
 mod handshakes;
 mod helper_threads;
+mod isolated;
 mod lazy_timers;
 mod level;
 mod lull;
