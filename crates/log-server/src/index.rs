@@ -177,6 +177,10 @@ impl Index {
             .filter(|it| it.len() == count)
     }
 
+    pub fn ledgers(&self) -> impl Iterator<Item = (LogId, LedgerNumber, &Ledger)> {
+        self.logs.iter().flat_map(|(&id, log)| log.ledgers.iter().map(move |(&number, it)| (id, number, it)))
+    }
+
     pub fn ledger(&self, log: LogId, ledger: LedgerNumber) -> Option<&Ledger> {
         self.logs.get(&log)?.ledgers.get(&ledger)
     }

@@ -24,6 +24,7 @@ mod mark;
 mod mark_total;
 mod marking;
 mod membership;
+mod offline;
 mod queue;
 mod rate_limit;
 mod reader;
@@ -37,5 +38,6 @@ mod sync_group;
 mod tuning;
 mod writer;
 
+pub use offline::OfflineJournal;
 pub use server::{LogServer, run};
 pub use settings::Settings;
