@@ -14,6 +14,7 @@ mod election;
 #[cfg(test)]
 mod fingerprint;
 mod leader;
+mod offline;
 mod policy;
 mod seed;
 mod settings;
@@ -21,6 +22,7 @@ mod state;
 mod tuning;
 
 pub use election::run;
+pub use offline::containers_in;
 pub use policy::CompactionPace;
 pub use settings::{Limits, Settings};
 pub use state::SegmentMemory;

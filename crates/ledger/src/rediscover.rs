@@ -87,7 +87,7 @@ pub(crate) async fn rediscover(
 }
 
 /// The log's newest entries, as far back as they have no gap. Ledgers' numbers rise along it.
-fn line_up(held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
+pub fn line_up(held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
     let mut by_ledger = BTreeMap::<_, RangeSet<Lsn>>::new();
     for (ledger, entries) in held.filter(|(_, entries)| !entries.is_empty()) {
         by_ledger.entry(ledger).or_default().insert(entries);
@@ -117,7 +117,7 @@ async fn find_checkpoint(
     answers: &Answers,
     beginning: Option<Lsn>,
 ) -> Result<Option<Rediscovered>> {
-    let (mut ledgers, mut begun, mut checkpoint, mut next) = (Vec::new(), None, beginning, Lsn(0));
+    let (mut ledgers, mut snapshot, mut next) = (Vec::new(), LastSnapshot::default(), Lsn(0));
     for &(number, Range { start, end }) in line {
         let holders = answers.iter().filter(|(_, it)| it.held.iter().any(|(ledger, _)| *ledger == number));
         let servers = Vec::from_iter(holders.map(|(server, _)| server.clone()));
@@ -125,8 +125,7 @@ async fn find_checkpoint(
         next = start;
         while next < end {
             for entry in source.read(next..end, Parts::Heads, u64::MAX).await? {
-                begun = begins_snapshot(&entry.head).then_some(next).or(begun);
-                checkpoint = begun.filter(|_| ends_snapshot(&entry.head)).or(checkpoint);
+                snapshot.note(next, &entry.head);
                 next = next.next();
             }
         }
@@ -134,7 +133,25 @@ async fn find_checkpoint(
         let (copies, stand_ins) = (client.settings.copies, source.servers);
         ledgers.push(Ledger { number, first: start, copies, members: Vec::new(), stand_ins });
     }
-    Ok(checkpoint.map(|checkpoint| Rediscovered { ledgers, checkpoint, end: next }))
+    Ok(snapshot.start().or(beginning).map(|checkpoint| Rediscovered { ledgers, checkpoint, end: next }))
+}
+
+/// Finds the last whole snapshot among consecutive entries.
+#[derive(Default)]
+pub(crate) struct LastSnapshot {
+    begun: Option<Lsn>,
+    whole: Option<Lsn>,
+}
+
+impl LastSnapshot {
+    pub fn note(&mut self, lsn: Lsn, head: &[u8]) {
+        self.begun = begins_snapshot(head).then_some(lsn).or(self.begun);
+        self.whole = self.begun.filter(|_| ends_snapshot(head)).or(self.whole);
+    }
+
+    pub fn start(&self) -> Option<Lsn> {
+        self.whole
+    }
 }
 
 #[cfg(test)]
