@@ -27,9 +27,15 @@ pub struct SavedAccess {
     confirmed: Option<(Checksum, Instant)>,
     /// What hosts have said since the registry last answered.
     from_hosts: MergedAccess,
+    is_lost: bool,
 }
 
 impl SavedAccess {
+    /// For a secure cluster whose tokens and quotas have gone with its registry.
+    pub fn lost() -> Self {
+        Self { is_lost: true, ..Self::default() }
+    }
+
     /// `None` if the cluster is not secure.
     pub fn attachment(&self) -> Option<Attachment> {
         self.saved.map(|(attachment, _)| attachment)
@@ -46,6 +52,9 @@ impl SavedAccess {
         target: &Target,
         name: impl FnOnce() -> Attachment,
     ) -> Result<()> {
+        if self.is_lost {
+            return self.save(target, &AccessRecords::new(), name).await;
+        }
         let now = target.env.now();
         let known = self.saved.and(self.confirmed).filter(|(_, at)| now < *at + ACCESS_REFRESH);
         let request = GetAccess { known: known.map(|(digest, _)| digest) };

@@ -163,6 +163,11 @@ impl Run {
         Ok(is_any_needed)
     }
 
+    /// Its backups will be of a secure cluster that has no tokens or quotas.
+    pub(crate) fn note_access_lost(&mut self) {
+        self.access = SavedAccess::lost();
+    }
+
     /// Whether a backup may be tried again after this one's error.
     pub(crate) fn can_go_on(&self) -> bool {
         !self.is_broken

@@ -68,3 +68,14 @@ pub const RUNS_REMEMBERED: usize = 64;
 
 /// A restore that waits for its cluster looks for more hosts in the registry after so long.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// By an offline backup. It keeps a disk busy with small entries, and takes under 400 MB with the largest.
+pub const ENTRIES_READ_AT_ONCE: usize = 32;
+/// A log server's disk is behind its mark in the registry by a few marks, and by one for each start in a loop of crashes.
+pub const UNSTORED_MARKS: u64 = 16;
+/// Room in an offline backup's logs beyond the old entries, for merges and snapshots. It is used only as it is needed.
+pub const SPARE_LOG_BYTES: u64 = 2 << 30;
+/// An offline backup's journal has at most so many files, each of which stays open.
+pub const SCRATCH_FILES: u64 = 1024;
+/// An offline backup's nodes share a process, so silence means only that they are busy, and none could replace another.
+pub const PRIVATE_RPC_TIMEOUT: Duration = Duration::from_secs(5);

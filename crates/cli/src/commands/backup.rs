@@ -74,6 +74,8 @@ enum Task {
         #[arg(long)]
         number: Option<u64>,
     },
+    /// Backs up a stopped cluster that has lost its registry, from its log servers' folders. It changes nothing of that cluster
+    Offline(super::offline_backup::Settings),
     /// Deletes old backups, and all that only they need. The newest always stays
     #[command(group = ArgGroup::new("rule").required(true).multiple(true))]
     Prune {
@@ -100,6 +102,10 @@ pub fn run(settings: &Settings) -> Result<()> {
             Some(Task::Verify { location, number }) => {
                 showing(&env, &progress, verify(&open(location)?, *number, output, &progress)).await
             }
+            Some(Task::Offline(offline)) => confirm(
+                &showing(&env, &progress, offline.back_up(&env, &settings.client, &progress)).await?,
+                output,
+            ),
             Some(Task::Prune { location, keep_last, keep_for }) => {
                 let (newest, younger_than) = (keep_last.unwrap_or(1), keep_for.unwrap_or_default());
                 let keep = Keep { newest, younger_than, all_single: false };

@@ -11,6 +11,7 @@ mod host;
 mod init;
 mod log_server;
 mod node;
+mod offline_backup;
 mod own_storage;
 mod position;
 mod read;

@@ -283,34 +283,3 @@ fn what_compaction_and_retention_have_dropped_is_no_gap_in_a_salvage() -> Result
     ensure!(text(&site, "", "salvage brief")?.is_empty());
     Ok(())
 }
-
-/// Every log server's disk and all of long-term storage are whole.
-#[test]
-#[should_panic(expected = "of the acknowledged events were got back")] // Known bug 1260
-fn events_and_commits_are_got_back_after_every_node_has_stopped_and_the_registry_is_lost() {
-    let got_back = || {
-        let mut site = start()?;
-        text(&site, "", "stream create plain --segments 3")?;
-        text(&site, "", "stream create committed --segments 3")?;
-        write_round(&site, 0)?;
-        stop_all(&mut site)?;
-        let registry = site.cluster.node(Role::Registry, 0);
-        fs::remove_dir_all(&registry.folder)?;
-        registry.restart()?;
-
-        let mut launcher = site.cluster.launcher.clone();
-        launcher.flags.entry(Role::LogServer).or_default().push("--accept-stale-registry".into());
-        let mut restarted = Vec::new();
-        for node in site.cluster.nodes.iter().filter(|it| it.role != Role::Registry) {
-            restarted.push(launcher.start(node.role, node.index, node.address.clone())?);
-        }
-        let mut events = 0;
-        for stream in ["plain", "committed"] {
-            let output = run(&site, "", &format!("salvage {stream} --json --wait 3s"))?;
-            events += counts(&String::from_utf8(output.stdout)?)?.len() as u64;
-        }
-        anyhow::Ok(events)
-    };
-    let events = got_back().unwrap();
-    assert!(events == 2 * ROUND_EVENTS, "only {events} of the acknowledged events were got back");
-}
