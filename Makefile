@@ -86,6 +86,8 @@ soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- stateful $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- copies $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- restore $(FROM_SEED) --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- offline $(FROM_SEED) --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- offline-pipeline $(FROM_SEED) --seeds $(SEEDS)
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60
 	target/release/anabranch-audit run --light $(FROM_SEED) --clusters 5 --faults 60 --progress-every 3

@@ -32,4 +32,6 @@ pub const SCENARIOS: &[Scenario] = &[
     pipeline::COPIES,
     pipeline::STATEFUL,
     pipeline::RESTORE,
+    pipeline::OFFLINE,
+    pipeline::OFFLINE_PIPELINE,
 ];

@@ -45,6 +45,13 @@ fn every_balance_is_right_once_a_lost_site_is_restored_and_the_outboxes_are_repl
 }
 
 #[test]
+fn an_offline_backup_has_all_that_was_acknowledged_whenever_the_site_stopped() {
+    for scenario in ["offline", "offline-pipeline"] {
+        assert!(simulate(scenario, 150, None).contains("150 seeds passed"));
+    }
+}
+
+#[test]
 fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
     for scenario in SCENARIOS {
         let [first, again, other] = [1, 1, 2].map(|seed| scenario.run_seed(seed).unwrap());

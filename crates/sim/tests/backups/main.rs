@@ -3,7 +3,11 @@
 mod deletions;
 mod histories;
 mod location;
+mod offline;
 mod outages;
+#[expect(dead_code, reason = "it is the rig of another target")]
+#[path = "../pipeline/rig.rs"]
+mod rig;
 mod slow_links;
 mod spoilt_files;
 

@@ -23,12 +23,12 @@ use parking_lot::Mutex;
 
 use self::books::Books;
 use self::vault::Vault;
-use super::{Deployment, Tuning, add_host, trouble_storage};
+use super::{Deployment, Trial, Truth, Tuning, add_host, storage_faults, trouble_storage};
 use crate::{Chance, Cluster, Credential, Process, Scenario, Storm};
 
 pub const RESTORE: Scenario = Scenario {
     name: "restore",
-    run: |world| run(world).boxed_local(),
+    run: |world| run(world, false).boxed_local(),
     must_reach: &[
         "client_entered_base",
         "lost_deposit_replayed",
@@ -40,12 +40,50 @@ pub const RESTORE: Scenario = Scenario {
     must_reach_in_a_soak: &["backup_overtaken"],
 };
 
-async fn run(world: World) {
+/// The same, but the site has no backup, and keeps its log servers' disks and its storage. Nothing acknowledged may be lost.
+pub const OFFLINE: Scenario = Scenario {
+    name: "offline",
+    run: |world| run(world, true).boxed_local(),
+    must_reach: &["offline_without_a_folder", "restored_by_copying", "restored_in_place", "state_restored"],
+    must_reach_in_a_soak: &[],
+};
+
+/// The `pipeline` scenario, cut short in its storm. Its history is judged against a site that is restored from what is left.
+pub const OFFLINE_PIPELINE: Scenario = Scenario {
+    name: "offline-pipeline",
+    run: |world| cut_pipeline_short(world).boxed_local(),
+    must_reach: &["offline_without_a_folder"],
+    must_reach_in_a_soak: &[],
+};
+
+async fn cut_pipeline_short(world: World) {
+    let (mut rng, vault) = (world.rng(), Vault::empty(&world));
+    let mut trial = Trial::start(&world, None, &mut rng).await;
+    world.env().timeout(rng.span(Duration::from_secs(20)), trial.weather_storm(&mut rng)).await;
+    storage_faults::put_right(&trial.deployment);
+    vault.confirm(&trial.deployment.stop_and_back_up(&vault.backend, &mut rng).await);
+    destroy(&trial.deployment).await;
+
+    (trial.deployment, ..) = restore(&world, &vault, false, &mut rng).await;
+    trial.client = trial.deployment.client().await;
+    for stream in &mut trial.streams {
+        *stream =
+            trial.deployment.finish("opening a stream", trial.client.stream(stream.name().as_str())).await;
+    }
+    let trimmed_until = trial.end_retention().await;
+    let (Trial { deployment, client, streams, .. }, history) = (&trial, &trial.play.history);
+    let read = async { history.truth_at(streams, history.cut(client, streams).await?).await };
+    let trimmed = Some((trial.trimmed().id(), trial.play.workload.retention, trimmed_until));
+    history.check(&Truth { trimmed, ..deployment.finish("the last reading", read).await });
+}
+
+async fn run(world: World, is_offline: bool) {
     let mut rng = world.rng();
     if rng.one_in(3) {
         world.set_tls(Credential::node());
     }
     let mut site = Deployment::start(&world, draw_tuning(&mut rng)).await;
+    let for_token = rng.clone();
     let books = Books::new(&world, site.credential_for("bank", &mut rng).await, &mut rng);
     bank::create_streams(&site, &mut rng).await;
 
@@ -54,14 +92,21 @@ async fn run(world: World) {
     for disasters_left in (0..rng.pick(&[1, 1, 2])).rev() {
         bank::open(&site, &books, &mut rng).await;
         add_compactors(&site);
-        let vault = Vault::open(&site, &books, &mut rng);
+        let vault = if is_offline { Vault::empty(&world) } else { Vault::open(&site, &books, &mut rng) };
         let witness = world.env().spawn(judge::witness(site.client().await, books.clone()));
-        await_disaster(&site, &vault, !is_stormy, &mut rng).await;
+        match is_offline {
+            true => stop_and_back_up(&site, &vault, !is_stormy, &mut rng).await,
+            false => await_disaster(&site, &vault, !is_stormy, &mut rng).await,
+        }
         drop(witness);
         destroy(&site).await;
         let (restored, covers);
         is_stormy = if disasters_left == 0 { rng.bool() } else { world.rng_for("first restore").bool() };
         (site, restored, covers) = restore(&world, &vault, is_stormy, &mut rng).await;
+        if is_offline {
+            // The token went with the registry.
+            site.credential_for("bank", &mut for_token.clone()).await;
+        }
         judge::restored_site(&site, &books, &restored, covers, &mut rng).await;
         books.rewind_to(covers, &mut rng);
     }
@@ -134,6 +179,15 @@ async fn await_disaster(site: &Deployment, vault: &Vault, is_stormy: bool, rng: 
         () = calm => {}
         () = disaster => {}
     }
+}
+
+async fn stop_and_back_up(site: &Deployment, vault: &Vault, is_stormy: bool, rng: &mut Rng) {
+    let (world, storm) = (site.world(), Storm::draw(rng));
+    world.sleep(rng.span(Duration::from_secs(8))).await;
+    if is_stormy {
+        world.env().timeout(rng.span(storm.length), weather(&storm, site, rng.fork())).await;
+    }
+    vault.confirm(&site.stop_and_back_up(&vault.backend, rng).await);
 }
 
 /// The next site has machines of the same names, with nothing on them.

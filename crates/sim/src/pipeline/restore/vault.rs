@@ -46,14 +46,22 @@ async fn serve(env: Env, backend: MemoryBackend, address: Address, conditions: C
 }
 
 impl Vault {
-    pub fn open(site: &Deployment, books: &Arc<Books>, rng: &mut Rng) -> Arc<Self> {
-        let (world, backend) = (site.world().clone(), MemoryBackend::default());
+    pub fn empty(world: &World) -> Arc<Self> {
+        let (world, backend) = (world.clone(), MemoryBackend::default());
         let inspector = world.node(&format!("inspector{}", world.count("site_lost")));
         let (env, at) = (inspector.env(), inspector.address(7400));
         let sound_path =
             (at.clone(), env.spawn(serve(env.clone(), backend.clone(), at, Conditions::default())).into());
-        let vault =
-            Arc::new(Self { backend, world, confirmed: Mutex::default(), is_calm: false.into(), sound_path });
+        Arc::new(Self { backend, world, confirmed: Mutex::default(), is_calm: false.into(), sound_path })
+    }
+
+    /// For a backup that must have all that has been acknowledged until now.
+    pub fn confirm(&self, saved: &Saved) {
+        self.confirmed.lock().insert(saved.backup.name, self.world.elapsed());
+    }
+
+    pub fn open(site: &Deployment, books: &Arc<Books>, rng: &mut Rng) -> Arc<Self> {
+        let vault = Self::empty(site.world());
         vault.serve(&site.cluster);
         // A second program is a mistake, which must cost nothing but time.
         for number in 0..rng.pick(&[1, 1, 1, 2]) {

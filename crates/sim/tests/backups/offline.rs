@@ -1,0 +1,149 @@
+//! An offline backup has all that was acknowledged, or fails. The `offline` scenarios have the storms.
+
+use anabranch_backup::{OfflineBackup, Saved};
+use anabranch_model::{LogId, Result};
+use anabranch_platform::Disk;
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::MemoryBackend;
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
+
+const KEYS: u32 = 50;
+
+/// A failure must leave nothing that could be restored.
+async fn back_up(rig: &Rig, change: impl FnOnce(&mut OfflineBackup)) -> Result<Saved> {
+    let location = MemoryBackend::default();
+    let saved = rig.deployment.back_up_offline(&location, change).await;
+    assert_eq!(location.objects().keys().any(|it| it.contains("single")), saved.is_ok());
+    saved
+}
+
+async fn require_refusal(rig: &Rig, saying: &str, change: impl FnOnce(&mut OfflineBackup)) {
+    let said = back_up(rig, change).await.map(drop).unwrap_err().to_string();
+    assert!(said.contains(saying), "{said}");
+}
+
+fn event_bytes(saved: Result<Saved>) -> u64 {
+    saved.unwrap().backup.summary().unwrap().event_bytes
+}
+
+#[test]
+fn a_commit_that_was_decided_and_never_merged_is_saved_whole() {
+    let [merged, stuck] = [false, true].map(|is_stuck| {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, tiering_soon(), 3).await;
+            match is_stuck {
+                true => _ = rig.commit_behind_a_stuck_pull(KEYS).await,
+                false => rig.write(KEYS, 10).await.unwrap(),
+            }
+            rig.deployment.stop_for_good();
+            event_bytes(back_up(&rig, |_| {}).await)
+        })
+    });
+    assert!(merged > 0 && stuck == merged, "{stuck} of {merged} bytes");
+}
+
+#[test]
+fn one_folder_may_be_missing_or_damaged_but_not_two() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        rig.write(KEYS, 10).await.unwrap();
+        rig.deployment.stop_for_good();
+        let whole = event_bytes(back_up(&rig, |_| {}).await);
+        require_refusal(&rig, "cannot be ruled out", |it| _ = it.folders.drain(..2)).await;
+        require_refusal(&rig, "a second folder", |it| it.folders[1] = it.folders[0].clone()).await;
+        let disk = rig.deployment.cluster.log_servers[0].node.disk();
+        let files = disk.list().await.unwrap();
+        files.iter().filter(|it| it.starts_with("journal-")).for_each(|it| disk.lose_file(it));
+        assert_eq!(event_bytes(back_up(&rig, |_| {}).await), whole);
+        require_refusal(&rig, "cannot be ruled out", |it| _ = it.folders.pop()).await;
+    });
+}
+
+/// It lies in a full file, so only reading it shows the damage.
+#[test]
+fn an_untiered_event_is_saved_from_its_last_intact_copy_and_is_never_left_out() {
+    for replay_bytes in [1, 4 << 20] {
+        World::run(0, async |world| {
+            let mut tuning = Tuning::default();
+            (tuning.host.tier_after, tuning.host.log.replay_bytes) = (AGES, replay_bytes);
+            tuning.shape.file_bytes = 32 << 10;
+            let rig = Rig::start(&world, tuning, 1).await;
+            rig.stream.writer().write("key", "the needle").await.unwrap().await.unwrap();
+            for _ in 0..20 {
+                rig.write(KEYS, 200).await.unwrap();
+            }
+            rig.deployment.stop_for_good();
+            let whole = event_bytes(back_up(&rig, |_| {}).await);
+            for disk in rig.deployment.cluster.log_servers.iter().map(|it| it.node.disk()) {
+                let Some((file, offset)) = disk.find(b"the needle") else { continue };
+                assert_eq!(event_bytes(back_up(&rig, |_| {}).await), whole);
+                disk.flip_bit(&file, offset);
+            }
+            require_refusal(&rig, "entr", |it| it.accepts_loss = true).await;
+        });
+    }
+}
+
+#[test]
+fn a_missing_object_is_named() {
+    for is_a_piece in [false, true] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, tiering_soon(), 3).await;
+            match is_a_piece {
+                true => _ = rig.commit_behind_a_stuck_pull(KEYS).await,
+                false => rig.write(KEYS, 10).await.unwrap(),
+            }
+            rig.await_tiering().await;
+            rig.deployment.stop_for_good();
+            let object = rig.deployment.objects().into_keys().find(|it| it.contains("/stream-")).unwrap();
+            rig.deployment.backend.lose(&object);
+            require_refusal(&rig, object.rsplit('/').next().unwrap(), |_| {}).await;
+        });
+    }
+}
+
+#[test]
+fn log_servers_that_have_been_busy_and_are_not_counted_are_missed() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        for _ in 0..60 {
+            rig.write(1, 10).await.unwrap();
+            world.sleep(SECOND).await;
+        }
+        rig.deployment.stop_for_good();
+        event_bytes(back_up(&rig, |_| {}).await);
+        let miscount = |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..2].into(), 2);
+        require_refusal(&rig, "a further log server", miscount).await;
+    });
+}
+
+/// Each log's servers are set back in turn, so that it ends without a trace of the commits that the others know of.
+#[test]
+fn old_copies_of_one_logs_folders_are_found_out_by_the_other_logs() {
+    for is_controllers in [false, true] {
+        World::run(0, async |world| {
+            let mut tuning = Tuning::default();
+            (tuning.hosts, tuning.shape.log_servers, tuning.shape.zones) = (6, 6, 3);
+            let rig = Rig::start(&world, tuning, 3).await;
+            let servers = &rig.deployment.cluster.log_servers;
+            world.sleep(5 * SECOND).await;
+            let old = Vec::from_iter(servers.iter().map(|it| it.node.disk().copy()));
+            for _ in 0..3 {
+                rig.commit(&mut rig.begin_filled(AGES, KEYS).await).await.unwrap();
+                world.sleep(5 * SECOND).await;
+            }
+            let logs = rig.client.status().await.unwrap().logs;
+            let controllers = logs.iter().find(|it| it.log == LogId::Controller).unwrap();
+            let apart =
+                logs.iter().find(|log| log.servers.iter().any(|it| !controllers.servers.contains(it)));
+            let victims = &if is_controllers { controllers } else { apart.unwrap() }.servers;
+            rig.deployment.stop_for_good();
+            for (server, old) in servers.iter().zip(&old).filter(|(it, _)| victims.contains(&it.name())) {
+                server.node.disk().restore(old);
+            }
+            require_refusal(&rig, "the logs disagree", |_| {}).await;
+        });
+    }
+}
