@@ -58,7 +58,7 @@ pub use lost_disk::declare_lost;
 pub use ownership::{IfMissing, Stopped};
 pub use preload::Preload;
 pub use read::LogReader;
-pub use rediscover::line_up;
+pub use rediscover::{LastSnapshot, line_up};
 pub use replicated::{BodyPlace, Replicated, StateMachine};
 pub use reserve_backoff::ReserveBackoff;
 pub use settings::LogSettings;

@@ -138,7 +138,7 @@ async fn find_checkpoint(
 
 /// Finds the last whole snapshot among consecutive entries.
 #[derive(Default)]
-pub(crate) struct LastSnapshot {
+pub struct LastSnapshot {
     begun: Option<Lsn>,
     whole: Option<Lsn>,
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anabranch_ledger::{Entry, IfMissing, Import, Log, LogClient, line_up};
+use anabranch_ledger::{Entry, IfMissing, Import, LastSnapshot, Log, LogClient};
 use anabranch_log_server::OfflineJournal;
 use anabranch_model::{ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Disk, Env};
@@ -14,6 +14,7 @@ use anabranch_registry::records::LEAST_QUORUM;
 use anabranch_wire::calls::log_server::EntryInfo;
 use futures::future::join_all;
 
+use super::tail::{Stretch, Tail};
 use crate::progress::Progress;
 use crate::tuning::{ENTRIES_READ_AT_ONCE, UNSTORED_MARKS};
 
@@ -27,7 +28,14 @@ pub struct Journals {
 struct FoundLog {
     /// One owner's ledgers agree where they overlap, so they count as one.
     entries: BTreeMap<(OwnerEpoch, Lsn), Copies>,
-    acknowledged: Lsn,
+    /// The highest that came with each owner's entries.
+    acknowledged: BTreeMap<OwnerEpoch, Lsn>,
+}
+
+impl FoundLog {
+    fn copies(&self, (owner, run): Stretch) -> impl Iterator<Item = &Copies> {
+        self.entries.range((owner, run.start)..(owner, run.end)).map(|(_, copies)| copies)
+    }
 }
 
 struct Copies {
@@ -133,16 +141,16 @@ impl Journals {
 
     /// Gives the epoch of the log's last owner.
     async fn import(&self, log: LogId, client: &LogClient, progress: &Progress) -> Result<OwnerEpoch> {
-        let FoundLog { entries, acknowledged } = &self.logs[&log];
+        let found = &self.logs[&log];
+        let (&owner, &acknowledged) = found.acknowledged.last_key_value().expect("it was found by a ledger");
         let line =
-            line_up(entries.keys().map(|&(owner, lsn)| (LedgerNumber::new(owner, 0), lsn..lsn.next())));
-        let Some((last, newest)) = line.last().filter(|(_, newest)| newest.end >= *acknowledged) else {
+            self.choose_line(log, Tail::of(found.entries.keys().copied(), owner, acknowledged)).await?;
+        let line_end = line.last().map_or(Lsn(0), |(_, newest)| newest.end);
+        if line_end < acknowledged {
             return Err(gap(log, format!("it had reached entry {acknowledged}, and no folder goes so far")));
-        };
-        let of_line =
-            line.iter().flat_map(|(it, run)| entries.range((it.owner(), run.start)..(it.owner(), run.end)));
-        let of_line = Vec::from_iter(of_line.map(|(_, copies)| copies));
-        let (mut import, mut end) = (Import::new(client, log, last.owner()).await, Lsn(0));
+        }
+        let of_line = Vec::from_iter(line.into_iter().flat_map(|it| found.copies(it)));
+        let (mut import, mut end) = (Import::new(client, log, owner).await, Lsn(0));
         for batch in of_line.chunks(ENTRIES_READ_AT_ONCE) {
             // One that is damaged everywhere may have been truncated. If it is needed, its owner finds that.
             let reads = Vec::from_iter(batch.iter().map(|copies| self.read(log, copies)));
@@ -151,12 +159,12 @@ impl Journals {
             end = intact.last().map_or(end, |it| it.info.lsn.next());
             progress.advance(intact.iter().map(Entry::bytes).sum());
         }
-        if end < newest.end {
+        if end < line_end {
             return Err(gap(log, format!("every copy of entry {end} is damaged")));
         }
         let first = import.first();
         match import.finish().await? {
-            true => Ok(last.owner()),
+            true => Ok(owner),
             false => Err(gap(
                 log,
                 format!(
@@ -164,6 +172,20 @@ impl Journals {
                 ),
             )),
         }
+    }
+
+    async fn choose_line(&self, log: LogId, Tail { detached, line }: Tail) -> Result<Vec<Stretch>> {
+        for run in detached {
+            let mut snapshot = LastSnapshot::default();
+            for copies in self.logs[&log].copies(run.clone()) {
+                let damaged = || gap(log, format!("every copy of entry {} is damaged", copies.info.lsn));
+                snapshot.note(copies.info.lsn, &self.read(log, copies).await.ok_or_else(damaged)?.head);
+            }
+            if snapshot.start().is_some() {
+                return Ok(vec![run]);
+            }
+        }
+        Ok(line)
     }
 
     async fn read(&self, log: LogId, Copies { info, places }: &Copies) -> Option<Entry> {
@@ -185,7 +207,8 @@ fn find_logs(journals: &[OfflineJournal]) -> Result<BTreeMap<LogId, FoundLog>> {
     for (number, journal) in journals.iter().enumerate() {
         for (id, ledger, acknowledged) in journal.ledgers() {
             let log = logs.entry(id).or_default();
-            log.acknowledged = log.acknowledged.max(acknowledged);
+            let highest = log.acknowledged.entry(ledger.owner()).or_default();
+            *highest = acknowledged.max(*highest);
             for info in journal.entries(id, ledger) {
                 let copies = log
                     .entries
