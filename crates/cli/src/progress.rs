@@ -20,7 +20,8 @@ pub fn run_on_cores(command: impl AsyncFnOnce(Env) -> Result<()>) -> Result<()> 
     crate::node::raise_descriptor_limit();
     let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = runtime.block_on(async { command(Env::real()).await });
-    runtime.shutdown_background();
+    // The process ends next. A shutdown would drop tasks that others, still running on other threads, rely on.
+    std::mem::forget(runtime);
     outcome
 }
 
