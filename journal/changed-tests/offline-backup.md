@@ -1,0 +1,13 @@
+# The test of a lost registry follows the offline backup
+
+| test | change | reason |
+| --- | --- | --- |
+| `events_and_commits_are_got_back_after_every_node_has_stopped_and_the_registry_is_lost` | It was expected to fail, in `operators/salvage.rs`. It now passes, in `backups/lost_registry.rs`, and runs `backup offline` and `restore` where it ran `salvage` | [Bug 1260](../bugs/1260-lost-registry-and-stopped-nodes.md) was fixed by another command than the old test had guessed |
+
+## An independent review
+
+By reading, it is **stricter**. The fault is the same: every node is killed, and the registry's folder is deleted. Both have plain events, a commit and a scale.
+The old test counted distinct events. The new one requires each exactly once, a named writer's replay, unchanged folders and storage, and three refusals. It runs on a secure cluster too.
+It does not check each key's order, as the old one did. The simulator's `offline-pipeline` scenario checks that.
+
+`salvage` still gives nothing with an empty registry, and no document says that it would.
