@@ -26,5 +26,5 @@ The list matches the changes. The replacement for the test of probes is weaker b
 
 `a_container_that_refuses_gets_at_most_13_probes_in_the_first_second_and_then_two_a_second` bounds the rate again, in a whole cluster. `only_its_own_move_or_the_loss_of_the_gateway_gives_a_request_a_new_way` shows which changes of routes reopen a window.
 
-The tighter first bounds that are still missed are held, with two limits on recovery at 80 hosts, by five tests of [bug 176](../bugs/176-slow-recovery-near-the-packet-limit.md). Three smaller ones were not restored: ten heartbeats from each host to an idle reader in 20 s (now under 11),
-no dial by idle workers (two were seen among 20), and under 1.25 times the usual traffic with a silent owner (now 1.33; 1.25 was measured).
+The tighter first bounds that are still missed are held, with two limits on recovery at 80 hosts, by five tests of [bug 176](../bugs/176-slow-recovery-near-the-packet-limit.md). Two smaller ones were not restored: ten heartbeats from each host to an idle reader in 20 s (now under 11),
+and no dial by idle workers (two were seen among 20).

@@ -9,4 +9,4 @@
 | `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed` | fills the container as before an upgrade is finalised. The assertions are the same | [Numbers otherwise give way before it is full](../bugs/714-a-stall-stops-named-writers.md) |
 | The two unruly applications | are [rewritten](../unruly-applications.md), so a seed draws other misdeeds. They keep their kinds of misdeed, their numbers of events and their checks of outputs and counts. Rust has five starts at one seed where it had one start at three. They now end when the books are right, or fail after 200 s | They lacked sinks, starts and signals |
 
-An independent review, by reading, found the first five rows as strict or stricter. The unruly applications try much more, but [have lost some checks](others-since-00947a36.md#tests), and are **weaker** in those.
+An independent review, by reading, found the first five rows as strict or stricter. The unruly applications try much more, but [had lost some checks](others-since-00947a36.md#tests).

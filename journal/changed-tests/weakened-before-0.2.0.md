@@ -14,9 +14,9 @@ One that fails needs a fix, or else a mark and a place among the open bugs. Rows
 | P16 and P17 allow later moves and returns | **weaker**. The words on overload are the price of bug 100's fix. The 250 ms in an idle cluster only save CPU | P16's 0.4 s for silence as the promise, with today's figure beside it |
 | P18 excepts a lost zone, and S1 compaction | as strict for a cluster or a stream that does not ask for those | Nothing |
 | W17, P4, P23, P24 and T13 were rewritten to fit the system | Their words are restored, and none is met. T13's gap is up to 200 ms wider than in 0.1.0 | No words |
-| `a_client_that_has_never_heard_from_a_throttled_container_makes_no_detour` fills for 40 s, and then writes events of 6,000 bytes (9cb0873b) | **weaker**. The assertions are the same, but a smaller write at an earlier throttle is no longer tried. Nothing records which assertion failed | A second case with 20 s and 2,000 bytes, which requires no detour. If that write is merely not late, record it, and leave out only the check of lateness |
-| `an_event_takes_two_messages_and_at_most_three_when_every_write_is_late` stalls disks for 250 ms of each 300 (1c978150) | **weaker**. A sixth of the writes now meet no stall, where a 60th did, which lowers the mean that it bounds. The same commit changed the enquiries that it counts | Stalls of 295 ms and gaps of 5, with the bound of 3.0, at 10 hosts and at 80 |
-| [Three bounds on clients' traffic](client-budget.md#after-that-check) were loosened | **weaker**, still. The bound on dials allows nine, where two were seen | In `idle.rs`, ten heartbeats from each host, for `11 * hosts + 10`. In `outages.rs`, `5 / 4` for `4 / 3`. In `dials.rs`, no dial by a worker whose gateway stayed, for `WORKERS / 2` |
+| `a_client_that_has_never_heard_from_a_throttled_container_makes_no_detour` fills for 40 s, and then writes events of 6,000 bytes (9cb0873b) | **weaker**. The assertions are the same, but a smaller write at an earlier throttle is no longer tried. Nothing records which assertion failed | Put back, as `a_small_write_at_an_early_throttle_makes_no_detour`. That write makes no detour, but is not late, so only the check of lateness is left out |
+| `an_event_takes_two_messages_and_at_most_three_when_every_write_is_late` stalls disks for 250 ms of each 300 (1c978150) | **weaker**. A sixth of the writes now meet no stall, where a 60th did, which lowers the mean that it bounds. The same commit changed the enquiries that it counts | Put back, and it passes |
+| [Three bounds on clients' traffic](client-budget.md#after-that-check) were loosened | **weaker**, still. The bound on dials allows nine, where two were seen | The `5 / 4` in `outages.rs` is put back, and passes. The other two first guesses never held, and still do not: an idle reader gets 10.3 heartbeats from each host in 20 s, and 2 workers in 20 dial |
 | `rolling-upgrade` calls `stop_late_copies` ([why](../rolling-upgrades.md#two-builds-under-load)) | **weaker**. A held call rightly does not count as a wait, but no late copy now meets another build | A second run with late copies, under every rule but `check_waits` |
 | Its script drains hosts before it restarts them | as strict for the runbook, whose commands it runs. The limit is still 250 ms, and no recorded run has met it | Plain restarts in that second run. List the missed limit among the open bugs |
 | [The overload tests'](overloaded-nodes.md) limits, length and seeds | Restored. The 60 s and the storm of ten times the capacity are back, and both older limits on packets are tests of bug 175. Counting moves in the registry is as strict | Nothing |

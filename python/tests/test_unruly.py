@@ -246,11 +246,13 @@ def audit(client: Client, books: Books, ledger: Ledger, firsts: Sequence[int]) -
     states = {key: client.state_of(books.debits, f"key-{key}") for key in range(KEYS)}
     counted = [key for key, state in states.items() if state for _ in range(int(state.value or 0))]
     compare("the keys' counts", counted, [it % KEYS for it in legs if it // 2 % 9])
+    errors += [f"key {key} is left with {it}" for key, it in states.items() if it and it[1:] != (None, [])]
+    errors += [f"{it} lags" for it in client.groups() if it.name == books.debits and it.lag_bytes != 0]
     return errors
 
 
 # Python reports a signal's exception in this way if it comes while a generator is being closed.
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.filterwarnings("ignore:(?s).*SignalError:pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("kind", FIRSTS)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEEDS))
 def test_an_unruly_application_books_each_transfer_whole_and_once(
@@ -275,11 +277,14 @@ def test_an_unruly_application_books_each_transfer_whole_and_once(
                 if paying.done() and {books.debits, ledger.source} <= {it.name for it in client.groups()}:
                     paying.result()
                     paying = pool.submit(asyncio.run, payer.pay(cluster.address, books.sources, TRANSFERS))
+            with suppress(RefusedError):
+                books.live_blocking(client, start)
         finally:
             ledger.is_over = True
             signal.signal(signal.SIGUSR1, usual)
     storing.result()
     assert not errors
+    assert not audit(client, books, ledger, FIRSTS[kind]), "something was repeated later"
 
 
 class HastyPayer(Unruly):

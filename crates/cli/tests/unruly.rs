@@ -19,11 +19,12 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 const PACE: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(200);
 
 fn require_whole_books(runtime: &Runtime, hosts: &str, origin: Origin) {
     let _entered = runtime.enter();
     let (misdeeds, client) = (Misdeeds::new(Env::real()), runtime.block_on(Client::connect(hosts)).unwrap());
-    let bank = &runtime.block_on(Bank::open(&misdeeds, client, origin, Default::default(), PACE));
+    let bank = &runtime.block_on(Bank::open(&misdeeds, client, origin, Default::default(), PACE, PATIENCE));
     let mut signals = signal(SignalKind::user_defined1()).unwrap();
     std::thread::scope(|scope| {
         let threads =

@@ -1,11 +1,22 @@
 //! A detour passes through two logs, so none is made from a container that is late for lack of capacity.
 
+use std::time::Duration;
+
 use crate::SECOND;
 use crate::cluster::run_with;
 
 /// A worker with a wide transaction calls each container once, so no earlier answer has told it of the throttle.
 #[test]
 fn a_client_that_has_never_heard_from_a_throttled_container_makes_no_detour() {
+    require_no_detour(40 * SECOND, 6000, SECOND / 10);
+}
+
+#[test]
+fn a_small_write_at_an_early_throttle_makes_no_detour() {
+    require_no_detour(20 * SECOND, 2000, Duration::ZERO);
+}
+
+fn require_no_detour(fill_for: Duration, event_bytes: usize, least_delay: Duration) {
     run_with(true, 16, 1, async |cluster| {
         cluster.set_budget(32 << 20);
         let world = &cluster.world;
@@ -23,16 +34,16 @@ fn a_client_that_has_never_heard_from_a_throttled_container_makes_no_detour() {
                 flood.flush().await.unwrap();
             }
         };
-        world.env().timeout(40 * SECOND, fill).await;
+        world.env().timeout(fill_for, fill).await;
 
         let detours = world.count("shadow_detoured");
         for key in 0_u32..500 {
-            thin.write(&thin_stream, key.to_le_bytes(), [0; 6000]).await.unwrap();
+            thin.write(&thin_stream, key.to_le_bytes(), vec![0; event_bytes]).await.unwrap();
         }
         let began = world.elapsed();
         world.env().timeout(3 * SECOND, thin.flush()).await;
         assert_eq!(world.count("shadow_detoured") - detours, 0);
-        assert!(world.elapsed() - began > SECOND / 10, "the throttle did not make it late");
+        assert!(world.elapsed() - began > least_delay, "the throttle did not make it late");
         world.node("files-0").resume();
         thin.commit().await.unwrap();
     });

@@ -39,9 +39,9 @@ async fn an_event_takes_two_messages_and_at_most_three_when_every_write_is_late(
     let slow_disks = async {
         for _ in 0..50 {
             stall(true);
-            world.sleep(250 * MILLISECOND).await;
+            world.sleep(295 * MILLISECOND).await;
             stall(false);
-            world.sleep(50 * MILLISECOND).await;
+            world.sleep(5 * MILLISECOND).await;
         }
     };
     let when_late = async {
@@ -131,7 +131,7 @@ async fn a_silent_owner_is_never_dialled_and_is_sent_ever_less_however_the_other
     assert!(terminals.owners(&cluster).await.contains(owner));
     // Each terminal has to find the silence out once, with a write and up to three enquiries.
     assert!(at_first < 4.0 && later < 1.5 && bypasses == 0, "{at_first}, {later}, {bypasses}");
-    assert!(sent.messages() < 40 * USUAL_PER_SECOND * 4 / 3, "{sent:?}");
+    assert!(sent.messages() < 40 * USUAL_PER_SECOND * 5 / 4, "{sent:?}");
     world.heal();
     terminals.finish().await;
     (at_first + later) / 2.0

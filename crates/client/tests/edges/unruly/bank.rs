@@ -16,8 +16,8 @@ use super::programs::{ACCOUNTS, Programs, account, is_bad, leg};
 const TRANSFERS: u64 = 300;
 /// The groups are made once this one has been paid.
 const STARTING_TRANSFER: u64 = 20;
-/// Only a failure takes so long.
-const PATIENCE: Duration = Duration::from_secs(200);
+/// Only a role that hangs takes so long.
+const LONGEST_PLAY: Duration = Duration::from_secs(600);
 /// The payer, the founder of the groups, and two workers of each.
 pub const ROLES: usize = 6;
 
@@ -38,6 +38,8 @@ pub struct Bank<'a> {
     options: WorkerOptions,
     /// The pause between two transfers.
     pace: Duration,
+    /// How long the books may take to come right after the last misdeed.
+    patience: Duration,
     paid: AtomicU64,
     /// It lies inside the starting transfer.
     time: OnceLock<Timestamp>,
@@ -53,6 +55,7 @@ impl<'a> Bank<'a> {
         origin: Origin,
         options: WorkerOptions,
         pace: Duration,
+        patience: Duration,
     ) -> Self {
         let names = ["cards", "wires", "debits", "credits", "receipts", "failed"]
             .map(|it| format!("{it}-{origin:?}"));
@@ -60,7 +63,7 @@ impl<'a> Bank<'a> {
             try_join_all(names.iter().map(|it| client.create_stream(it, 2, Default::default()))).await;
         let programs = Programs { misdeeds, client, streams: streams.unwrap(), database: Default::default() };
         let (paid, time, start, firsts) = Default::default();
-        Self { programs, origin, options, pace, paid, time, start, firsts }
+        Self { programs, origin, options, pace, patience, paid, time, start, firsts }
     }
 
     /// All the roles must be played at once, by tasks or by threads.
@@ -69,7 +72,7 @@ impl<'a> Bank<'a> {
         self.programs
             .misdeeds
             .env
-            .timeout(3 * PATIENCE, self.play_to_the_end(role))
+            .timeout(LONGEST_PLAY, self.play_to_the_end(role))
             .await
             .expect("a role hangs");
     }
@@ -117,10 +120,14 @@ impl<'a> Bank<'a> {
             }
         }
         is_calm.store(true, Relaxed);
-        let deadline = env.now() + PATIENCE;
-        while self.audit().await.is_err() && env.now() < deadline {
-            env.sleep(20 * self.pace).await;
-        }
+        let settle = async {
+            while self.audit().await.is_err() {
+                env.sleep(20 * self.pace).await;
+            }
+            // The workers go on, since a repeat may be yet to come.
+            env.sleep(300 * self.pace).await;
+        };
+        env.timeout(self.patience, settle).await;
         is_over.store(true, Relaxed);
     }
 

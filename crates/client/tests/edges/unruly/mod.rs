@@ -18,11 +18,13 @@ use crate::events::read;
 use crate::{MILLISECOND, SECOND};
 
 fn require_whole_books(options: WorkerOptions) {
+    // A shared transaction may have to time out first.
+    let patience = if options.mode == CommitMode::Stage { 200 * SECOND } else { 60 * SECOND };
     for origin in ORIGINS {
         run_with(false, 3, 1, async |cluster| {
             let (node, client) = (cluster.world.node("application"), cluster.client("application").await);
             let misdeeds = Misdeeds::new(cluster.world.env());
-            let bank = Bank::open(&misdeeds, client, origin, options.clone(), SECOND / 2).await;
+            let bank = Bank::open(&misdeeds, client, origin, options.clone(), SECOND / 2, patience).await;
             let signals = async {
                 while misdeeds.one_in(1) {
                     misdeeds.signal.notify_waiters();
@@ -62,7 +64,7 @@ fn an_unruly_application_with_heartbeats_commits_no_count_that_goes_back() {
             (cluster.stream("statements", 1).await, cluster.client("application").await);
         let options = WorkerOptions { explicit_finish: true, commit_every: SECOND, ..Default::default() };
         let misdeeds = Misdeeds::new(cluster.world.env());
-        let bank = Bank::open(&misdeeds, client, ORIGINS[0], options, SECOND / 5).await;
+        let bank = Bank::open(&misdeeds, client, ORIGINS[0], options, SECOND / 5, 60 * SECOND).await;
         join_all((0..ROLES).map(|role| bank.play(role))).await;
         assert_eq!(bank.audit().await, Ok(()));
         let (events, mut counts) = (read(&statements).await, BTreeMap::new());
