@@ -15,13 +15,14 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustix::time::ClockId;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
 use crate::helper_threads::HelperThreads;
 use crate::lazy_timers::{self, LAZY_TIMERS};
 use crate::real_datagrams::RealDatagramSocket;
+use crate::resolver::Resolver;
 use crate::urgent_thread::{self, UrgentThread};
 use crate::wakefulness::{MAIN_THREAD, URGENT_THREAD};
 use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted, movable_socket};
@@ -61,6 +62,7 @@ impl Env {
             express,
             rng,
             alarms: Alarms::default(),
+            resolver: Resolver::of_system(),
         });
         Ok((env, tasks.for_each_concurrent(None, |task| task)))
     }
@@ -73,6 +75,7 @@ struct Real {
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
     alarms: Alarms,
+    resolver: Resolver,
 }
 
 impl Real {
@@ -175,7 +178,7 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let stream = tuned(connect(address).await?)?;
+        let stream = tuned(connect(self.resolver.resolve(address).await?).await?)?;
         if self.urgent.is_some() {
             return Ok(movable_socket::socket(stream));
         }
@@ -192,7 +195,7 @@ impl Platform for Real {
     }
 
     async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
-        let found = lookup_host(address.as_str()).await?.min_by_key(SocketAddr::is_ipv6);
+        let found = self.resolver.resolve(address).await?.into_iter().min_by_key(SocketAddr::is_ipv6);
         Ok(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
     }
 
@@ -220,9 +223,9 @@ fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-async fn connect(address: &Address) -> io::Result<TcpStream> {
+async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for address in lookup_host(address.as_str()).await? {
+    for address in addresses {
         match async { socket_for(address)?.connect(address).await }.await {
             Ok(stream) => return Ok(stream),
             Err(error) => failure = error,
@@ -256,10 +259,22 @@ mod tests {
             let socket = socket_for(any_port).unwrap();
             socket.bind(any_port).unwrap();
             let listener = socket.listen(1).unwrap();
-            let caller = connect(&listener.address()).await.unwrap();
+            let caller = connect(vec![listener.local_addr().unwrap()]).await.unwrap();
             for end in [caller, listener.accept().await.unwrap().0] {
                 assert!(SockRef::from(&end).tcp_congestion().unwrap().starts_with(b"reno"));
             }
+        });
+    }
+
+    #[test]
+    fn a_name_is_found_while_every_thread_for_files_hangs() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (_mount, hung) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || hung.recv());
+            let (env, address) = (Env::real(), "localhost:7400".parse().unwrap());
+            let found = env.timeout(Duration::from_secs(20), env.resolve(&address)).await;
+            assert!(found.expect("it waited for a thread").unwrap().ip().is_loopback());
         });
     }
 

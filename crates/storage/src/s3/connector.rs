@@ -1,6 +1,8 @@
 //! Sits between `object_store` and its HTTP client, to keep what that would drop from S3's answers: an error's code,
 //! a bucket's region and a stored object's checksum. It also damages a probe, after that has been signed.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::ClientOptions;
@@ -11,6 +13,7 @@ use object_store::client::{
 
 use super::digests::{CRC64_HEADER, StoredCrc64};
 use super::errors::{ErrorResponse, Meaning, has_root};
+use super::lookups::Lookups;
 use super::region::NamedRegion;
 
 /// On a request, a body to send in place of the one that was signed. It must be as long.
@@ -18,10 +21,11 @@ use super::region::NamedRegion;
 pub struct DamageOnPurpose(pub Bytes);
 
 #[derive(Debug)]
-pub struct Connector(pub NamedRegion);
+pub struct Connector(pub NamedRegion, pub Arc<Lookups>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let options = &options.clone().with_dns_resolver(self.1.clone());
         Ok(HttpClient::new(Inspector(ReqwestConnector::default().connect(options)?, self.0.clone())))
     }
 }

@@ -10,6 +10,7 @@ mod digests;
 mod errors;
 #[cfg(test)]
 mod fake;
+mod lookups;
 mod put_timeouts;
 mod region;
 mod staging;
@@ -37,6 +38,7 @@ use crate::long_term::{interrupted, missing, unavailable};
 pub(crate) use bucket::Bucket;
 use connector::Connector;
 use errors::{Meaning, meaning, reason};
+use lookups::Lookups;
 use put_timeouts::PutTimeouts;
 use region::{NamedRegion, RegionalClient};
 use staging::Staging;
@@ -73,7 +75,9 @@ impl S3 {
         };
         let retry = RetryConfig { backoff, retry_timeout: RETRY_FOR, ..RetryConfig::default() };
         let region = NamedRegion::default();
-        let settings = settings.with_retry(retry).with_http_connector(Connector(region.clone()));
+        let settings = settings
+            .with_retry(retry)
+            .with_http_connector(Connector(region.clone(), Lookups::new(env).into()));
         let longest = format!("{}s", put_timeouts::LONGEST.as_secs());
         let for_uploads =
             settings.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);

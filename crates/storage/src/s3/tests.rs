@@ -291,3 +291,19 @@ async fn a_bucket_is_followed_to_the_region_that_s3_names() {
         assert_eq!(bucket.get("a", 0..5).await.ok(), is_plain.then(|| "bytes".into()));
     }
 }
+
+#[test]
+fn the_stores_name_is_looked_up_apart_from_the_threads_for_files() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (_mount, hung) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || hung.recv());
+        let (env, fake) = (Env::real(), FakeS3::start());
+        let settings = AmazonS3Builder::new().with_endpoint(fake.url.replace("127.0.0.1", "localhost"));
+        let settings = settings.with_allow_http(true).with_bucket_name("bucket");
+        let settings = settings.with_access_key_id("dummy").with_secret_access_key("dummy");
+        let bucket = Bucket::new(S3::new(&env, settings, "p").unwrap());
+        let listing = env.timeout(std::time::Duration::from_secs(20), bucket.list("")).await;
+        assert!(matches!(listing, Some(Ok(_))), "{listing:?}");
+    });
+}

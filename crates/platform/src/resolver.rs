@@ -1,0 +1,158 @@
+//! Looks names up, so that a slow name server delays a name's first use and no other.
+//!
+//! The C library waits 5 s for a name server that is lost before it asks the next, and callers give up sooner than that.
+//! So a lookup outlives its caller, and its answer is used whenever the next one is late. Each name has at most one lookup
+//! under way, on a thread of its own: lookups neither take the threads that files need, nor wait for them.
+#![expect(clippy::disallowed_methods, reason = "only the real machine has name servers")]
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::Address;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::Mutex;
+
+/// Far more than a sound name server takes, and far less than a connection is given.
+const LATE_AFTER: Duration = Duration::from_millis(100);
+
+type LookUp = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+
+#[derive(Clone)]
+pub struct Resolver {
+    look_up: Arc<LookUp>,
+    names: Arc<Mutex<BTreeMap<String, Name>>>,
+}
+
+#[derive(Default)]
+struct Name {
+    /// `None` after a failure too, since the address of a name that is gone may pass to another machine.
+    last_found: Option<Vec<SocketAddr>>,
+    under_way: Option<Lookup>,
+}
+
+#[derive(Clone)]
+struct Lookup {
+    late_at: Instant,
+    answer: Shared<oneshot::Receiver<Result<Vec<SocketAddr>, Arc<io::Error>>>>,
+}
+
+impl Resolver {
+    pub fn of_system() -> Self {
+        Self::new(|name| Ok((name, 0).to_socket_addrs()?.collect()))
+    }
+
+    fn new(look_up: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Self {
+        Self { look_up: Arc::new(look_up), names: Arc::default() }
+    }
+
+    pub async fn resolve(&self, address: &Address) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(numeric) = address.as_str().parse() {
+            return Ok(vec![numeric]);
+        }
+        let parts =
+            address.as_str().rsplit_once(':').and_then(|(name, port)| Some((name, port.parse().ok()?)));
+        let (name, port) = parts.ok_or(io::ErrorKind::InvalidInput)?;
+        let mut found = self.find(name).await?;
+        found.iter_mut().for_each(|it| it.set_port(port));
+        Ok(found)
+    }
+
+    /// The addresses of a name without a port. Their ports are 0.
+    pub async fn find(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
+        let (Lookup { late_at, answer }, last_found) = {
+            let mut names = self.names.lock();
+            let Name { last_found, under_way } = names.entry(name.into()).or_default();
+            let lookup = under_way.take().map_or_else(|| self.start(name.into()), Ok)?;
+            (under_way.insert(lookup).clone(), last_found.clone())
+        };
+        let answer = match last_found {
+            Some(found) => tokio::time::timeout_at(late_at.into(), answer).await.unwrap_or(Ok(Ok(found))),
+            None => answer.await,
+        };
+        answer.map_err(io::Error::other)?.map_err(|error| io::Error::new(error.kind(), error))
+    }
+
+    fn start(&self, name: String) -> io::Result<Lookup> {
+        let (Self { look_up, names }, (sender, answer)) = (self.clone(), oneshot::channel());
+        std::thread::Builder::new().name("name-lookup".into()).spawn(move || {
+            let found = look_up(&name).map_err(Arc::new);
+            names.lock().insert(name, Name { last_found: found.clone().ok(), under_way: None });
+            sender.send(found).ok();
+        })?;
+        Ok(Lookup { late_at: Instant::now() + LATE_AFTER, answer: answer.shared() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// A resolver whose lookups wait until the test answers them.
+    struct Rig(Resolver, mpsc::Sender<Option<u8>>);
+
+    fn at(machine: u8, port: u16) -> Vec<SocketAddr> {
+        vec![([127, 0, 0, machine], port).into()]
+    }
+
+    impl Rig {
+        fn new() -> Self {
+            let (sender, answers) = mpsc::channel::<Option<u8>>();
+            let answers = Mutex::new(answers);
+            let next = move || answers.lock().recv().ok().flatten().ok_or(io::ErrorKind::NotFound);
+            Self(Resolver::new(move |_| Ok(at(next()?, 0))), sender)
+        }
+
+        async fn resolve(&self, address: &str) -> Vec<SocketAddr> {
+            let address = address.parse().unwrap();
+            let found = tokio::time::timeout(Duration::from_secs(10), self.0.resolve(&address)).await;
+            found.expect("it waited for the name server").unwrap()
+        }
+
+        fn ask_and_give_up(&self) -> Lookup {
+            self.0.find("node.test").now_or_never();
+            self.0.names.lock()["node.test"].under_way.clone().unwrap()
+        }
+
+        async fn answer_late(&self, machine: Option<u8>) {
+            let lookup = self.ask_and_give_up();
+            self.1.send(machine).unwrap();
+            lookup.answer.await.unwrap().ok();
+        }
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_came_too_late_serves_the_next_caller_at_any_port() {
+        let rig = Rig::new();
+        for machine in [1, 2] {
+            rig.answer_late(Some(machine)).await;
+            assert_eq!(rig.resolve("node.test:7400").await, at(machine, 7400));
+            assert_eq!(rig.resolve("node.test:7401").await, at(machine, 7401));
+        }
+    }
+
+    #[tokio::test]
+    async fn callers_share_a_lookup_that_hangs() {
+        let rig = Rig::new();
+        assert!(rig.ask_and_give_up().answer.ptr_eq(&rig.ask_and_give_up().answer));
+    }
+
+    #[tokio::test]
+    async fn a_name_that_is_gone_does_not_lead_to_its_old_address() {
+        let rig = Rig::new();
+        rig.answer_late(Some(1)).await;
+        rig.answer_late(None).await;
+        assert!(tokio::time::timeout(2 * LATE_AFTER, rig.0.find("node.test")).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_numeric_address_needs_no_name_server() {
+        assert_eq!(Rig::new().resolve("127.0.0.9:1").await, at(9, 1));
+    }
+}
