@@ -1,18 +1,22 @@
 //! Long-term storage in a folder that every host has mounted.
+//!
+//! A call to a mount that hangs keeps its thread, however soon its caller gives up. So the folder has a share of the
+//! runtime's threads, and each call counts against that until it has really returned.
 
-use std::fmt::Display;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anabranch_model::{Checksum, Error, Result};
+use anabranch_platform::Env;
 use anabranch_wire::calls::file_store::Witness;
 use async_trait::async_trait;
 use bytes::Bytes;
-use object_store::local::LocalFileSystem;
-use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::long_term::{check_name, folder_of, interrupted, missing, sizes, unavailable};
@@ -20,43 +24,80 @@ use crate::open_folder::OpenFolder;
 use crate::partial_files::Partial;
 use crate::{Listing, LongTerm, VolumeId, partial_files};
 
+/// A quarter of those that tokio has for work that blocks.
+const MAX_THREADS: usize = 128;
+/// How long a host's start waits to learn whether its path is a mistake.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(crate) struct Directory {
-    store: LocalFileSystem,
-    root: PathBuf,
+    root: Arc<Root>,
+    threads: Arc<Semaphore>,
     /// The only one on which a witness counts.
     volume: Mutex<Option<VolumeId>>,
 }
 
-impl Directory {
-    pub fn open(path: &Path) -> Result<Self> {
-        let unusable =
-            |error: &dyn Display| Error::Invalid(format!("cannot use {} ({error})", path.display()));
-        let root =
-            fs::create_dir_all(path).and_then(|()| path.canonicalize()).map_err(|error| unusable(&error))?;
-        sync_folders(root.ancestors().filter(|folder| File::open(folder).is_ok()))
-            .map_err(|error| unusable(&error))?;
-        let store = LocalFileSystem::new_with_prefix(&root).map_err(|error| unusable(&error))?;
-        Ok(Self { store: store.with_fsync(true), root, volume: Mutex::default() })
+struct Root {
+    given: PathBuf,
+    resolved: OnceLock<PathBuf>,
+}
+
+impl Root {
+    /// The first call that succeeds creates the folder if need be, and follows its links for good.
+    fn resolve(&self) -> io::Result<&Path> {
+        if let Some(resolved) = self.resolved.get() {
+            return Ok(resolved);
+        }
+        let resolved = create_folder(&self.given)?;
+        Ok(self.resolved.get_or_init(|| resolved))
     }
 
-    /// `object_store` syncs only the folders that this very put created. One that another put, or a process that
-    /// crashed, has just created may not be durable yet.
-    async fn sync_path_to(&self, name: &str) -> io::Result<()> {
-        let folders: Vec<_> =
-            Path::new(name).ancestors().skip(2).map(|folder| self.root.join(folder)).collect();
-        spawn_blocking(|| sync_folders(folders)).await?
+    fn unusable(&self, error: &io::Error) -> Error {
+        Error::Invalid(format!("cannot use {} ({error})", self.given.display()))
+    }
+}
+
+impl Directory {
+    fn new(path: &Path) -> Self {
+        let root = Arc::new(Root { given: path.into(), resolved: OnceLock::new() });
+        Self { root, threads: Arc::new(Semaphore::new(MAX_THREADS)), volume: Mutex::default() }
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let directory = Self::new(path);
+        directory.root.resolve().map_err(|error| directory.root.unusable(&error))?;
+        Ok(directory)
+    }
+
+    /// Refuses only a path that is a mistake. A mount that hangs or fails is opened by the first call that finds it sound.
+    pub async fn open_despite_outage(env: &Env, path: &Path) -> Result<Self> {
+        use ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let mistakes = [AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem];
+        let directory = Self::new(path);
+        let opened = env.timeout(CHECK_TIMEOUT, directory.run(|_| Ok(()))).await;
+        match opened.unwrap_or_else(|| Err(ErrorKind::TimedOut.into())) {
+            Ok(()) => {}
+            Err(error) if mistakes.contains(&error.kind()) => return Err(directory.root.unusable(&error)),
+            Err(error) => tracing::warn!(%error, "starting without {}, until it answers", path.display()),
+        }
+        Ok(directory)
+    }
+
+    /// Gives the folder's path to `work`, on one of the folder's threads.
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let thread = self.threads.clone().acquire_owned().await.expect("it is never closed");
+        let root = self.root.clone();
+        spawn_blocking(move || {
+            let _thread = thread;
+            work(root.resolve()?)
+        })
+        .await?
     }
 
     fn witness(&self, name: &str) -> Witness {
         Witness { name: name.into(), volume: *self.volume.lock() }
-    }
-
-    async fn read(&self, path: &object_store::path::Path, range: Range<u64>) -> object_store::Result<Bytes> {
-        match self.store.get_range(path, range.clone()).await {
-            // An empty range is refused, in words that differ from store to store.
-            Err(_) if range.start >= range.end.min(self.store.head(path).await?.size) => Ok(Bytes::new()),
-            read => read,
-        }
     }
 }
 
@@ -64,55 +105,45 @@ impl Directory {
 impl LongTerm for Directory {
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
         check_name(name)?;
-        self.store.put(&name.into(), PutPayload::from_iter(parts)).await.map_err(interrupted)?;
-        self.sync_path_to(name).await.map_err(interrupted)
+        let file = name.to_owned();
+        self.run(move |root| put_file(root, &file, &parts)).await.map_err(interrupted)
     }
 
     async fn put_beside(&self, witness: &str, name: &str, parts: Vec<Bytes>, _: &[Checksum]) -> Result<()> {
-        let root = self.root.clone();
         check_name(witness).and(check_name(name))?;
         let names = (self.witness(witness), name.to_owned());
-        let put = spawn_blocking(move || put_file_beside(&root, &names.0, &names.1, &parts));
-        put.await.map_err(interrupted)?.map_err(interrupted)?.then_some(()).ok_or_else(|| missing(witness))
+        let put = self.run(move |root| put_file_beside(root, &names.0, &names.1, &parts));
+        put.await.map_err(interrupted)?.then_some(()).ok_or_else(|| missing(witness))
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         check_name(name)?;
-        self.read(&name.into(), range).await.map_err(|error| match error {
-            object_store::Error::NotFound { .. } => missing(name),
-            error => unavailable(error),
-        })
+        let file = name.to_owned();
+        let read = self.run(move |root| read_file(&root.join(file), range));
+        read.await.map_err(unavailable)?.ok_or_else(|| missing(name))
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
         folder_of(prefix).map_or(Ok(()), check_name)?;
-        let (root, start) = (self.root.clone(), prefix.to_owned());
-        let files = spawn_blocking(move || partial_files::files_under(&root, &start, Partial::Counted));
-        Ok(sizes(files.await.map_err(unavailable)?.map_err(unavailable)?, prefix))
+        let start = prefix.to_owned();
+        let files = self.run(move |root| partial_files::files_under(root, &start, Partial::Counted));
+        Ok(sizes(files.await.map_err(unavailable)?, prefix))
     }
 
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
-        let root = self.root.clone();
         check_name(witness).and(folder_of(prefix).map_or(Ok(()), check_name))?;
         let names = (self.witness(witness), prefix.to_owned());
-        let listing = spawn_blocking(move || list_files_beside(&root, &names.0, &names.1));
-        listing.await.map_err(unavailable)?.map_err(unavailable)?.ok_or_else(|| missing(witness))
+        let listing = self.run(move |root| list_files_beside(root, &names.0, &names.1));
+        listing.await.map_err(unavailable)?.ok_or_else(|| missing(witness))
     }
 
     async fn volume_of(&self, name: &str) -> Result<Option<VolumeId>> {
-        let root = self.root.clone();
         check_name(name)?;
         let file = name.to_owned();
-        let look = move || {
-            partial_files::unless_gone(OpenFolder::open(&root))?
-                .map_or(Ok(None), |root| root.volume_of(&file))
-        };
-        spawn_blocking(look)
-            .await
-            .map_err(unavailable)?
-            .map_err(unavailable)?
-            .map(Some)
-            .ok_or_else(|| missing(name))
+        let look = self.run(move |root| {
+            partial_files::unless_gone(OpenFolder::open(root))?.map_or(Ok(None), |root| root.volume_of(&file))
+        });
+        look.await.map_err(unavailable)?.map(Some).ok_or_else(|| missing(name))
     }
 
     fn keep_to(&self, _: usize, volume: VolumeId) {
@@ -121,9 +152,55 @@ impl LongTerm for Directory {
 
     async fn delete(&self, name: &str) -> Result<()> {
         check_name(name)?;
-        let path = self.root.join(name);
-        spawn_blocking(move || partial_files::remove(&path)).await.map_err(interrupted)?.map_err(interrupted)
+        let file = name.to_owned();
+        self.run(move |root| partial_files::remove(&root.join(file))).await.map_err(interrupted)
     }
+}
+
+/// Makes the folder durable, whoever created it, and gives its path without links.
+fn create_folder(path: &Path) -> io::Result<PathBuf> {
+    // Of a mount that fails, `create_dir_all` would say only that it exists.
+    fs::exists(path)?;
+    fs::create_dir_all(path)?;
+    let resolved = path.canonicalize()?;
+    sync_folders(resolved.ancestors().filter(|folder| File::open(folder).is_ok()))?;
+    Ok(resolved)
+}
+
+fn put_file(root: &Path, name: &str, parts: &[Bytes]) -> io::Result<()> {
+    let put = || {
+        if !fs::exists(root)? {
+            create_folder(root)?;
+        }
+        OpenFolder::open(root)?.put(name, parts)
+    };
+    put().map_err(|error| with_path(&root.join(name), &error))
+}
+
+/// Gives as much of the range as the file has, or `None` if there is no such file.
+fn read_file(path: &Path, range: Range<u64>) -> io::Result<Option<Bytes>> {
+    let read = || {
+        let mut file = File::open(path)?;
+        let found = file.metadata()?;
+        if found.is_dir() {
+            return Ok(None);
+        }
+        let length = range.end.min(found.len()).saturating_sub(range.start);
+        let mut bytes = Vec::with_capacity(length as usize);
+        file.seek(SeekFrom::Start(range.start.min(found.len())))?;
+        match file.take(length).read_to_end(&mut bytes)? as u64 == length {
+            true => Ok(Some(bytes.into())),
+            false => Err(io::Error::from(ErrorKind::UnexpectedEof)),
+        }
+    };
+    match read() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map_err(|error| with_path(path, &error)),
+    }
+}
+
+fn with_path(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 /// Opens the last folder that both are in, since any above may be a mount point, and gives the length of its name.
@@ -155,7 +232,7 @@ fn list_files_beside(root: &Path, witness: &Witness, prefix: &str) -> io::Result
 fn sync_folders(folders: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {
     folders.into_iter().try_for_each(|folder| match File::open(folder)?.sync_all() {
         // A read-only file system has nothing to sync, and may say so with an error.
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
         synced => synced,
     })
 }

@@ -31,6 +31,14 @@ impl Location {
             Self::FileStore(instances) => Arc::new(FileStore::new(env, instances)),
         })
     }
+
+    /// For a host, which takes writes while its storage is away, and so must start then too.
+    pub async fn connect_despite_outage(&self, env: &Env) -> Result<Arc<dyn LongTerm>> {
+        match self {
+            Self::Directory(path) => Ok(Arc::new(Directory::open_despite_outage(env, path).await?)),
+            Self::S3 { .. } | Self::FileStore(_) => self.connect(env),
+        }
+    }
 }
 
 /// What went to a local folder of such a name would be lost with its machine. Any folder can be given after `./`.

@@ -93,7 +93,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
             crate::headroom::keep_under_load(&env, &[Acknowledgement, TransactionWrite]);
         }
-        let storage = settings.long_term.connect(&env)?;
+        let storage = settings.long_term.connect_despite_outage(&env).await?;
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
         let registry = settings.registry.connect(&env).for_node(ServerRole::Host, &node.name);
