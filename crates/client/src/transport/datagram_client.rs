@@ -225,7 +225,7 @@ impl DatagramClient {
         }
     }
 
-    /// A host that has been silent may have another IP address by now.
+    /// A host that has been silent, or has restarted, may have another IP address by now.
     pub fn look_up_again(&self, host: &Address) {
         self.endpoints.lock().remove(host);
     }

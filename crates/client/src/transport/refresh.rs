@@ -115,6 +115,10 @@ impl Hosts {
         }
         let hosts_before = routing.routes().hosts().len() as u64;
         for (host, route) in &changes.hosts {
+            // A host that has left, joined or restarted may be at another IP address.
+            if routing.routes().hosts().get(host).map(|it| it.boot) != route.as_ref().map(|it| it.boot) {
+                self.post.look_up_again(host);
+            }
             match (routing.lists(host), route) {
                 (false, Some(_)) if hosts_before > 0 => {
                     health.forget(host);
