@@ -285,6 +285,25 @@ fn append_without_a_quorum_and_repeat(segments: u32, status: u16, kind: &str) {
     assert_eq!(data(&api.succeeds("GET /s/events", "")), ["1", "2"]);
 }
 
+/// No two of them fit into the host's buffer, so in turn they would take 15 s each.
+#[test]
+fn without_a_quorum_large_appends_do_not_wait_in_turn() {
+    let mut site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST /s/events", "1");
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
+    let (sender, statuses) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let append = || api.call("POST /s/events", "x".repeat(5 << 20)).status;
+        sender.send(std::thread::scope(|scope| {
+            [(); 6].map(|()| scope.spawn(append)).map(|it| it.join().unwrap())
+        }))
+    });
+    let statuses = statuses.recv_timeout(std::time::Duration::from_secs(40)).expect("they waited in turn");
+    assert!(statuses.iter().all(|status| matches!(status, 503 | 504)), "{statuses:?}");
+}
+
 #[test]
 fn appends_go_on_without_a_controller_even_after_a_read_has_failed() {
     let mut site = site();

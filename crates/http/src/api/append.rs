@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_client::{Ack, Stream};
 use anabranch_model::{Error, ErrorKind, Event, Resource, Result, Right, Sequence};
@@ -13,7 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::body::Incoming;
-use super::caller::Target;
+use super::caller::{DEADLINE, Target};
 use super::writers::Generation;
 use super::{Gateway, Parameters};
 use crate::admission::Admitted;
@@ -25,6 +26,8 @@ const MAX_BATCH_EVENTS: usize = 10_000;
 const EVENT_OVERHEAD_BYTES: usize = 384;
 /// A default quota. Any body fits, unless its events take a long key from the query.
 const MAX_BATCH_BYTES: usize = 16 << 20;
+/// Longer than any one step may take, since a step's own error says more: often that nothing was stored.
+const REQUEST_DEADLINE: Duration = DEADLINE.saturating_add(Duration::from_secs(5));
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,7 +64,7 @@ pub async fn event(
     let bytes = body.receive_events(target.require(Right::Write)).await?;
     let mut batch = Batch::new(options)?;
     batch.push(&gateway, &target.admitted, Given { payload: bytes.into(), ..Given::default() })?;
-    batch.store(&target).await
+    batch.store_in_time(&gateway, &target).await
 }
 
 /// Each line of the body is an event, unless it is blank.
@@ -89,7 +92,7 @@ pub async fn batch(
     if batch.events.is_empty() {
         return Err(invalid("the batch has no events").into());
     }
-    batch.store(&target).await
+    batch.store_in_time(&gateway, &target).await
 }
 
 impl Batch {
@@ -132,6 +135,13 @@ impl Batch {
         self.events.push((sequence, event));
         self.next = self.writer.as_ref().map(|_| Sequence(sequence.0.saturating_add(1)));
         Ok(())
+    }
+
+    /// An event's own deadline begins only once it has room in the buffer, which all of a token's requests share.
+    async fn store_in_time(&self, gateway: &Gateway, target: &Target) -> Answer {
+        let late =
+            || Error::Interrupted(format!("the events were not acknowledged within {REQUEST_DEADLINE:?}"));
+        gateway.env.timeout(REQUEST_DEADLINE, self.store(target)).await.ok_or_else(late)?
     }
 
     /// A refusal stores nothing, and may only mean that the name has passed to a new stream.
