@@ -10,6 +10,21 @@ An idle stream's object could not be read, and its host was restarted. Another o
 
 The check of the objects' sizes tries the unreadable header for ever. It allows puts meanwhile, but only once. When a missed object forbids them, no new check begins.
 
-## Test
+The same failure hid what the listing lacked, and kept `node wait` from ending.
 
-`tiering_resumes_once_a_missing_object_is_back_though_another_cannot_be_read` is expected to fail.
+## Fix
+
+Once reads have failed or hung for ten seconds, a check goes by the listing. It names what that lacks, and otherwise allows puts. A missed object or replaced storage begins a new check at any time.
+`status` still says `OBJECTS NOT CHECKED`, but as a `cannot_read`, which `node wait` does not wait for.
+
+## Tests
+
+Both failed before:
+
+- `tiering_resumes_once_a_missing_object_is_back_though_another_cannot_be_read`
+- `an_object_that_cannot_be_read_holds_up_no_rolling_restart`
+
+## Cost, and what is left
+
+- An object that is cut short may go unnoticed while another cannot be read.
+- Storage that is replaced under running hosts [still stalls](1163-unreadable-object-in-replaced-storage.md).

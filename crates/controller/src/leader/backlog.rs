@@ -13,7 +13,7 @@ use anabranch_model::{Error, GroupName, Resource, Result, StreamId, TxnId};
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 
 use super::access::caller_of;
-use super::log_space::{self, SpaceWaiters};
+use super::log_space::{self, Room, SpaceWaiters};
 use super::quarantine::Suspect;
 use super::replicated_state::log_is_full;
 use super::{Leader, TURN_SIZE, linger, passes};
@@ -120,18 +120,21 @@ impl Leader {
 
     pub(super) fn work_off_backlog(&mut self) {
         self.start_time_slice();
-        for (client, work) in self.backlog.without_room.take(|class| self.journal.has_room_for(class)) {
+        let available: Vec<Room> =
+            self.backlog.without_room.awaited().filter(|it| self.has_room(*it)).collect();
+        for (client, work) in self.backlog.without_room.take(|room| available.contains(&room)) {
             self.backlog.queue.push(client, work);
         }
         for _ in 0..TURN_SIZE {
             let Some((client, work)) = self.backlog.queue.pop() else { return };
             if let Work::Call(call, caller) | Work::Woken(call, caller) = &work
-                && let Some(class) = log_space::needed_by(call, caller, self.context.env.is_secure())
-                && !self.journal.has_room_for(class)
+                && let Some(room) = log_space::needed_by(call, caller, self.context.env.is_secure())
+                && !self.has_room(room)
                 && self.require_allowed(call).is_ok()
             {
                 self.context.env.count("call_awaited_log_space");
-                let surplus = self.backlog.without_room.push(class, (client, work));
+                self.spare_transaction_of(call);
+                let surplus = self.backlog.without_room.push(room, (client, work));
                 surplus.into_iter().for_each(|(_, work)| work.turn_away(log_is_full()));
                 continue;
             }
@@ -196,7 +199,10 @@ impl Leader {
     fn require_room_for(&mut self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         match call {
             ControlCall::GetStatus(_) | ControlCall::GetCheckedStatus(_) => {}
-            _ if log_space::adds_to_state(call) => self.require_quorum().and(self.journal.require_ready())?,
+            _ if log_space::adds_to_state(call) => {
+                self.require_quorum()?;
+                self.journal.require_ready().inspect_err(|_| self.spare_transaction_of(call))?;
+            }
             _ => self.require_quorum()?,
         }
         if matches!(call, ControlCall::Abort(_)) { Ok(()) } else { self.require_quota(caller) }

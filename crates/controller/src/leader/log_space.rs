@@ -9,11 +9,40 @@ use std::collections::BTreeMap;
 use anabranch_ledger::SpaceClass;
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 
-/// Of each class. A moment without room then turns no call away, and callers hear of a long one.
+use super::Leader;
+
+/// For each kind of room. A moment without room then turns no call away, and callers hear of a long one.
 const MAX_WAITING_CALLS: usize = 256;
+/// [`Room::Spare`] leaves one part in this many of a log server's budget. That is up to half of what only administrators may use.
+const ADMINISTRATORS_SHARE: u64 = 80;
+
+/// How far a change may go into the log servers' reserve.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Room {
+    Control,
+    /// Some of the administrators' part. It is for changes that may free storage, but can come in any number.
+    Spare,
+    Administration,
+}
+
+impl Leader {
+    pub(super) fn has_room(&self, room: Room) -> bool {
+        match room {
+            Room::Control => self.journal.has_room_for(SpaceClass::Control, 0),
+            Room::Spare => {
+                self.journal.has_room_for(SpaceClass::Control, 0)
+                    || self.journal.has_room_for(
+                        SpaceClass::Administration,
+                        self.log_budget_bytes / ADMINISTRATORS_SHARE,
+                    )
+            }
+            Room::Administration => self.journal.has_room_for(SpaceClass::Administration, 0),
+        }
+    }
+}
 
 /// The room that a call needs, or `None` if it changes nothing. A caller of `None` is a node, or has no security.
-pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: bool) -> Option<SpaceClass> {
+pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: bool) -> Option<Room> {
     use ControlCall as C;
     let is_administrator = caller.as_ref().map_or(is_secure, |it| it.principal.is_cluster_admin());
     match call {
@@ -28,9 +57,11 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         C::GetBase(_) | C::GetAcceptedLosses(_) | C::GetCompactionWork(_) | C::GetRequestReport(_) => None,
 
         // Without security anyone may delete a stream, or shorten its retention.
-        C::DeleteStream(_) | C::ConfigureStream(_) if !is_secure => Some(SpaceClass::Administration),
-        _ if is_administrator && !adds_to_state(call) => Some(SpaceClass::Administration),
-        _ => Some(SpaceClass::Control),
+        C::DeleteStream(_) | C::ConfigureStream(_) if !is_secure => Some(Room::Administration),
+        // An operator's calls then cannot be told from those of thousands of workers.
+        C::Abort(_) | C::DeleteGroup(_) if !is_secure => Some(Room::Spare),
+        _ if is_administrator && !adds_to_state(call) => Some(Room::Administration),
+        _ => Some(Room::Control),
     }
 }
 
@@ -44,8 +75,8 @@ pub fn adds_to_state(call: &ControlCall) -> bool {
         || matches!(call, C::FinishPart(_) | C::OpenChangelog(_) | C::ResetGroup(_) | C::Rewind(_))
 }
 
-/// The calls that wait for room, by the class that they need, oldest first.
-pub struct SpaceWaiters<T>(BTreeMap<SpaceClass, Vec<T>>);
+/// The calls that wait for room, by the room that they need, oldest first.
+pub struct SpaceWaiters<T>(BTreeMap<Room, Vec<T>>);
 
 impl<T> SpaceWaiters<T> {
     pub fn new() -> Self {
@@ -53,8 +84,8 @@ impl<T> SpaceWaiters<T> {
     }
 
     /// Gives the call back if too many are waiting.
-    pub fn push(&mut self, class: SpaceClass, call: T) -> Option<T> {
-        let calls = self.0.entry(class).or_default();
+    pub fn push(&mut self, room: Room, call: T) -> Option<T> {
+        let calls = self.0.entry(room).or_default();
         if calls.len() >= MAX_WAITING_CALLS {
             return Some(call);
         }
@@ -62,8 +93,12 @@ impl<T> SpaceWaiters<T> {
         None
     }
 
-    pub fn take(&mut self, has_room: impl Fn(SpaceClass) -> bool) -> Vec<T> {
-        self.0.extract_if(.., |class, _| has_room(*class)).flat_map(|(_, calls)| calls).collect()
+    pub fn awaited(&self) -> impl Iterator<Item = Room> {
+        self.0.keys().copied()
+    }
+
+    pub fn take(&mut self, has_room: impl Fn(Room) -> bool) -> Vec<T> {
+        self.0.extract_if(.., |room, _| has_room(*room)).flat_map(|(_, calls)| calls).collect()
     }
 
     pub fn take_if(&mut self, is_taken: impl Fn(&T) -> bool) -> Vec<T> {

@@ -16,6 +16,7 @@ mod controllers;
 mod delayed_deletions;
 mod delays;
 mod full_log_retention;
+mod full_log_transactions;
 mod groups;
 mod hosts;
 mod in_flight_calls;
@@ -38,8 +39,8 @@ mod scales;
 mod status;
 mod storage_check;
 mod streams;
+mod stuck_orders;
 mod stuck_passes;
-mod stuck_truncations;
 mod transactions;
 mod unreadable;
 mod verdicts;
@@ -174,6 +175,7 @@ struct Leader {
     overdrafts: passes::Overdrafts,
     balancing: balancing::Balancing,
     periodic_tasks: periodic_tasks::PeriodicTasks,
+    full_log_transactions: full_log_transactions::FullLogTransactions,
     freeing: clients::Freeing,
     request_ids: request_ids::RequestIds,
     request_rates: requests::RequestRates,
@@ -267,6 +269,7 @@ impl Leader {
             deletions: Default::default(),
             stuck_passes: stuck_passes::StuckPasses::default(),
             overdrafts: passes::Overdrafts::default(),
+            full_log_transactions: Default::default(),
             freeing: Vec::new(),
             request_ids: request_ids::RequestIds::new(replicated.log().epoch())
                 .above(replicated.state().requests.base),
@@ -434,6 +437,9 @@ impl Leader {
             access::log_stream_change(self.state(), &call, caller.as_ref());
         }
         let Some(call) = (if is_woken { Some(call) } else { self.deletions.pass(call) }) else { return };
+        if log_space::adds_to_state(&call) {
+            self.full_log_transactions.restart_count();
+        }
         self.caller = caller;
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),

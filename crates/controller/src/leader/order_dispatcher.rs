@@ -11,7 +11,7 @@
 //! that they are withheld before it has any of them, and that they are released before any is sent.
 //!
 //! A container whose log is full cannot answer. If a deletion is withheld, or is behind calls that wait, it is asked again, urgently.
-//! Now and then it is for truncations too (`stuck_truncations`).
+//! Now and then it is for other orders that free storage too (`stuck_orders`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,7 +26,7 @@ use super::in_flight_calls::{InFlightCall, InFlightCalls, Sent};
 use super::linger::Departure;
 use super::replicated_state::ReplicatedState;
 use super::route::{Route, insist};
-use super::stuck_truncations::StuckTruncations;
+use super::stuck_orders::StuckOrders;
 use super::{ControllerContext, Event, Events};
 use crate::policy::Pace;
 use crate::state::{Progress, Queue, Record, State};
@@ -90,7 +90,7 @@ struct OrderSender {
     called: Option<Instant>,
     /// Of the orders that have become durable since the last call.
     departure: Option<Departure>,
-    truncations: StuckTruncations,
+    stuck: StuckOrders,
 }
 
 impl OrderDispatcher {
@@ -254,10 +254,14 @@ impl OrderDispatcher {
         order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
         order_sender.was_in_vain = progress.is_none() && state.queues.accepted(container) < order_sender.sent;
         let sent = order_sender.obeying.end(call_in_flight);
-        order_sender.truncations.note_answer(sent.at);
+        order_sender.stuck.note_answer(sent.at);
         order_sender.was_in_vain &= !sent.is_pipelined;
         order_sender.has_gap |= answer.through < sent.last_order;
         (progress, sent.at)
+    }
+
+    pub fn hurry_stuck_orders(&mut self) {
+        self.order_senders.values_mut().for_each(|it| it.stuck.hurry());
     }
 
     pub fn end_lingering(&mut self, now: Instant) {
@@ -291,7 +295,13 @@ impl OrderDispatcher {
             if let Some(called) = order_sender.obeying.oldest()
                 && order_sender.asked_urgently_at != Some(order_sender.heard(queue))
             {
-                order_sender.truncations.look(queue, called, self.context.settings.rpc_timeout, now);
+                order_sender.stuck.look(
+                    queue,
+                    &state.streams,
+                    called,
+                    self.context.settings.rpc_timeout,
+                    now,
+                );
             }
             match order_sender.orders_due(queue, now) {
                 Some(due) if due > now => later = later.into_iter().chain([due]).min(),
@@ -314,7 +324,7 @@ impl OrderDispatcher {
                         (order_sender.logged.clone(), order_sender.must_ask_urgently(queue));
                     if is_urgent {
                         order_sender.asked_urgently_at = Some(order_sender.heard(queue));
-                        order_sender.truncations.note_urgent_call(now);
+                        order_sender.stuck.note_urgent_call(now);
                     }
                     let request = ApplyOrders {
                         leader: self.leader,
@@ -368,7 +378,7 @@ impl OrderSender {
         let is_withheld = self.is_in_step.is_none() && queue.withholds_reclaim();
         let unsent = self.sent.max(queue.accepted()).next()..=self.durable;
         let is_behind = !self.obeying.is_empty() && unsent.contains(&queue.last_reclaim());
-        (is_withheld || is_behind || self.truncations.are_urgent())
+        (is_withheld || is_behind || self.stuck.are_urgent())
             && self.asked_urgently_at != Some(self.heard(queue))
     }
 

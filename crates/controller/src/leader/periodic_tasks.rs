@@ -8,6 +8,7 @@ use anabranch_wire::encryption::MasterKey;
 
 use super::backlog::Job;
 use super::full_log_retention::FullLogRetention;
+use super::log_space::Room;
 use super::{Leader, passes, zones_of};
 use crate::policy::SegmentPlacer;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
@@ -71,6 +72,7 @@ impl Leader {
                 break;
             }
         }
+        self.end_transactions_on_a_full_log();
         self.tend_groups();
         let (settings, now) = (self.context.settings.clone(), self.uptime);
         if lap(&mut self.periodic_tasks.swept, settings.sweep_interval, now).is_some() {
@@ -92,9 +94,7 @@ impl Leader {
         }
         let is_full = self.journal.is_full();
         if self.periodic_tasks.full_log.on_tick(is_full, now, self.now, settings.retention_interval) {
-            for stream in self.journal.state().streams.iter().filter(|it| it.has_events_to_expire()) {
-                self.backlog.add_job(stream.owner(), Job::Retain(stream.id()));
-            }
+            self.enforce_retention_on_a_full_log();
         }
         if lap(&mut self.periodic_tasks.retained, settings.retention_interval, now).is_some() {
             self.enforce_retention();
@@ -148,6 +148,39 @@ impl Leader {
         }
     }
 
+    /// A stream is cut only if none of its events could expire otherwise.
+    fn enforce_retention_on_a_full_log(&mut self) {
+        let (state, meter) = (self.journal.state(), &self.hosts.meter);
+        let expiring = || state.streams.iter().filter(|it| it.has_events_to_expire());
+        self.periodic_tasks.full_log.note_cuts(expiring(), self.now);
+        expiring().for_each(|stream| self.backlog.add_job(stream.owner(), Job::Retain(stream.id())));
+        let length = |segment| meter.length(segment, &state.streams);
+        let uncut = state
+            .streams
+            .iter()
+            .filter(|it| it.lacks_a_cut_to_expire() && state.streams.has_uncut_events(it, length));
+        for cut in state.admit_retention_cuts(uncut, &self.bounds()) {
+            if self.has_room(Room::Spare) && self.has_room_to_retain() {
+                self.propose(cut);
+            }
+        }
+    }
+
+    /// After a long time on a full log retention runs seldom. What an operator does to free storage must not wait for that.
+    pub(super) fn hurry_retention_for(&mut self, record: &Record) {
+        let may_free_storage = match record {
+            Record::ConfigureStream(id, settings) => {
+                self.state().streams.get(*id).is_ok_and(|it| it.is_limited_further_by(settings.retention))
+            }
+            Record::DeleteGroup(_) => self.journal.is_full(),
+            _ => false,
+        };
+        if may_free_storage {
+            self.periodic_tasks.full_log.hurry();
+            self.order_senders.hurry_stuck_orders();
+        }
+    }
+
     pub(super) fn forget_segments(&mut self, id: StreamId) {
         let (state, memory) = (self.state(), self.context.settings.segment_memory);
         let Ok(stream) = state.streams.get(id) else { return };
@@ -165,7 +198,7 @@ impl Leader {
         let Ok(stream) = state.streams.get(id) else { return };
         let mut record = state.admit_retain(stream, self.uptime, patience);
         if record.is_none() && self.journal.is_full() && self.context.env.level().is_finalised() {
-            let time_since = |then| self.periodic_tasks.full_log.time_since(then, self.now);
+            let time_since = |then, bytes| self.periodic_tasks.full_log.age(id, then, bytes, self.now);
             record = state.admit_retain_ahead(stream, time_since);
         }
         if let Some(record) = record

@@ -277,13 +277,13 @@ impl ReplicatedState {
         self.replicated.log().is_ready()
     }
 
-    /// Whether a change of this class may be applied now.
-    pub fn has_room_for(&self, class: SpaceClass) -> bool {
-        self.replicated.log().has_room_for(class, self.replicated.open_bytes() as u64)
+    /// Whether a change of this class may be applied now, and would leave so many bytes.
+    pub fn has_room_for(&self, class: SpaceClass, leaving_bytes: u64) -> bool {
+        self.replicated.log().has_room_for(class, self.replicated.open_bytes() as u64 + leaving_bytes)
     }
 
     pub fn require_room(&self, class: SpaceClass) -> Result<()> {
-        if self.has_room_for(class) { self.require_ready() } else { Err(log_is_full()) }
+        if self.has_room_for(class, 0) { self.require_ready() } else { Err(log_is_full()) }
     }
 
     pub fn require_ready(&self) -> Result<()> {

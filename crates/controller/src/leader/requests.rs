@@ -74,6 +74,9 @@ impl Leader {
         if let Err(undecided @ Error::Unavailable(_)) = effect {
             return Err(undecided);
         }
+        if let Ok(Some(record)) = &effect {
+            self.hurry_retention_for(record);
+        }
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
         let report = effect.as_ref().ok().and_then(|it| report(self, &subject, it.as_ref()));
         let report_bytes = report.as_ref().map_or(0, codec::encoded_bytes);

@@ -118,6 +118,13 @@ impl Stream {
         self.settings.retention != Retention::default()
     }
 
+    /// Whether either of these limits is new, or lower than its own.
+    pub fn is_limited_further_by(&self, Retention { age, bytes }: Retention) -> bool {
+        let own = self.settings.retention;
+        age.is_some_and(|age| own.age.is_none_or(|own| age < own))
+            || bytes.is_some_and(|bytes| own.bytes.is_none_or(|own| bytes < own))
+    }
+
     /// Whether its head can move on, or there is something before that to truncate.
     pub fn has_expired_events(&self, now: Uptime) -> bool {
         !self.retained.truncated || self.retained.expired(self.settings.retention, now) > 0
@@ -126,6 +133,16 @@ impl Stream {
     /// The same, at any time to come, without another cut.
     pub fn has_events_to_expire(&self) -> bool {
         !self.retained.truncated || !self.retained.milestones.is_empty()
+    }
+
+    /// Whether it has a limit of age, and no cut past its head that could reach that age.
+    pub fn lacks_a_cut_to_expire(&self) -> bool {
+        self.settings.retention.age.is_some() && self.retained.milestones.is_empty()
+    }
+
+    /// All that it ever took before the newest of retention's cuts.
+    pub fn cut_bytes(&self) -> u64 {
+        self.retained.newest().bytes
     }
 
     /// When the head's cut was taken, at the latest, since uptime runs slow.
@@ -171,6 +188,11 @@ impl Streams {
         let places = self.lives(head_segments).map(|life| life.segment).zip(&head.offsets);
         let places = places.map(|(segment, &offset)| Place { range: segment.range, segment, offset });
         Position { cluster: None, stream: stream.id(), places: places.collect() }
+    }
+
+    /// Whether it has events past the newest of retention's cuts.
+    pub fn has_uncut_events(&self, stream: &Stream, length: impl Fn(SegmentId) -> Offset) -> bool {
+        self.written_bytes(stream, length) > stream.cut_bytes()
     }
 
     /// Where these limits would put the head now, unless they let nothing go.
@@ -267,16 +289,16 @@ impl State {
     }
 
     /// For events that are past their age only by `time_since`, since the clock has stopped on a full log. No group can commit
-    /// meanwhile, so the head passes none.
+    /// meanwhile, so the head passes none. `time_since` is given a cut's time, and all that the stream ever took before it.
     pub fn admit_retain_ahead(
         &self,
         stream: &Stream,
-        time_since: impl Fn(Uptime) -> Duration,
+        time_since: impl Fn(Uptime, u64) -> Duration,
     ) -> Option<Record> {
         let age = stream.settings.retention.age.filter(|_| stream.retained.truncated)?;
         let mut steps_left = MAX_STEPS;
         let milestones = stream.retained.milestones.partition_point(|milestone| {
-            time_since(milestone.at) >= age && {
+            time_since(milestone.at, milestone.bytes) >= age && {
                 let cut = self.streams.position_of(stream, milestone);
                 let mut positions = self.groups.positions_in(stream.id());
                 !positions.any(|committed| self.streams.is_behind(committed, &cut, &mut steps_left))

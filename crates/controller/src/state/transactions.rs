@@ -195,8 +195,12 @@ impl Transactions {
     }
 
     pub fn next_timeout(&self, now: Uptime) -> Option<Record> {
-        let &(_, txn) = self.deadlines.first().filter(|&&(deadline, _)| deadline <= now)?;
-        Some(Record::Abort(txn, AbortReason::TimedOut))
+        self.due_by(now).next().map(|txn| Record::Abort(txn, AbortReason::TimedOut))
+    }
+
+    /// Those whose time is up by then, earliest first.
+    pub fn due_by(&self, now: Uptime) -> impl Iterator<Item = TxnId> {
+        self.deadlines.iter().take_while(move |&&(deadline, _)| deadline <= now).map(|&(_, txn)| txn)
     }
 
     pub(super) fn renew(&mut self, Renew { request_id, txn, timeout }: Renew, now: Uptime) {

@@ -26,7 +26,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, SpaceClass, Stopped};
@@ -125,6 +125,8 @@ pub(crate) struct Container {
     tiering_error: Mutex<Option<String>>,
     /// Of the latest round of collection.
     collection_error: Mutex<Option<String>>,
+    /// The controller has sent orders urgently since the collector's round began.
+    has_urgent_orders: AtomicBool,
     read_failures: read::failures::ReadFailures,
     object_check: Mutex<ObjectCheck>,
     /// Whether long-term storage has shown that it has the container's objects.
@@ -206,6 +208,7 @@ impl Container {
             collection_error: Mutex::default(),
             read_failures: Default::default(),
             object_check: Mutex::new(object_check),
+            has_urgent_orders: AtomicBool::new(false),
             may_put: watch::Sender::new(false),
             verdict: watch::Sender::new(None),
             has_heard_others: SetOnce::new(),

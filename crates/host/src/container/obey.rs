@@ -1,6 +1,7 @@
 //! The controller's side of a container: its orders.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{OrderNumber, Result, SegmentId};
@@ -91,6 +92,9 @@ impl Container {
             };
             (core.state().results(), core.barrier_with(space_class, !(was_shown && is_shown)))
         });
+        if space_class == SpaceClass::Reclaim {
+            self.has_urgent_orders.store(true, Relaxed);
+        }
         // The puller may run at once, on another thread, so it is woken only when the merges are in the state.
         self.merges_accepted.notify_one();
         self.after_barrier(begun)

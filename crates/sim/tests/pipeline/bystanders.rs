@@ -5,8 +5,10 @@ use anabranch_model::{AbortReason, Autoscale, Epoch, Error, StreamSettings};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, ObjectBackend};
 use anabranch_wire::calls::control::GetSegments;
+use anabranch_wire::calls::orders::ObjectCheck;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{pending, ready};
 
@@ -32,31 +34,75 @@ fn tiering_goes_on_after_a_takeover_though_the_newest_object_cannot_be_read() {
     });
 }
 
+/// One container has four objects, of which the oldest cannot be read, and the hosts are off. Gives the second.
+async fn stop_with_an_unreadable_object(world: &World) -> (Rig, String, Bytes) {
+    let rig = Rig::start(world, tiering_soon(), 1).await;
+    for _ in 0..4 {
+        rig.write(30, 10).await.unwrap();
+        rig.await_tiering().await;
+    }
+    let objects = Vec::from_iter(rig.deployment.objects());
+    let (unreadable, (name, object)) = (objects[0].1.clone(), objects[1].clone());
+    rig.deployment.backend.spoil_reads(move |read| {
+        if unreadable.starts_with(&read) { pending().boxed() } else { ready(read).boxed() }
+    });
+    rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+    (rig, name, object)
+}
+
+async fn require_tiering_only_once_restored(rig: &Rig, name: &str, object: &[u8]) {
+    let is_named = async || {
+        let missing = ObjectCheck::Missing(name.split_once('/').unwrap().1.into());
+        rig.containers().await.iter().any(|it| it.object_check == missing)
+    };
+    rig.deployment.finish("a write", rig.write(30, 10)).await;
+    rig.world.sleep(300 * SECOND).await;
+    assert!(rig.backlog_bytes().await > 0, "an object was put into storage that lacks {name}");
+    let was_named = is_named().await;
+
+    let mut draft = rig.deployment.backend.begin(name, 0).await.unwrap();
+    draft.push(object);
+    draft.publish().await.unwrap();
+    rig.world.sleep(120 * SECOND).await;
+    assert_eq!(rig.backlog_bytes().await, 0, "tiering never resumed");
+    assert_eq!((was_named, is_named().await), (true, false));
+}
+
 #[test]
-#[should_panic(expected = "tiering never resumed")] // Known bug 1161
 fn tiering_resumes_once_a_missing_object_is_back_though_another_cannot_be_read() {
     World::run(0, async |world| {
-        let rig = Rig::start(&world, tiering_soon(), 1).await;
-        for _ in 0..3 {
-            rig.write(30, 10).await.unwrap();
-            rig.await_tiering().await;
-        }
-        let [(_, unreadable), (name, late), _] = Vec::from_iter(rig.deployment.objects()).try_into().unwrap();
-        rig.deployment.backend.spoil_reads(move |read| {
-            if unreadable.starts_with(&read) { pending().boxed() } else { ready(read).boxed() }
-        });
-        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        let (rig, name, object) = stop_with_an_unreadable_object(&world).await;
         rig.deployment.backend.lose(&name);
         rig.deployment.hosts().iter().for_each(|host| host.start());
-        rig.deployment.finish("a write", rig.write(30, 10)).await;
-        world.sleep(60 * SECOND).await;
-        assert!(rig.backlog_bytes().await > 0, "an object was put into storage that lacks {name}");
+        require_tiering_only_once_restored(&rig, &name, &object).await;
 
-        let mut draft = rig.deployment.backend.begin(&name, 0).await.unwrap();
-        draft.push(&late);
-        draft.publish().await.unwrap();
-        world.sleep(120 * SECOND).await;
-        assert_eq!(rig.backlog_bytes().await, 0, "tiering never resumed");
+        rig.deployment.backend.lose(&name);
+        require_tiering_only_once_restored(&rig, &name, &object).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "tiering never resumed")] // Known bug 1163
+fn replaced_storage_is_checked_though_an_object_cannot_be_read() {
+    World::run(0, async |world| {
+        let (rig, name, object) = stop_with_an_unreadable_object(&world).await;
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        world.sleep(60 * SECOND).await;
+        let mut copy = rig.deployment.backend.objects();
+        copy.remove(&name).unwrap();
+        rig.deployment.backend.swap_for(copy);
+        require_tiering_only_once_restored(&rig, &name, &object).await;
+    });
+}
+
+#[test]
+fn an_object_that_cannot_be_read_holds_up_no_rolling_restart() {
+    World::run(0, async |world| {
+        let (rig, ..) = stop_with_an_unreadable_object(&world).await;
+        world.sleep(10 * SECOND).await;
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        let whole = world.env().timeout(60 * SECOND, rig.client.wait_until_whole(1, |_| {})).await;
+        assert_eq!(whole, Some(Ok(())), "{:?}", rig.containers().await);
     });
 }
 

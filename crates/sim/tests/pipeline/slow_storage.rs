@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_client::{ReadOptions, Retention, Stream, StreamSettings};
+use anabranch_client::{ReadOptions, Retention, Stream, StreamSettings, Transaction};
 use anabranch_platform::Task;
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
@@ -432,7 +432,6 @@ fn retention_frees_storage_though_the_reserve_is_used_up() {
 }
 
 #[test]
-#[should_panic(expected = "the expired objects stay")] // Known bug 1160
 fn a_first_retention_frees_storage_though_the_reserve_is_used_up() {
     World::run(0, async |world| {
         let load = Load::start(&world, Tuning::default()).await;
@@ -447,25 +446,106 @@ fn a_first_retention_frees_storage_though_the_reserve_is_used_up() {
     });
 }
 
+/// Its events are all that the stream has, and storage and the reserve then fill up.
+async fn fill_up_around_a_transaction(load: &Load, timeout: Duration) -> (Stream, Transaction) {
+    let stream = load.rig.client.create_stream("old", 1, Default::default()).await.unwrap();
+    let mut transaction = load.rig.client.begin(timeout).await.unwrap();
+    for _ in 0..200 {
+        transaction.write(&stream, "key", vec![0; FILLER_BYTES]).await.unwrap();
+    }
+    transaction.flush().await.unwrap();
+    load.fill_up_around(&stream).await;
+    (stream, transaction)
+}
+
 #[test]
-#[should_panic(expected = "the abort gets no answer")] // Known bug 1162
 fn an_abort_frees_storage_though_the_reserve_is_used_up() {
     World::run(0, async |world| {
         let load = Load::start(&world, Tuning::default()).await;
-        let old = load.rig.client.create_stream("old", 1, Default::default()).await.unwrap();
-        let mut transaction = load.rig.client.begin(AGES).await.unwrap();
-        for _ in 0..200 {
-            transaction.write(&old, "key", vec![0; FILLER_BYTES]).await.unwrap();
-        }
-        transaction.flush().await.unwrap();
-        load.fill_up_around(&old).await;
-        world
-            .env()
-            .timeout(60 * SECOND, transaction.abort())
-            .await
-            .expect("the abort gets no answer")
-            .unwrap();
+        let (old, mut transaction) = fill_up_around_a_transaction(&load, AGES).await;
+        let abort = world.env().timeout(60 * SECOND, transaction.abort()).await;
+        abort.expect("the abort gets no answer").unwrap();
         world.sleep(120 * SECOND).await;
         assert!(!load.has_objects_of(&old).await, "the aborted transaction's objects stay");
+    });
+}
+
+#[test]
+fn a_timeout_frees_storage_though_the_reserve_is_used_up() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        let (old, _transaction) = fill_up_around_a_transaction(&load, 300 * SECOND).await;
+        world.sleep(300 * SECOND - world.elapsed()).await;
+        assert!(load.has_objects_of(&old).await, "the transaction has not had its time");
+        world.sleep(120 * SECOND).await;
+        assert!(!load.has_objects_of(&old).await, "the transaction's objects stay");
+    });
+}
+
+#[test]
+fn a_transaction_whose_commit_waits_for_room_does_not_time_out() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        let (_, mut transaction) = fill_up_around_a_transaction(&load, 300 * SECOND).await;
+        let mend = async {
+            world.sleep(600 * SECOND).await;
+            load.cap_storage(None).await;
+        };
+        futures::join!(transaction.commit(), mend).0.unwrap();
+    });
+}
+
+#[test]
+fn aborts_on_a_full_log_leave_room_to_delete_a_stream() {
+    World::run(0, async |world| {
+        let mut open = Vec::new();
+        let load = Load::start_after(&world, Tuning::default(), async |rig| {
+            for _ in 0..1000 {
+                open.push(rig.client.begin(AGES).await.unwrap());
+            }
+        })
+        .await;
+        let (old, _transaction) = fill_up_around_a_transaction(&load, AGES).await;
+        while world.env().timeout(10 * SECOND, open.pop().unwrap().abort()).await.is_some() {}
+        load.rig.deployment.finish("a deletion", old.delete()).await;
+        load.require_recovery().await;
+    });
+}
+
+#[test]
+fn a_group_can_be_deleted_though_the_reserve_is_used_up() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        load.fill_up_around(&load.rig.stream).await;
+        let deletion = world.env().timeout(10 * SECOND, load.rig.client.delete_group("stopped")).await;
+        deletion.expect("the deletion gets no answer").unwrap();
+    });
+}
+
+/// Another stream's events have expired all the while, so retention and collection have come to run seldom.
+#[test]
+fn a_shorter_retention_frees_storage_at_once_after_a_long_time_on_a_full_log() {
+    let keeping =
+        |age| StreamSettings { retention: Retention { age: Some(age), bytes: None }, autoscale: None };
+    World::run(0, async move |world| {
+        let mut old = None;
+        let load = Load::start_after(&world, Tuning::default(), async |rig| {
+            let old = old.insert(rig.client.create_stream("old", 1, keeping(86_400 * SECOND)).await.unwrap());
+            old.writer().write("key", "event").await.unwrap().await.unwrap();
+            let mut writer =
+                rig.client.create_stream("other", 3, keeping(1500 * SECOND)).await.unwrap().writer();
+            for key in 0..1000 {
+                writer.write(key.to_string(), "event").await.unwrap().await.unwrap();
+                world.sleep(SECOND).await;
+            }
+        })
+        .await;
+        let old = old.unwrap();
+        load.fill_up_around(&old).await;
+        world.sleep(1000 * SECOND).await;
+        load.rig.deployment.finish("shortening a retention", old.configure(keeping(SECOND))).await;
+        world.sleep(60 * SECOND).await;
+        assert!(!load.has_objects_of(&old).await, "the expired objects stay");
+        load.require_recovery().await;
     });
 }

@@ -249,6 +249,11 @@ pub enum ObjectCheck {
     Failing(String),
 }
 
+impl ObjectCheck {
+    /// Begins the reason of a check that fails only on some objects. It is no variant, since it must get through in a rolling upgrade.
+    pub const ALL_LISTED: &str = "its objects are all there, but some cannot be read";
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnreadablePiece {
     pub txn: TxnId,

@@ -317,7 +317,7 @@ impl Caller {
             }
             0 | 1 => stream.admit_seals().or(state.admit_open(id)).or(state.admit_adoption(id, &bounds)),
             2 => state.admit_retention_cut(stream, &bounds),
-            4 if let Some(record) = state.admit_retain_ahead(stream, |_| Duration::MAX) => Some(record),
+            4 if let Some(record) = state.admit_retain_ahead(stream, |_, _| Duration::MAX) => Some(record),
             3 | 4 => state.admit_retain(stream, state.clock.uptime, 5 * SECOND),
             5 => {
                 let memory = SegmentMemory { usual: Duration::ZERO, least: Duration::ZERO };

@@ -129,7 +129,7 @@ fn events_age_while_the_clock_has_stopped_but_the_head_then_passes_no_group() {
     let (segment, member) = (story.segments(stream)[0].id, story.member(stream, "ann"));
     (0..4).for_each(|_| assert_eq!(round(&mut story, stream), []));
     let head_after = |story: &mut Story, stopped: Duration| {
-        let time_since = |then| story.state.clock.uptime.since(then) + stopped;
+        let time_since = |then, _| story.state.clock.uptime.since(then) + stopped;
         if let Some(record) = story.state.admit_retain_ahead(story.stream(stream), time_since) {
             story.apply(record);
         }

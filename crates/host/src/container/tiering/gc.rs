@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_ledger::{ReserveBackoff, SpaceClass};
 use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
@@ -40,6 +41,7 @@ pub(crate) async fn collect(container: Arc<Container>) {
         has_put_off: false,
         unbroken_since: None,
         reserve: ReserveBackoff::default(),
+        follows_urgent_orders: false,
     };
     let mut put_off_since = None;
     loop {
@@ -74,6 +76,8 @@ struct Collector<'a> {
     /// As of the last round that knew it.
     unbroken_since: Option<OwnerEpoch>,
     reserve: ReserveBackoff,
+    /// This round collects what urgent orders have freed.
+    follows_urgent_orders: bool,
 }
 
 /// For every stream, the numbers of the objects that have been recorded and that nothing refers to, in order.
@@ -96,6 +100,7 @@ impl Collector<'_> {
     async fn round(&mut self) -> Result<()> {
         let container = self.container;
         self.hurry_for_operator();
+        self.follows_urgent_orders = container.has_urgent_orders.swap(false, Relaxed);
         let (mut unused, mut in_use) = (Unused::new(), Vec::new());
         let mut holes = container.inspect(Holes::of);
         for (stream, mut references) in container.inspect(|state| References::find(state, true)) {
@@ -208,7 +213,9 @@ impl Collector<'_> {
             if !container.serving()?.is_log_full() {
                 self.reserve.reset();
             }
-            if self.reserve.take_turn(container.env.now()) {
+            // Urgent orders have waited for their turn at the controller. A round from before them must not hold up the next.
+            let is_urgent = self.follows_urgent_orders || container.has_urgent_orders.load(Relaxed);
+            if is_urgent || self.reserve.take_turn(container.env.now()) {
                 return container.durably(SpaceClass::Reclaim, |_| Ok(())).await;
             }
             container.env.sleep(container.settings.collect_interval).await;
@@ -296,11 +303,13 @@ impl Container {
     }
 
     /// Makes [`Container::surely_in_use`] complete, but for what lies behind pages that are damaged or missing.
-    pub(crate) async fn open_cut_pages(&self) -> Result<()> {
+    pub(crate) async fn open_cut_pages(&self, on_progress: &(impl Fn() + Sync)) -> Result<()> {
+        let mut outcome = Ok(());
         for (stream, mut references) in self.inspect(References::of_every_stream) {
-            self.open_pages_of(stream, &mut references).await?;
+            on_progress();
+            outcome = outcome.and(self.open_pages_of(stream, &mut references).await);
         }
-        Ok(())
+        outcome
     }
 
     /// A page that cannot be read keeps all that it ever referred to. It is a failure if another try may read it.

@@ -10,6 +10,8 @@
 //! The containers share the storage, so each also goes by what the others have found (`verdicts`).
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,16 +21,18 @@ use anabranch_platform::Backoff;
 use anabranch_registry::records::StorageVerdict;
 use anabranch_wire::calls::orders::ObjectCheck;
 use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::object::{ObjectName, is_cut_short};
 use super::object_set::{ObjectId, ObjectSet};
-use super::sizes::{Listed, find_cut_short};
+use super::sizes::{Listed, Survey, find_cut_short, survey};
 use crate::container::Container;
 use crate::state::State;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
 
 pub(crate) async fn check_objects(container: Arc<Container>) {
-    let (mut may_put, mut swaps) = (container.may_put.subscribe(), container.verdicts.swaps.clone());
+    let mut swaps = container.verdicts.swaps.clone();
     loop {
         swaps.mark_unchanged();
         let in_use = container.surely_in_use();
@@ -36,25 +40,19 @@ pub(crate) async fn check_objects(container: Arc<Container>) {
         let mut check =
             Check { container: &container, began: container.env.now(), in_use, logged: BTreeSet::new() };
         check.await_newest().await;
-        tokio::select! {
+        let is_complete = tokio::select! {
             biased;
-            () = check.await_all() => {}
-            () = allow_puts_meanwhile(&container) => {}
-        }
-        // What was found before the missing ones came may have been in other storage.
-        if !check.logged.is_empty() || !container.sample.lock().missed.is_empty() {
-            continue;
-        }
-        check.report(ObjectCheck::NoneKnownMissing);
-        // A miss that another thread has noted just now must not be overwritten.
-        container.may_put.send_replace(true);
-        if !container.sample.lock().missed.is_empty() {
-            container.may_put.send_replace(false);
-        }
-        tokio::select! {
-            biased;
-            _ = may_put.wait_for(|may_put| !may_put).map(drop) => {}
-            Ok(()) = swaps.changed() => drop(container.may_put.send_replace(false)),
+            is_complete = check.await_all(await_doubt(&container, &mut swaps)) => is_complete,
+            never = allow_puts_meanwhile(&container) => match never {},
+        };
+        if is_complete {
+            // What was found before the missing ones came may have been in other storage.
+            if !check.logged.is_empty() || !container.sample.lock().missed.is_empty() {
+                continue;
+            }
+            check.report(ObjectCheck::NoneKnownMissing);
+            allow_puts(&container);
+            await_doubt(&container, &mut swaps).await;
         }
         // A later owner may have collected the object. This one finds out that there is one only by writing to its log.
         let barrier = container.durably(SpaceClass::Control, |_| Ok(()));
@@ -95,11 +93,26 @@ pub(crate) async fn exchange_verdicts(container: Arc<Container>) {
     futures::join!(hear, tell, container.foreign.stop_host_if_behind(&container));
 }
 
-/// Never ends.
-async fn allow_puts_meanwhile(container: &Container) {
+/// Ends, with puts forbidden, once an object has been missed or the storage has been replaced.
+async fn await_doubt<T>(container: &Container, swaps: &mut watch::Receiver<T>) {
+    let mut may_put = container.may_put.subscribe();
+    let is_missed = |may_put: &bool| !may_put && !container.sample.lock().missed.is_empty();
+    tokio::select! {
+        biased;
+        () = may_put.wait_for(is_missed).map(drop) => {}
+        Ok(()) = swaps.changed() => drop(container.may_put.send_replace(false)),
+    }
+}
+
+/// A miss that another thread has noted just now must not be overwritten.
+fn allow_puts(container: &Container) {
+    container.may_put.send_modify(|may_put| *may_put = container.sample.lock().missed.is_empty());
+}
+
+async fn allow_puts_meanwhile(container: &Container) -> Infallible {
     container.env.sleep(LONGEST_WAIT_FOR_CHECK).await;
     if !matches!(*container.object_check.lock(), ObjectCheck::Missing(_)) {
-        container.may_put.send_replace(true);
+        allow_puts(container);
     }
     std::future::pending().await
 }
@@ -122,6 +135,13 @@ fn those_that_count(container: &Container, wanted: &ObjectSet, listed: &[Listed]
     })
 }
 
+struct Findings {
+    unlisted: Vec<ObjectId>,
+    cut_short: Vec<ObjectName>,
+    /// Some objects could not be examined.
+    is_partial: bool,
+}
+
 struct Check<'a> {
     container: &'a Container,
     began: Instant,
@@ -139,30 +159,89 @@ impl Check<'_> {
         self.await_objects(Vec::from_iter(objects), &[]).await;
     }
 
-    async fn await_all(&mut self) {
-        let container = self.container;
+    /// Tells whether every object has been examined. One that cannot be read may prevent that for ever, so `doubt` cuts it short.
+    async fn await_all(&mut self, doubt: impl Future<Output = ()>) -> bool {
         if self.in_use.is_empty() {
-            return;
+            return true;
         }
-        let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
-        let examine = async || {
-            container.open_cut_pages().await?;
-            container.manifest_updates.ask();
-            let in_use = container.surely_in_use();
-            let listed = container.foreign.list_own(container).await?;
-            let listed = those_that_count(container, &in_use, &listed);
-            let cut_short = find_cut_short(&*container.storage, &listed).await?;
-            Ok((unlisted(container, &in_use, &listed), cut_short))
-        };
-        let (unlisted, cut_short) = loop {
-            match examine().await {
-                Ok(found) => break found,
-                Err(error) => self.report_failure(&error),
-            }
-            backoff.wait(&container.env).await;
+        let reading_since = Mutex::new(None);
+        let Findings { unlisted, cut_short, is_partial } = tokio::select! {
+            biased;
+            found = self.examine(&reading_since) => found,
+            () = doubt => return false,
+            found = self.list_while_reads_hang(&reading_since) => found,
         };
         let unfound = BTreeSet::from_iter(unlisted.into_iter().chain(cut_short.iter().map(ObjectName::id)));
         self.await_objects(Vec::from_iter(unfound), &cut_short).await;
+        if is_partial {
+            self.container.env.sleep(LONGEST_STORAGE_RETRY_PAUSE).await;
+        }
+        !is_partial
+    }
+
+    /// Tries until it has examined every object, or found some to be lacking.
+    async fn examine(&self, reading_since: &Mutex<Option<Instant>>) -> Findings {
+        let (container, began) = (self.container, self.container.env.now());
+        let on_progress = || *reading_since.lock() = Some(container.env.now());
+        let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
+        loop {
+            let pages = container.open_cut_pages(&on_progress).await;
+            if pages.is_ok() {
+                container.manifest_updates.ask();
+            }
+            *reading_since.lock() = None;
+            let in_use = container.surely_in_use();
+            match container.foreign.list_own(container).await {
+                Ok(listed) => {
+                    let listed = those_that_count(container, &in_use, &listed);
+                    let Survey { cut_short, failure } =
+                        survey(&*container.storage, &listed, &on_progress).await;
+                    *reading_since.lock() = None;
+                    let (unlisted, failure) =
+                        (unlisted(container, &in_use, &listed), pages.err().or(failure));
+                    let is_partial = failure.is_some();
+                    match failure.filter(|_| unlisted.is_empty() && cut_short.is_empty()) {
+                        None => return Findings { unlisted, cut_short, is_partial },
+                        Some(error) if container.env.now() - began > LONGEST_WAIT_FOR_CHECK => {
+                            self.go_by_listing(error)
+                        }
+                        Some(_) => {}
+                    }
+                }
+                Err(error) => self.report_failure(&error),
+            }
+            backoff.wait(&container.env).await;
+        }
+    }
+
+    /// Ends only if the listing lacks objects. A read that hangs is not made again, since each may hold a thread.
+    async fn list_while_reads_hang(&self, reading_since: &Mutex<Option<Instant>>) -> Findings {
+        let (container, mut known_hang) = (self.container, None);
+        loop {
+            let since = *reading_since.lock();
+            container.env.sleep(LONGEST_WAIT_FOR_CHECK).await;
+            let hangs = || since.is_some() && since == *reading_since.lock();
+            if !hangs() || since == known_hang {
+                continue;
+            }
+            let in_use = container.surely_in_use();
+            match container.foreign.list_own(container).await.map(|it| unlisted(container, &in_use, &it)) {
+                _ if !hangs() => {}
+                Ok(unlisted) if unlisted.is_empty() => {
+                    known_hang = since;
+                    self.go_by_listing("a read gets no answer");
+                }
+                Ok(unlisted) => return Findings { unlisted, cut_short: Vec::new(), is_partial: true },
+                Err(error) => self.report_failure(&error),
+            }
+        }
+    }
+
+    /// Every object is listed, and some cannot be read. Whatever was missing before must then stop no container's puts.
+    fn go_by_listing(&self, why: impl Display) {
+        self.report(ObjectCheck::Failing(format!("{}: {why}", ObjectCheck::ALL_LISTED)));
+        self.container.verdict.send_replace(Some(false));
+        allow_puts(self.container);
     }
 
     async fn await_objects(&mut self, mut unfound: Vec<ObjectId>, cut_short: &[ObjectName]) {
@@ -232,7 +311,7 @@ impl Check<'_> {
         )))
     }
 
-    /// Nodes must be restarted in turn during an outage of storage too, so a failure that lasts is not waited for.
+    /// Only a failure that lasts is shown.
     fn report_failure(&self, error: &Error) {
         let has_lasted = self.container.env.now() - self.began > LONGEST_WAIT_FOR_CHECK;
         if has_lasted && *self.container.object_check.lock() == ObjectCheck::UnderWay {

@@ -5,36 +5,74 @@
 
 use anabranch_model::{Error, Result};
 use anabranch_storage::LongTerm;
-use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
+use futures::future::join;
 
 use super::object::{HEADER_BYTES, Header, ObjectName, begins_like_an_object, is_cut_short};
 use crate::tuning::BLOCK_FETCHES;
 
+const MOST_FAILED_SERIES: usize = 4;
+
 /// An object, and its size in a listing.
 pub(crate) type Listed = (ObjectName, u64);
 
-/// Also gives any that have gone since. `listed` is in the order of the names.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// With any that have gone since the listing.
+    pub cut_short: Vec<ObjectName>,
+    /// A header could not be read, so there may be more.
+    pub failure: Option<Error>,
+}
+
+/// Fails if the survey is incomplete.
 pub(crate) async fn find_cut_short(storage: &dyn LongTerm, listed: &[Listed]) -> Result<Vec<ObjectName>> {
+    let Survey { cut_short, failure } = survey(storage, listed, &|| ()).await;
+    failure.map_or(Ok(cut_short), Err)
+}
+
+/// Goes on past a few series with failed reads. Any more mean an outage. `listed` is in the order of the names.
+pub(crate) async fn survey(
+    storage: &dyn LongTerm,
+    listed: &[Listed],
+    on_progress: &(impl Fn() + Sync),
+) -> Survey {
     let follows = |(a, _): &Listed, (b, _): &Listed| {
         (a.stream, a.maker, a.number.0.checked_add(1)) == (b.stream, b.maker, Some(b.number.0))
     };
-    let searches = Vec::from_iter(listed.chunk_by(follows).map(|series| search(storage, series)));
-    futures::stream::iter(searches).buffered(BLOCK_FETCHES / 2).try_concat().await
+    let searches =
+        Vec::from_iter(listed.chunk_by(follows).map(|series| search(storage, series, on_progress)));
+    let mut searches = futures::stream::iter(searches).buffered(BLOCK_FETCHES / 2);
+    let (mut all, mut failures) = (Survey::default(), 0);
+    while failures < MOST_FAILED_SERIES
+        && let Some(Survey { cut_short, failure }) = searches.next().await
+    {
+        failures += usize::from(failure.is_some());
+        all.cut_short.extend(cut_short);
+        all.failure = all.failure.or(failure);
+    }
+    all
 }
 
 /// Halves the series for as long as it does not add up.
-async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectName>> {
-    let (mut cut_short, mut parts) = (Vec::new(), vec![series]);
+async fn search(storage: &dyn LongTerm, series: &[Listed], on_progress: &(impl Fn() + Sync)) -> Survey {
+    let (mut cut_short, mut failure, mut parts) = (Vec::new(), None, vec![series]);
+    let mut pass_over = |error| {
+        failure = Some(error);
+        Start::Unreadable
+    };
     while let Some(part) = parts.pop() {
+        on_progress();
         if let [(name, bytes)] = part {
-            if is_cut_short(*bytes) || read_start(storage, &part[0]).await?.is_cut_short(*bytes) {
+            if is_cut_short(*bytes)
+                || read_start(storage, &part[0]).await.unwrap_or_else(&mut pass_over).is_cut_short(*bytes)
+            {
                 cut_short.push(*name);
             }
             continue;
         }
-        let ends =
-            try_join(read_start(storage, &part[0]), read_start(storage, &part[part.len() - 1])).await?;
+        let (first, last) =
+            join(read_start(storage, &part[0]), read_start(storage, &part[part.len() - 1])).await;
+        let ends = (first.unwrap_or_else(&mut pass_over), last.unwrap_or_else(&mut pass_over));
         // Storage archives objects by age, so those in between could not be read either.
         if matches!(ends, (Start::Unreadable, Start::Unreadable)) {
             continue;
@@ -46,7 +84,7 @@ async fn search(storage: &dyn LongTerm, series: &[Listed]) -> Result<Vec<ObjectN
             parts.extend([newer, older]);
         }
     }
-    Ok(cut_short)
+    Survey { cut_short, failure }
 }
 
 /// `None` for a file that is half written, or is no object at all.
@@ -63,7 +101,7 @@ enum Start {
     Lacking,
     /// It is damaged, or an operator has put it in the place of a lost one. Readers get an error.
     Other,
-    /// It is archived.
+    /// It is archived, or a search has passed over a failure to read it.
     Unreadable,
 }
 

@@ -141,8 +141,7 @@ impl Container {
         let in_use = self.surely_in_use();
         objects.retain(|it| in_use.contains(it));
         if !objects.is_empty() {
-            self.sample.lock().missed = objects;
-            self.may_put.send_replace(false);
+            self.may_put.send_modify(|may_put| (*may_put, self.sample.lock().missed) = (false, objects));
         }
     }
 }

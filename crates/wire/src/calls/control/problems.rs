@@ -164,6 +164,9 @@ impl ContainerReport {
             ObjectCheck::Missing(what) => {
                 Some((Cause::ObjectsMissing, format!("long-term storage lacks objects: {what}")))
             }
+            ObjectCheck::Failing(why) if why.starts_with(ObjectCheck::ALL_LISTED) => {
+                Some((Cause::CannotRead, why.clone()))
+            }
             ObjectCheck::Failing(why) => {
                 Some((Cause::Storage, format!("cannot look for its objects: {why}")))
             }
