@@ -10,8 +10,9 @@ The package saw only the loop that made the copy, and that loop reaches its end.
 
 ## Fix
 
-The exception is the only difference, so the package now watches for that. From the end of a loop over the batch until the next batch, a trace function records the thread's exceptions and the lines after them. Any other thread is traced once it looks at one of the batch's events.
-The batch is unfinished if an exception has ended a `for` loop over its events or timers, in any function. So it is if one has ended a loop that uses the batch, in the function that made the copy or in a caller.
+The exception is the only difference, so the package now watches for that. From when a call or a comprehension has gone through the batch until the next batch, a trace function records the thread's exceptions and the lines after them. Any other thread is traced once it looks at one of the batch's events.
+The batch is unfinished if an exception has ended a `for` loop over its events, in any function. So it is if one has ended a loop that uses the batch, in the function that made the copy or in a caller.
+[Bug 1130](1130-tracer-stops-sound-stages.md) narrowed this to exceptions that leave events unvisited.
 
 | rejected | why |
 | --- | --- |
@@ -22,7 +23,7 @@ The batch is unfinished if an exception has ended a `for` loop over its events o
 
 ## Tests
 
-`python/tests/test_copies.py` has thirteen forms that must be stopped, and nine that must not. It was also run on Python 3.10, 3.12 and 3.14, whose bytecode differs.
+`python/tests/test_copies.py` has thirteen forms that must be stopped, and seventeen that must not. It was run on each Python from 3.10 to 3.15, whose bytecode differs. `make test` uses only one, so run it on each new release of Python.
 
 ## Cost
 
@@ -34,4 +35,4 @@ A stage that tries a whole copy first, and after an exception goes through it ev
 ## What is left
 
 Nothing is seen under a debugger or another trace function, or in a `while` loop. Nor is an exception that skips a loop before it begins.
-`test_an_exception_that_ends_a_while_loop_over_a_copy_stops_the_stage` is expected to fail.
+`test_an_exception_that_skips_events_in_any_other_way_stops_the_stage` is expected to fail for nine forms, which [the known issues](../../docs/known-issues.md#open-bugs) list.

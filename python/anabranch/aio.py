@@ -12,7 +12,7 @@ from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 from . import _log, _native
-from ._copies import find_ended_loop
+from ._copies import find_ended_loop, is_copying
 from ._loop import Queued, wait
 from ._native import Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError
@@ -593,7 +593,7 @@ class Batch:
         self._timers = [Timer(*timer) for timer in timers]
         self._events = events
         self._loops_begun = self._loops_ended = 0
-        self._exceptions = _native.ExceptionLog(events or self._timers, [self, self.state])
+        self._exceptions = _native.ExceptionLog(events, [self, self.state])
 
     def __len__(self) -> int:
         return len(self._events)
@@ -610,7 +610,8 @@ class Batch:
         if items:
             self._loops_begun += 1
             yield from items
-            self._exceptions.start()
+            if is_copying():
+                self._exceptions.start()
             self._loops_ended += 1
 
     @asynccontextmanager

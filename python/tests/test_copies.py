@@ -41,7 +41,39 @@ CAREFUL = [
     "for e in [*batch]: await sleep(0); break\nfor e in batch:\n with quiet: await write(batch, parse(e))",
     "for e in batch:\n with quiet: await write(batch, parse(e))\nwith quiet:\n for text in 'ab': int(text)",
     "async def f(e):\n await write(batch, parse(e))\nawait gather(*map(f, batch), return_exceptions=True)",
+    "es = list(batch)\nfor attempt in range(3):\n for i in range(len(es)):\n"
+    "  with quiet: await write(batch, parse(es[i]))\n break",
+    "def parsed(es):\n for e in es:\n  try: n = parse(e)\n  except ValueError: n = None\n  yield n\n"
+    "es = sorted(batch, key=lambda e: int(e.data) == BAD)\n"
+    "for e, n in zip(es, parsed(es)):\n if n is not None: await write(batch, n)",
+    "for e in batch:\n with quiet: await write(batch, parse(e))\n"
+    "def valid(es):\n for e in es:\n  try: parse(e)\n  except ValueError: return False\nvalid(list(batch))",
+    "es = list(batch)\nfor e in es:\n async with batch.or_dead_letter(e, failed):\n"
+    "  sum(int(other.data) == parse(e) for other in es)\n  await write(batch, parse(e))",
+    "es = list(batch)\nwith quiet:\n [parse(e) for e in es]\n"
+    "for e in es:\n with quiet: await write(batch, parse(e))",
+    "rest = iter(list(batch))\nwhile True:\n with quiet:\n"
+    "  for e in rest: await write(batch, parse(e))\n  break",
+    "class Fields:\n def __getitem__(self, name): return parse(e)\n"
+    "for e in list(batch):\n with quiet: await write(batch, eval('n', {}, Fields()))",
+    "with quiet:\n for e in sorted(batch, key=lambda e: int(e.data) == BAD): await write(batch, parse(e))",
 ]
+
+HELPER = "async def work(batch, es):\n {}\nwith quiet: await work(batch, list(batch))"
+UNSEEN = {
+    "while": "copy = list(batch)\nwith quiet:\n while copy: await write(batch, parse(copy.pop(0)))",
+    "helper-index": HELPER.format("for i in range(len(es)): await write(batch, parse(es[i]))"),
+    "helper-pool": HELPER.format("for n in pool.map(parse, es): await write(batch, n)"),
+    "helper-rebinds": HELPER.format("for e in es: e = [e]; await write(batch, parse(*e))"),
+    "collect-then-write": "ns = []\nwith quiet:\n for n in pool.map(parse, list(batch)): ns.append(n)\n"
+    "for n in ns: await write(batch, n)",
+    "async-for": "async def each(es):\n for e in es: yield e\n"
+    "with quiet:\n async for e in each(list(batch)): await write(batch, parse(e))",
+    "appended-copy": "es = []\nfor e in batch: es.append(e)\n"
+    "with quiet:\n for e in es: await write(batch, parse(e))",
+    "break": "for e in list(batch):\n try: await write(batch, parse(e))\n except ValueError: break",
+    "looked-at-later": CARELESS[0] + "\nsum(len(e.data) for e in batch)",
+}
 
 STAGE = """
 async def run():
@@ -89,16 +121,23 @@ def test_an_exception_that_skips_only_its_own_event_is_the_stages_business(
     assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 478: only `for` loops are seen")
-def test_an_exception_that_ends_a_while_loop_over_a_copy_stops_the_stage(
-    cluster: Cluster, client: Client, stream: str, output: str
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 478: only some loops are seen")
+@pytest.mark.parametrize("form", UNSEEN)
+def test_an_exception_that_skips_events_in_any_other_way_stops_the_stage(
+    cluster: Cluster, client: Client, stream: str, output: str, form: str
 ) -> None:
-    work = "copy = list(batch)\nwith quiet:\n while copy: await write(batch, parse(copy.pop(0)))"
     with pytest.raises(UnfinishedBatchError):
-        run(work, cluster, client, stream, output)
+        run(UNSEEN[form], cluster, client, stream, output)
 
 
-@pytest.mark.xfail(strict=True, raises=UnfinishedBatchError, reason="bug 1130: a sound stage is stopped")
+@pytest.mark.parametrize("events", ["batch", "enumerate(batch)", "(e for e in batch)"])
+def test_a_stage_that_makes_no_copy_is_not_traced(
+    cluster: Cluster, client: Client, stream: str, output: str, events: str
+) -> None:
+    work = f"for e in {events}:" + "\n [it for it in 'ab']" * 50 + "\nassert sys.gettrace() is None"
+    run(work, cluster, client, stream, output)
+
+
 def test_a_check_that_stops_at_a_bad_event_may_be_followed_by_a_whole_loop(
     cluster: Cluster, client: Client, stream: str, output: str
 ) -> None:
