@@ -39,6 +39,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
+- [lost-generations](lost-generations.md): what a restored cluster does with a generation that it never issued.
 - [sharing-a-container](sharing-a-container.md): why each token has its own stamps, and how clients share a container's room.
 - [cheap-requests](cheap-requests.md): what each call can make a host hold, and what bounds it.
 - [one-record-scales](one-record-scales.md): why a scale seals in one record, and how commits and scales avoid starving each other.

@@ -4,8 +4,10 @@
 
 **Cause.** The forget gave the lost generation an empty heir, and ended that.
 
-An interrupted Python replay that is run again meets it too: `forget_writer` takes no generation, so the first use's forget ends the second.
+An interrupted Python replay that was run again met it too: `forget_writer` took no generation, so the first use's forget ended the second.
 
-**It is open.** A forget should refuse a lost generation that has no heir, and Python needs that argument.
+**Fix.** [A lost generation is now always refused](../lost-generations.md), in a forget too. That file has the cost. Python's `forget_writer` takes a generation.
 
-**Test.** `a_forget_before_the_replay_does_not_end_a_lost_generation` is expected to fail.
+A forget of the name's current use still ends it, as it is asked to. The cluster cannot know whether its writer has more to send, and refuses whatever then comes.
+
+**Tests.** `a_forget_before_the_replay_does_not_end_a_lost_generation`, `test_a_named_writer_resumes_only_the_current_generation`.

@@ -4,6 +4,6 @@
 
 **Cause.** Forgetting took every lower generation with it, though they were of different histories.
 
-**Fix.** It first finds what the generation means, by the rule of [bug 410](410-second-use-of-a-name-is-skipped.md), which has the cost.
+**Fix.** [A lost generation is now always refused](../lost-generations.md).
 
 **Test.** `each_lost_generation_is_replayed_once_and_no_forgotten_one_returns`.

@@ -10,3 +10,14 @@
 | `a_registry_that_is_bound_to_one_backup_refuses_another` | Its binding differed in its folder too, so it passed without the comparison of backups. Now only the backup differs. |
 
 An independent review, by reading, found them stricter, except that only a unit test now refuses to forget a generation far ahead.
+
+## When heirs were removed
+
+By [the new rule](../lost-generations.md), these tests can no longer resume a lost generation. Each now requires that refusal, opens the name, and requires the same events in the stream as before.
+
+- `each_lost_generation_is_replayed_once_and_no_forgotten_one_returns`
+- `generations_of_a_lost_stream_are_replayed_once_into_its_replacement`
+- `a_forget_before_the_replay_does_not_end_a_lost_generation`
+- `a_lost_generation_stays_forgotten_once_its_stream_is_replaced`, whose name now says `refused`
+
+`a_name_that_one_container_has_forgotten_is_restored_in_none` required an empty result. It now requires that no writer lives, and that the generation is listed as not lost.

@@ -41,6 +41,8 @@ from .errors import (
     UnfinishedBatchError,
     UnknownStreamError,
     WaitTimeoutError,
+    WriterForgottenError,
+    WriterLostError,
 )
 from .positions import divide_position, join_positions
 from .state import State
@@ -86,6 +88,8 @@ __all__ = [
     "WaitTimeoutError",
     "WriteCounts",
     "Writer",
+    "WriterForgottenError",
+    "WriterLostError",
     "connect",
     "divide_position",
     "join_positions",

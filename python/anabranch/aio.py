@@ -195,9 +195,12 @@ class Client:
         """
         return NamedWriter(await wait((await self._open(stream)).named_writer(name, generation)))
 
-    async def forget_writer(self, stream: str, name: str) -> None:
-        """Stops a named writer, and frees its name. What is replayed under that name is stored again."""
-        await wait((await self._open(stream)).forget_writer(name))
+    async def forget_writer(self, stream: str, name: str, *, generation: str | None = None) -> None:
+        """Stops a named writer, and frees its name. What is replayed under that name is stored again.
+
+        With a `generation`, it spares any later use of the name.
+        """
+        await wait((await self._open(stream)).forget_writer(name, generation))
 
     async def reader(
         self,

@@ -191,9 +191,12 @@ class Client:
         """
         return NamedWriter(Call.wait(self._open(stream).named_writer(name, generation)))
 
-    def forget_writer(self, stream: str, name: str) -> None:
-        """Stops a named writer, and frees its name. What is replayed under that name is stored again."""
-        Call.wait(self._open(stream).forget_writer(name))
+    def forget_writer(self, stream: str, name: str, *, generation: str | None = None) -> None:
+        """Stops a named writer, and frees its name. What is replayed under that name is stored again.
+
+        With a `generation`, it spares any later use of the name.
+        """
+        Call.wait(self._open(stream).forget_writer(name, generation))
 
     def reader(
         self,

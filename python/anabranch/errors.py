@@ -57,5 +57,13 @@ class UnknownStreamError(RefusedError):
     """No stream has that name."""
 
 
+class WriterForgottenError(RefusedByStoreError):
+    """That use of the writer's name is over. Replay none of its events."""
+
+
+class WriterLostError(RefusedByStoreError):
+    """A restore has lost that use of the writer's name. Open the name afresh, and replay its events."""
+
+
 class WaitTimeoutError(TimeoutError):
     """A call's `timeout` has passed. Only the wait has ended, so this is of none of the three kinds."""

@@ -19,6 +19,8 @@ import_exception!(anabranch.errors, TruncatedError);
 import_exception!(anabranch.errors, UnfinishedBatchError);
 import_exception!(anabranch.errors, UnknownStreamError);
 import_exception!(anabranch.errors, WaitTimeoutError);
+import_exception!(anabranch.errors, WriterForgottenError);
+import_exception!(anabranch.errors, WriterLostError);
 
 pub fn exception(error: Error) -> PyErr {
     let message = error.to_string();
@@ -32,6 +34,8 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::Refused, Error::StreamExists(_)) => StreamExistsError::new_err(message),
         (ErrorKind::Refused, Error::Truncated { .. }) => TruncatedError::new_err(message),
         (ErrorKind::Refused, Error::UnknownStream(_)) => UnknownStreamError::new_err(message),
+        (ErrorKind::Refused, Error::WriterForgotten) => WriterForgottenError::new_err(message),
+        (ErrorKind::Refused, Error::WriterLost) => WriterLostError::new_err(message),
         (ErrorKind::Refused, error) if is_trouble(&error) => RefusedByStoreError::new_err(message),
         (ErrorKind::Refused, _) => RefusedError::new_err(message),
     }

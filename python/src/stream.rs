@@ -151,10 +151,7 @@ impl Stream {
 
     fn named_writer(&self, name: String, generation: Option<String>) -> PyResult<Call> {
         let stream = self.get()?;
-        let generation = generation
-            .map(GenerationInStream::try_from)
-            .transpose()
-            .map_err(pyo3::exceptions::PyValueError::new_err)?;
+        let generation = generation.map(parse_generation).transpose()?;
         Ok(Call::new(async move {
             let writer = match generation {
                 Some(generation) => stream.resume_writer_in(&name, generation).await,
@@ -164,9 +161,15 @@ impl Stream {
         }))
     }
 
-    fn forget_writer(&self, name: String) -> PyResult<Call> {
+    fn forget_writer(&self, name: String, generation: Option<String>) -> PyResult<Call> {
         let stream = self.get()?;
-        Ok(Call::new(async move { stream.forget_writer(&name).await }))
+        let generation = generation.map(parse_generation).transpose()?;
+        Ok(Call::new(async move {
+            match generation {
+                Some(generation) => stream.forget_writer_in(&name, generation).await,
+                None => stream.forget_writer(&name).await,
+            }
+        }))
     }
 
     fn reader(
@@ -247,4 +250,8 @@ impl Stream {
             Ok(Worker::new(client.worker(&group, &Vec::from_iter(&sources), options).await?, client))
         }))
     }
+}
+
+fn parse_generation(text: String) -> PyResult<GenerationInStream> {
+    text.try_into().map_err(PyValueError::new_err)
 }

@@ -67,8 +67,10 @@ def test_a_named_writer_resumes_only_the_current_generation(client: Client, stre
     assert client.named_writer(stream, "till", generation=monday).generation == monday
     client.forget_writer(stream, "till")
     tuesday = client.named_writer(stream, "till").generation
-    with pytest.raises(anabranch.RefusedError, match="forgotten"):
+    with pytest.raises(anabranch.WriterForgottenError, match="forgotten"):
         client.named_writer(stream, "till", generation=monday)
+    client.forget_writer(stream, "till", generation=monday)
+    assert client.named_writer(stream, "till").generation == tuesday
     with pytest.raises(anabranch.RefusedError, match="restored"):
         client.named_writer(stream, "till", generation=tuesday + "9")
 

@@ -69,8 +69,8 @@ impl Stream {
         NamedWriter::open(&self.0.outlet, map, Name::find(&self.0.map_cache, name).await?.open().await?).await
     }
 
-    /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten. One that a
-    /// restore has lost begins again with no events, once the name has no other use.
+    /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten, or was
+    /// [lost in a restore](Error::WriterLost).
     pub async fn resume_writer(&self, name: &str, generation: WriterGeneration) -> Result<NamedWriter> {
         self.resume_writer_in(name, GenerationInStream(self.id(), generation)).await
     }
@@ -78,19 +78,13 @@ impl Stream {
     /// As [`Stream::resume_writer`], for a generation that may be of another stream with this one's name.
     pub async fn resume_writer_in(&self, name: &str, given: GenerationInStream) -> Result<NamedWriter> {
         let find = || Name::find(&self.0.map_cache, name);
-        let open = |generation| async move {
-            NamedWriter::open(&self.0.outlet, self.map().await?, find().await?.resume(generation)).await
-        };
         if given.0 == self.id() {
-            match open(given.1).await {
+            match NamedWriter::open(&self.0.outlet, self.map().await?, find().await?.resume(given.1)).await {
                 Err(Error::WriterForgotten) => {}
                 opened => return opened,
             }
         }
-        match find().await?.meaning(given).await? {
-            meaning if GenerationInStream(self.id(), meaning) == given => Err(Error::WriterForgotten),
-            heir => open(heir).await,
-        }
+        Err(find().await?.refusal_of(given).await?)
     }
 
     /// Frees what the store remembers of a named writer, and stops any process that still has it open. The name starts

@@ -28,7 +28,7 @@ pub fn names(mut dice: Dice) {
     read_back::<LogId>(dice, &["controller", "container-4294967295"]);
     read_back::<RequestId>(dice, &["0-0", "18446744073709551615-ffffffffffffffff"]);
     if let Ok(generation) = GenerationInStream::try_from(garble(dice, &["1-0", "18446744073709551615-1"])) {
-        generation.provenance(StreamId(dice.edge()), generation.1, &[]).ok();
+        generation.refusal(StreamId(dice.edge()), None, generation.1, &[]);
     }
     if let Ok(secret) = garble(dice, &[&Secret([0xfe; 32]).reveal()]).parse::<Secret>() {
         let line = [garble(dice, &["anb_", ""]), secret.reveal(), garble(dice, &["é"])].concat();

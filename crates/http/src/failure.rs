@@ -18,11 +18,19 @@ pub struct Failure {
     message: String,
     /// The outcome is unknown, and no repeat will make it known.
     is_final: bool,
+    /// Tells a generation that must be replayed from one that was forgotten.
+    is_lost: bool,
 }
 
 impl Failure {
     pub fn refusal(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, kind: ErrorKind::Refused, message: message.to_string(), is_final: false }
+        Self {
+            status,
+            kind: ErrorKind::Refused,
+            message: message.to_string(),
+            is_final: false,
+            is_lost: false,
+        }
     }
 
     /// For a request that only reads, which can have changed nothing.
@@ -45,6 +53,9 @@ impl Failure {
         if self.is_final {
             json["final"] = true.into();
         }
+        if self.is_lost {
+            json["lost"] = true.into();
+        }
         json
     }
 }
@@ -59,12 +70,18 @@ impl From<Error> for Failure {
             (Error::ClusterFull { .. }, _) => StatusCode::INSUFFICIENT_STORAGE,
             (Error::NotFound(_) | Error::UnknownStream(_), _) => StatusCode::NOT_FOUND,
             (Error::StreamExists(_) | Error::InUse(_) | Error::Superseded, _) => StatusCode::CONFLICT,
-            (Error::Truncated { .. } | Error::WriterForgotten, _) => StatusCode::GONE,
+            (Error::Truncated { .. } | Error::WriterForgotten | Error::WriterLost, _) => StatusCode::GONE,
             (Error::TooLarge { .. }, _) => StatusCode::PAYLOAD_TOO_LARGE,
             (_, ErrorKind::Refused) => StatusCode::INTERNAL_SERVER_ERROR,
         };
         let is_final = error.kind() == ErrorKind::Unknown && error.is_refusal();
-        Self { status, kind: error.kind(), message: error.to_string(), is_final }
+        Self {
+            status,
+            kind: error.kind(),
+            message: error.to_string(),
+            is_final,
+            is_lost: error == Error::WriterLost,
+        }
     }
 }
 
@@ -78,5 +95,13 @@ impl IntoResponse for Failure {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
+    }
+}
+
+#[test]
+fn a_program_can_tell_a_lost_generation_from_a_forgotten_one() {
+    for (error, lost) in [(Error::WriterLost, json!(true)), (Error::WriterForgotten, Value::Null)] {
+        let failure = Failure::from(error);
+        assert_eq!((failure.status, &failure.json()["lost"]), (StatusCode::GONE, &lost));
     }
 }

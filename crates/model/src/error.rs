@@ -121,6 +121,11 @@ pub enum Error {
     /// Why a node has ended, which can go on only under a new boot. No call is answered with it.
     #[error("this node must restart, since {0}")]
     MustRestart(String),
+    #[error(
+        "this generation of the writer was lost in a restore, with all its events; open the writer without a \
+         generation, save the new one, and replay them under that, unless that has been done"
+    )]
+    WriterLost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -200,6 +205,7 @@ impl Error {
             | Self::Closed(_)
             | Self::Replaced { .. }
             | Self::WriterForgotten
+            | Self::WriterLost
             | Self::Superseded
             | Self::Denied(_) => ErrorKind::Refused,
             Self::OverQuota { resource, .. } | Self::ClusterFull { resource, .. } => {

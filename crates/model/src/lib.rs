@@ -42,4 +42,4 @@ pub use shares::KeyShare;
 pub use stream::{Autoscale, Cut, EventId, Place, Position, Retention, Segment, StreamMap, StreamSettings};
 pub use time::Timestamp;
 pub use token::Token;
-pub use writer_generation::{Gap, GenerationInStream, Provenance};
+pub use writer_generation::{Gap, GenerationInStream};

@@ -30,9 +30,8 @@ fn changes() -> Changes {
         .dispensable("PartContents", "intact_from")
         .added("ResetGroup", "is_to_head")
         .dispensable("ResetGroup", "is_to_head")
-        .added("events::Registration", "is_restored")
-        .dispensable("events::Registration", "is_restored")
-        .added("events::Registration", "meaning")
+        .added("events::Registration", "gaps")
+        .dispensable("events::Registration", "gaps")
         .added("events::Registration", "inherited")
         .dispensable("events::Registration", "inherited")
         // Inputs of version 0 say nothing.

@@ -66,11 +66,12 @@ impl Division<'_> {
         let WriterEvent::Writer(life, fact) = event else { return true };
         match *fact {
             WriterFact::Stored { segment, end, .. } => self.cut.covers(life.stream, segment, end),
-            WriterFact::Registered(_) | WriterFact::Heir { .. } => self.active.contains(life),
+            WriterFact::Registered(_) => self.active.contains(life),
             WriterFact::EarlierForgotten => false,
             WriterFact::Used { .. }
             | WriterFact::Enlisted(..)
             | WriterFact::Inputs(_)
+            | WriterFact::BackedUp
             | WriterFact::FirstEvent(_) => true,
         }
     }

@@ -23,6 +23,11 @@ pub fn fold(
                 let oldest = oldest_living.entry((life.stream, life.name)).or_insert(life.generation);
                 *oldest = life.generation.max(*oldest);
             }
+            if matches!(fact, WriterFact::Registered(_) | WriterFact::BackedUp)
+                && homes.contains(&(container, life.stream))
+            {
+                folded.entry(container).or_default().backed_up.push(life);
+            }
             let saved = all.entry((container, life)).or_default();
             match fact {
                 WriterFact::Registered(client) => {
@@ -34,10 +39,7 @@ pub fn fold(
                 WriterFact::Enlisted(other, anchor) => saved.enlisted.push((other, anchor)),
                 WriterFact::Inputs(inputs) if inputs.version > saved.inputs.version => saved.inputs = inputs,
                 WriterFact::FirstEvent(sample) => saved.first_event = Some(sample),
-                WriterFact::Heir { client, lost } if homes.contains(&(container, life.stream)) => {
-                    folded.entry(container).or_default().heirs.push((life, client, lost));
-                }
-                WriterFact::Inputs(_) | WriterFact::Heir { .. } | WriterFact::EarlierForgotten => {}
+                WriterFact::Inputs(_) | WriterFact::BackedUp | WriterFact::EarlierForgotten => {}
             }
         }
     }

@@ -53,9 +53,11 @@ fn a_name_that_one_container_has_forgotten_is_restored_in_none() {
     let [one, other] = [0, 1].map(ContainerId);
     let segments = [(one, STREAM, SegmentId(5)), (other, STREAM, SegmentId(6))];
     let mut news = vec![(one, vec![registered(1), stored(1, 5, 9)]), (other, vec![registered(1)])];
-    assert_eq!(fold(news.clone(), &segments).len(), 2);
+    let counts =
+        |news| Vec::from_iter(fold(news, &segments).values().map(|it| (it.living.len(), it.backed_up.len())));
+    assert_eq!(counts(news.clone()), [(1, 1); 2]);
     news.push((other, vec![WriterEvent::Writer(life(2), WriterFact::EarlierForgotten)]));
-    assert!(fold(news, &segments).is_empty());
+    assert_eq!(counts(news), [(0, 1); 2], "it is over, and not lost");
 }
 
 #[test]

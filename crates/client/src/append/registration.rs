@@ -81,38 +81,21 @@ impl Name {
         Named { name: self, generation, registered, enlisted, inherited }
     }
 
-    /// The generation of this cluster that `given` means. One that a restore has lost gets an heir, if the name is free.
-    pub async fn meaning(
-        &self,
-        GenerationInStream(stream, given): GenerationInStream,
-    ) -> Result<WriterGeneration> {
-        let ask = self.query(|| async {
-            let found = self.registration(self.primary).await?;
-            if found.is_restored {
-                let adopt = WriterChange::Adopt { given: (stream, given), seen: found.revision };
-                return self.change(self.primary, adopt).await?.meaning.ok_or_else(raced);
-            }
-            match stream == self.map_cache.stream {
-                false => Err(Error::WriterForgotten),
-                true if given < found.next_generation() => Ok(given),
-                true => Err(Error::Invalid(
-                    "this cluster has neither issued that generation nor been restored from one that has; open the \
-                     writer to get its own"
-                        .into(),
-                )),
-            }
-        });
-        ask.await
+    /// Why `given` is refused, unless it is the current generation. Asking changes nothing.
+    pub async fn refusal_of(&self, given: GenerationInStream) -> Result<Error> {
+        let found = self.query(|| self.registration(self.primary)).await?;
+        Ok(given.refusal(self.map_cache.stream, found.generation, found.next_generation(), &found.gaps))
     }
 
     /// Forgets every generation so far, or none later than `through`.
     pub async fn forget(&self, through: Option<GenerationInStream>) -> Result<()> {
         let before = match through {
             None => self.query(|| self.registration(self.primary)).await?.next_generation(),
-            Some(given) => match self.meaning(given).await {
+            Some(given @ GenerationInStream(stream, generation)) => match self.refusal_of(given).await? {
+                Error::WriterForgotten if stream == self.map_cache.stream => generation.next(),
                 // A deleted stream's writers were forgotten with it.
-                Err(Error::WriterForgotten) => return Ok(()),
-                meaning => meaning?.next(),
+                Error::WriterForgotten => return Ok(()),
+                of_another_history => return Err(of_another_history),
             },
         };
         let forget_at = |place: Place| {

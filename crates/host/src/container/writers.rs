@@ -114,11 +114,7 @@ impl Container {
                 WriterChange::Fence { term, .. } => named.counter((stream, name), term.opening),
                 _ => None,
             };
-            let meaning = match change {
-                WriterChange::Adopt { given, .. } => named.meaning((stream, name), given)?,
-                _ => None,
-            };
-            Ok(Registration { counter, meaning, ..core.state().registration((stream, name)) })
+            Ok(Registration { counter, ..core.state().registration((stream, name)) })
         })
         .await
     }

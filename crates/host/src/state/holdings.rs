@@ -33,15 +33,6 @@ impl Limit {
     pub fn halved(self) -> Self {
         Self { total: self.total / 2, quota: self.quota.map(|quota| quota / 2), ..self }
     }
-
-    /// For things of which so many count as one.
-    pub fn times(self, factor: u64) -> Self {
-        Self {
-            total: self.total.saturating_mul(factor),
-            quota: self.quota.map(|it| it.saturating_mul(factor)),
-            ..self
-        }
-    }
 }
 
 impl Limits {

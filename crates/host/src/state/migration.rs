@@ -28,7 +28,7 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
             (new != Displacement::All).then_some(new == Displacement::Acknowledged)
         })
         .added("TieringQueue", "holes")
-        .added("NamedWriters", "heirs")
+        .added("NamedWriters", "restores")
         .added("NamedWriters", "security_changes")
         .added("NamedWriters", "first_events")
         .build_reversible(OLDEST_LEVEL)

@@ -24,6 +24,12 @@ async fn replay(stream: &Stream, day: &str, generation: GenerationInStream) -> R
     send(stream, stream.resume_writer_in("till", generation).await, day).await.map(drop)
 }
 
+/// Gives the generation that it then has.
+async fn replay_lost(stream: &Stream, day: &str, lost: GenerationInStream) -> GenerationInStream {
+    assert_eq!(replay(stream, day, lost).await, Err(Error::WriterLost));
+    pay(stream, day).await.unwrap()
+}
+
 async fn days(stream: &Stream) -> String {
     let mut keys = keys_from(stream, Start::Head).await.unwrap();
     keys.sort();
@@ -31,7 +37,7 @@ async fn days(stream: &Stream) -> String {
 }
 
 #[track_caller]
-fn assert_refused<T: std::fmt::Debug>(outcome: Result<T>, remedy: &str) {
+pub fn assert_refused<T: std::fmt::Debug>(outcome: Result<T>, remedy: &str) {
     assert!(matches!(&outcome, Err(Error::Invalid(why)) if why.contains(remedy)), "{outcome:?}");
 }
 
@@ -59,8 +65,8 @@ fn each_lost_generation_is_replayed_once_and_no_forgotten_one_returns() {
             for over in [sun, mon] {
                 assert_eq!(replay(&stream, "over", over).await, Err(Error::WriterForgotten));
             }
-            replay(&stream, "tue", tue).await.unwrap();
-            replay(&stream, "tue", tue).await.unwrap();
+            let new_tue = replay_lost(&stream, "tue", tue).await;
+            replay(&stream, "tue", new_tue).await.unwrap();
             assert_refused(replay(&stream, "wed", wed).await, "forget the writer");
 
             // The replay goes on after a move.
@@ -70,11 +76,14 @@ fn each_lost_generation_is_replayed_once_and_no_forgotten_one_returns() {
                 .unwrap();
             let (_site, client) = promote(&site, &back_up(&site, &client).await, 1).await;
             let stream = client.stream("tills").await.unwrap();
-            for (day, generation) in [("tue", tue), ("wed", wed)] {
-                replay(&stream, day, generation).await.unwrap();
-                stream.forget_writer_in("till", generation).await.unwrap();
+            replay(&stream, "tue", new_tue).await.unwrap();
+            stream.forget_writer_in("till", new_tue).await.unwrap();
+            let new_wed = replay_lost(&stream, "wed", wed).await;
+            stream.forget_writer_in("till", new_wed).await.unwrap();
+            for lost in [tue, wed] {
+                assert_eq!(replay(&stream, "late", lost).await, Err(Error::WriterLost));
             }
-            for over in [sun, mon, tue, wed] {
+            for over in [sun, mon, new_tue, new_wed] {
                 assert_eq!(replay(&stream, "over", over).await, Err(Error::WriterForgotten));
             }
             assert_eq!(days(&stream).await, "mon sun tue wed");
@@ -101,9 +110,11 @@ fn generations_of_a_lost_stream_are_replayed_once_into_its_replacement() {
         stream.delete().await.unwrap();
         for (name, tue, wed) in lost {
             let stream = client.create_stream(name, 1, Default::default()).await.unwrap();
-            replay(&stream, "tue", tue).await.unwrap();
+            let tue = replay_lost(&stream, "tue", tue).await;
             assert_refused(replay(&stream, "wed", wed).await, "forget the writer");
             stream.forget_writer_in("till", tue).await.unwrap();
+            assert_eq!(stream.resume_writer("till", wed.1).await.err(), Some(Error::WriterLost));
+            let wed = replay_lost(&stream, "wed", wed).await;
             for _ in 0..2 {
                 send(&stream, stream.resume_writer("till", wed.1).await, "wed").await.unwrap();
             }
@@ -171,8 +182,7 @@ async fn lose_monday(world: &World) -> (Arc<Deployment>, Stream, GenerationInStr
 }
 
 #[test]
-#[should_panic(expected = "a forgotten generation has returned")] // Known bug 1041
-fn a_lost_generation_stays_forgotten_once_its_stream_is_replaced() {
+fn a_lost_generation_stays_refused_once_its_stream_is_replaced() {
     World::run(1, async |world| {
         let create =
             async |client: &Client| client.create_stream("tills", 1, Default::default()).await.unwrap();
@@ -182,9 +192,9 @@ fn a_lost_generation_stays_forgotten_once_its_stream_is_replaced() {
 
         let (_site, client) = promote(&old, &backup, 1).await;
         let stream = create(&client).await;
-        replay(&stream, "mon", mon).await.unwrap();
-        stream.forget_writer_in("till", mon).await.unwrap();
-        assert_eq!(replay(&stream, "mon", mon).await, Err(Error::WriterForgotten));
+        let replayed = replay_lost(&stream, "mon", mon).await;
+        stream.forget_writer_in("till", replayed).await.unwrap();
+        assert_eq!(replay(&stream, "mon", replayed).await, Err(Error::WriterForgotten));
         stream.delete().await.unwrap();
         let late = replay(&create(&client).await, "mon", mon).await;
         assert!(late.is_err(), "a forgotten generation has returned");
@@ -192,20 +202,16 @@ fn a_lost_generation_stays_forgotten_once_its_stream_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "it is called forgotten without its events")] // Known bug 1042
 fn a_forget_before_the_replay_does_not_end_a_lost_generation() {
     World::run(1, async |world| {
         let (_site, stream, mon) = lose_monday(&world).await;
-        // A refusal would be right.
-        stream.forget_writer_in("till", mon).await.ok();
-        let replayed = replay(&stream, "mon", mon).await;
-        assert_ne!(replayed, Err(Error::WriterForgotten), "it is called forgotten without its events");
+        assert_eq!(stream.forget_writer_in("till", mon).await, Err(Error::WriterLost));
+        replay_lost(&stream, "mon", mon).await;
         assert_eq!(days(&stream).await, "mon");
     });
 }
 
 #[test]
-#[should_panic(expected = "the late copy was stored")] // Known bug 1044
 fn a_use_that_was_replayed_without_its_generation_is_not_adopted_again() {
     World::run(1, async |world| {
         let (_site, stream, mon) = lose_monday(&world).await;

@@ -1,5 +1,6 @@
 //! What befalls a restored cluster only rarely. The `restore` scenario has the storms.
 
+mod generation_model;
 mod generations;
 
 use std::ops::Range;

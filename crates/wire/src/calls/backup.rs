@@ -140,11 +140,8 @@ pub enum WriterFact {
     Inputs(RecordedInputs),
     /// Every earlier generation has been forgotten.
     EarlierForgotten,
-    /// It stands for a generation that a restore has lost. That stays true once it is over.
-    Heir {
-        client: ClientId,
-        lost: (StreamId, WriterGeneration),
-    },
+    /// It lies in a gap, but that restore did not lose it.
+    BackedUp,
     /// The first event that it stored in this container.
     FirstEvent(EventSample),
 }

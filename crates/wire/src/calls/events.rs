@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OpeningId, OrderNumber,
+    CallerId, ClientId, CommitNumber, ContainerId, Error, Gap, KeyRange, Offset, OpeningId, OrderNumber,
     Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, StreamName, Timestamp,
     TokenId, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
 };
@@ -334,10 +334,8 @@ pub struct Registration {
     pub counter: Option<Counter>,
     /// In the name's primary container, what its latest inputs have held.
     pub inputs: RecordedInputs,
-    /// Whether any generation may have been lost in a restore.
-    pub is_restored: bool,
-    /// In answer to [`WriterChange::Adopt`], the generation that is meant.
-    pub meaning: Option<WriterGeneration>,
+    /// The ids that restores have skipped, which hold this name's lost generations.
+    pub gaps: Vec<Gap>,
     /// If the generation came from a backup, the first event that it stored in this container.
     pub inherited: Option<EventSample>,
 }
@@ -379,9 +377,6 @@ pub enum WriterChange {
     /// Tells the primary what some numbers are about to mean. Nothing happens unless the name's inputs are still at the
     /// version that the caller has `seen`, so a late copy does nothing.
     RecordInput { generation: WriterGeneration, seen: u64, input: InputDigest },
-    /// Asks the primary which of its generations the `given` one means. If a restore has lost that, and the name is free,
-    /// the next generation is registered as its heir, on the same condition as any registration.
-    Adopt { given: (StreamId, WriterGeneration), seen: WritersRevision },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

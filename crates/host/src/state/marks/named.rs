@@ -7,7 +7,7 @@
 //! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers, or
 //! among its old ones.
 
-mod heirs;
+mod restores;
 mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ use anabranch_wire::input_digest::{EventSample, RecordedInputs};
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use self::heirs::Heirs;
+use self::restores::Restores;
 pub use self::saved::{SavedWriter, SavedWriters};
 use super::by_stream::ByStream;
 use super::counters::Counters;
@@ -57,7 +57,7 @@ pub(crate) struct NamedWriters {
     /// Apart from the writers, since few names have any.
     inputs: BTreeMap<Key, RecordedInputs>,
     first_events: BTreeMap<Key, EventSample>,
-    heirs: Heirs,
+    restores: Restores,
     /// All the writers are from after so many changes of security.
     security_changes: u32,
     /// The names that have enough old numbers for a page.
@@ -112,18 +112,11 @@ impl NamedWriters {
             enlisted: writer.map(|it| it.enlisted.clone()).unwrap_or_default(),
             counter: None,
             inputs: self.inputs.get(&key).cloned().unwrap_or_default(),
-            is_restored: !self.heirs.gaps.is_empty(),
-            meaning: None,
+            gaps: self.restores.gaps_of(key),
             inherited: writer
-                .filter(|it| self.heirs.is_inherited(it.generation))
+                .filter(|it| self.restores.is_inherited(it.generation))
                 .and_then(|_| self.first_events.get(&key).copied()),
         }
-    }
-
-    /// As [`Heirs::meaning`].
-    pub fn meaning(&self, key: Key, given: (StreamId, WriterGeneration)) -> Result<Option<WriterGeneration>> {
-        let current = self.writers.get(&key).map(|it| it.generation);
-        self.heirs.meaning(key, given, (current, self.next_generation()))
     }
 
     fn next_generation(&self) -> WriterGeneration {
@@ -270,11 +263,6 @@ impl NamedWriters {
         let current = |generation| writer.filter(|writer| writer.generation == generation);
         let (generation, seen) = match change {
             WriterChange::Register { generation, seen } => (generation, seen),
-            WriterChange::Adopt { given, .. } if self.meaning(key, given)?.is_some() => return Ok(false),
-            WriterChange::Adopt { seen, .. } => {
-                self.heirs.require_room(client, limit)?;
-                (self.next_generation(), seen)
-            }
             WriterChange::Forget { .. } => return Ok(true),
             WriterChange::Flushed { generation, opening, through, .. } => {
                 let flushed = writer.filter(|writer| writer.generation == generation);
@@ -329,11 +317,6 @@ impl NamedWriters {
                 };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
-            }
-            WriterChange::Adopt { given, seen } => {
-                let generation = self.next_generation();
-                self.heirs.add(client, key, given, generation);
-                return self.change(client, key, WriterChange::Register { generation, seen });
             }
             WriterChange::Flushed { opening, through, used, .. } => {
                 return self.modify(key, |writer| {
@@ -424,7 +407,7 @@ impl NamedWriters {
     }
 
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
-        self.heirs.remove_if(|of, _| of == stream);
+        self.restores.drop_stream(stream);
         for (key, writer) in Vec::from_iter(self.writers.remove_stream(stream)) {
             self.release(key, &writer);
         }
@@ -441,7 +424,6 @@ impl NamedWriters {
     }
 
     pub(super) fn drop_client(&mut self, client: ClientId) {
-        self.heirs.remove_if(|_, of| of == client);
         let mut dropped = Vec::new();
         self.writers.remove_if(|writer| writer.client == client, |key, writer| dropped.push((key, writer)));
         dropped.iter().for_each(|(key, writer)| self.release(*key, writer));

@@ -3,8 +3,7 @@
 //! Terms, marks and counters are left out. They concern only openings, and no opening outlives its cluster.
 
 use anabranch_model::{
-    ClientId, ContainerId, Gap, Offset, Result, SegmentId, StreamId, WriterGeneration, WriterId,
-    WritersRevision, codec,
+    ClientId, ContainerId, Gap, Offset, Result, SegmentId, StreamId, WriterId, WritersRevision, codec,
 };
 use anabranch_wire::calls::backup::{WriterEvent, WriterFact, WriterLife};
 use anabranch_wire::calls::events::WriterChange;
@@ -12,7 +11,7 @@ use anabranch_wire::input_digest::{EventSample, RecordedInputs};
 use anabranch_wire::used_numbers::{Series, UsedNumbers};
 use bytes::Bytes;
 
-use super::{Key, MarkUpdate, NamedWriters};
+use super::{Key, MarkUpdate, NamedWriters, Restores};
 
 /// All that one container is to know of one name.
 #[derive(Clone, Debug, Default)]
@@ -31,8 +30,8 @@ pub struct SavedWriter {
 #[derive(Debug, Default)]
 pub struct SavedWriters {
     pub living: Vec<(WriterLife, SavedWriter)>,
-    /// As in [`WriterFact::Heir`].
-    pub heirs: Vec<(WriterLife, ClientId, (StreamId, WriterGeneration))>,
+    /// Generations that the backup has, whether or not they are over.
+    pub backed_up: Vec<WriterLife>,
     /// The last is that of this restore.
     pub gaps: Vec<Gap>,
 }
@@ -69,7 +68,7 @@ impl NamedWriters {
                 .chain(self.first_events.get(&key).copied().map(WriterFact::FirstEvent))
                 .map(move |fact| WriterEvent::Writer(life, fact))
         });
-        living.chain(self.heirs.describe()).chain([WriterEvent::issued(self.next_generation())])
+        living.chain(self.restores.describe()).chain([WriterEvent::issued(self.next_generation())])
     }
 
     pub(in crate::state) fn describe_first_event(&self, key @ (stream, name): Key) -> Option<WriterEvent> {
@@ -88,10 +87,6 @@ impl NamedWriters {
         let of = |generation, fact| WriterEvent::Writer(WriterLife { stream, name, generation }, fact);
         match change {
             WriterChange::Register { generation, .. } => vec![of(generation, WriterFact::Registered(client))],
-            WriterChange::Adopt { given: lost, .. } => {
-                let heir = self.writers.get(&key).expect("it has just been registered").generation;
-                vec![of(heir, WriterFact::Registered(client)), of(heir, WriterFact::Heir { client, lost })]
-            }
             WriterChange::Forget { before } => {
                 vec![of(before, WriterFact::EarlierForgotten), WriterEvent::issued(self.next_generation())]
             }
@@ -107,13 +102,10 @@ impl NamedWriters {
 
     pub(in crate::state) fn restore(
         &mut self,
-        SavedWriters { living, heirs, gaps }: SavedWriters,
+        SavedWriters { living, backed_up, gaps }: SavedWriters,
     ) -> Result<()> {
         let next = gaps.last().expect("a restore leaves a gap").generations.end;
-        self.heirs.gaps = gaps;
-        for (WriterLife { stream, name, generation }, client, lost) in heirs {
-            self.heirs.add(client, (stream, name), lost, generation);
-        }
+        self.restores = Restores::new(gaps, backed_up);
         living.into_iter().try_for_each(|(life, saved)| self.restore_one(life, saved))?;
         self.revision = self.revision.max(WritersRevision(next.0));
         Ok(())
@@ -124,7 +116,6 @@ impl NamedWriters {
         let (SavedWriter { client, used, stored, enlisted, inputs, first_event }, key) =
             (saved, (stream, name));
         self.change(client, key, WriterChange::Register { generation, seen });
-        self.heirs.inherit(client, key, generation);
         if let Some((numbers, old_numbers)) = used {
             let decoded = codec::decode(&old_numbers)?;
             self.modify_pages(key, |old| *old = decoded);
