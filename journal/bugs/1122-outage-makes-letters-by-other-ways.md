@@ -25,3 +25,4 @@ In Python, a `TimeoutError` also goes on if one of the block's calls was cancell
 
 A bad event that fails during unrelated trouble costs its transaction. If that goes on, the stage is told that it is not getting on.
 A Rust block that uses a second client in another task is still not seen.
+Counting another task's "not found" as trouble was [bug 1360](1360-neighbours-refusal-stops-letters.md).

@@ -19,4 +19,4 @@ During the commit before a release, a wanted key cannot be read, just as it cann
 
 ## Cost
 
-A hand-over can take one more commit. A stage that reads a wanted key at every tick, and writes after each commit, keeps its keys, as in release 0.2.0.
+A hand-over can take one more commit. A stage that reads a wanted key at every tick, and writes after each commit, kept its keys, as in release 0.2.0, until [bug 1362](1362-use-after-each-commit-keeps-keys.md) was fixed.

@@ -26,4 +26,4 @@ and `test_a_commit_follows_wrapped_writes_and_failures_that_tasks_have_caught` a
 ## Cost
 
 A program that catches a refusal around `gather`, or around Python 3.11's `wait_for`, now has its transaction aborted. The changelog has the step.
-A cancellation counts as the program's own decision, even if a timeout in a task made it. So a program must still await such a task before it commits.
+A cancellation counted as the program's own decision, even if a timeout in a task made it. That was [bug 1361](1361-failure-lies-in-a-task.md).

@@ -7,7 +7,7 @@ import asyncio
 import itertools
 import os
 import weakref
-from collections.abc import Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator
 from typing import Any, TypeVar
 
 from ._native import Bell, Call, timer_seconds
@@ -15,6 +15,7 @@ from .errors import WaitTimeoutError
 from .state import _cancelled_calls
 
 T = TypeVar("T")
+_OnFailure = Callable[[BaseException], None]
 
 
 class _Sleepers:
@@ -87,15 +88,20 @@ class Queued(Coroutine[Any, Any, None]):
     A plain coroutine runs none of its code if its task is cancelled before it starts. This cancels the call.
     """
 
-    def __init__(self, call: Call[object]) -> None:
+    def __init__(self, call: Call[object], on_failure: _OnFailure = lambda _: None) -> None:
         self._call = call
-        self._waiting = self._wait(call, _current_task())
+        self._on_failure = on_failure
+        self._waiting = self._wait(call, _current_task(), on_failure)
 
     @staticmethod
-    async def _wait(call: Call[object], caller: object) -> None:
+    async def _wait(call: Call[object], caller: object, on_failure: _OnFailure) -> None:
         if asyncio.current_task() is not caller:
             call.delegate()
-        await wait(call)
+        try:
+            await wait(call)
+        except BaseException as error:
+            on_failure(error)
+            raise
 
     def __await__(self) -> Generator[Any, None, None]:
         return self._waiting.__await__()
@@ -105,7 +111,11 @@ class Queued(Coroutine[Any, Any, None]):
 
     def throw(self, *exception: Any) -> Any:
         self._call.cancel()
-        return self._waiting.throw(*exception)
+        try:
+            return self._waiting.throw(*exception)
+        except BaseException as error:
+            self._on_failure(error)
+            raise
 
     def close(self) -> None:
         self._call.cancel()

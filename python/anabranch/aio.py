@@ -15,8 +15,9 @@ from . import _log, _native
 from ._copies import find_ended_loop, is_copying
 from ._loop import Queued, wait
 from ._native import Event
-from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError
-from .state import State, _block, _cancelled_calls
+from ._write_failures import WriteFailures
+from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError, _causes
+from .state import State, _block, _cancelled_calls, _refusals
 from .values import (
     Autoscale,
     GroupInfo,
@@ -83,16 +84,12 @@ def _seconds(given: _T | datetime) -> _T | float:
 
 def _is_trouble(error: BaseException, has_cancelled_a_call: bool) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
-    causes = [error]
-    for cause in causes:
+    for cause in _causes(error):
         if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
             return True
         # Before Python 3.11, the standard library has several classes of this name.
         if has_cancelled_a_call and type(cause).__name__ == "TimeoutError":
             return True
-        grouped = getattr(cause, "exceptions", ())
-        inner = [cause.__cause__, cause.__context__, *(grouped if isinstance(grouped, tuple) else ())]
-        causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
     return False
 
 
@@ -499,6 +496,7 @@ class Transaction:
         self._native = native
         self._joined = joined
         self._ended = False
+        self._write_failures = WriteFailures(native.lose_write)
 
     @property
     def id(self) -> int:
@@ -515,7 +513,7 @@ class Transaction:
         time: float | None = None,
     ) -> Coroutine[Any, Any, None]:
         """Adds an event, ahead of every later call. Waits only if the store is behind."""
-        return Queued(self._native.write((stream, (key, data, headers, time))))
+        return Queued(self._native.write((stream, (key, data, headers, time))), self._write_failures.add)
 
     async def renew(self, timeout: float) -> None:
         """Makes the transaction time out `timeout` from now."""
@@ -524,8 +522,10 @@ class Transaction:
     def hand_in(self) -> Coroutine[Any, Any, None]:
         """Finishes this part, and leaves the commit to another process."""
         call = self._native.hand_in()
+        unseen = self._write_failures.unseen_tasks()
 
         async def hand_in() -> None:
+            await self._write_failures.check(unseen)
             await wait(call)
             self._ended = True
 
@@ -540,8 +540,10 @@ class Transaction:
         It aborts instead unless each earlier write succeeds, or its caller knew by now that it was left out.
         """
         call = self._native.commit()
+        unseen = self._write_failures.unseen_tasks()
 
         async def commit() -> int:
+            await self._write_failures.check(unseen)
             number = await wait(call)
             self._ended = True
             return number
@@ -632,13 +634,13 @@ class Batch:
             await wait(begun)
             _block.set(block)
             _cancelled_calls.set(cancelled := list[object]())
+            _refusals.set(refusals := list[str]())
             try:
                 yield
             except on as error:
                 letter = event, stream, ascii(error)
-                if _is_trouble(error, bool(cancelled)) or not (
-                    ended := self._native.end_block(block, letter)
-                ):
+                is_blameless = refusals or _is_trouble(error, bool(cancelled))
+                if is_blameless or not (ended := self._native.end_block(block, letter)):
                     raise
             else:
                 ended = self._native.end_block(block, None)

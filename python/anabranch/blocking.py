@@ -13,8 +13,8 @@ from typing import Any, Literal, TypeVar
 from . import _log, _native
 from ._copies import find_ended_loop, is_copying
 from ._native import Call, Event
-from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError
-from .state import State, _block, _cancelled_calls
+from .errors import AnabranchError, RefusedError, UnfinishedBatchError, WaitTimeoutError, _causes
+from .state import State, _block, _cancelled_calls, _refusals
 from .values import (
     Autoscale,
     GroupInfo,
@@ -81,16 +81,12 @@ def _seconds(given: _T | datetime) -> _T | float:
 
 def _is_trouble(error: BaseException, has_cancelled_a_call: bool) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
-    causes = [error]
-    for cause in causes:
+    for cause in _causes(error):
         if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
             return True
         # Before Python 3.11, the standard library has several classes of this name.
         if has_cancelled_a_call and type(cause).__name__ == "TimeoutError":
             return True
-        grouped = getattr(cause, "exceptions", ())
-        inner = [cause.__cause__, cause.__context__, *(grouped if isinstance(grouped, tuple) else ())]
-        causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
     return False
 
 
@@ -624,13 +620,13 @@ class Batch:
             Call.wait(begun)
             _block.set(block)
             _cancelled_calls.set(cancelled := list[object]())
+            _refusals.set(refusals := list[str]())
             try:
                 yield
             except on as error:
                 letter = event, stream, ascii(error)
-                if _is_trouble(error, bool(cancelled)) or not (
-                    ended := self._native.end_block(block, letter)
-                ):
+                is_blameless = refusals or _is_trouble(error, bool(cancelled))
+                if is_blameless or not (ended := self._native.end_block(block, letter)):
                     raise
             else:
                 ended = self._native.end_block(block, None)

@@ -67,3 +67,13 @@ class WriterLostError(RefusedByStoreError):
 
 class WaitTimeoutError(TimeoutError):
     """A call's `timeout` has passed. Only the wait has ended, so this is of none of the three kinds."""
+
+
+def _causes(error: BaseException) -> list[BaseException]:
+    """The exception, and all that led to it or that it groups."""
+    causes = [error]
+    for cause in causes:
+        grouped = getattr(cause, "exceptions", ())
+        inner = [cause.__cause__, cause.__context__, *(grouped if isinstance(grouped, tuple) else ())]
+        causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
+    return causes

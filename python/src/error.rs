@@ -1,6 +1,6 @@
 //! Errors as the exceptions in `anabranch.errors`. Each is a subclass of the one for its kind.
 
-use anabranch_client::{Error, ErrorKind, is_trouble};
+use anabranch_client::{Error, ErrorKind, is_answer, is_trouble};
 use pyo3::exceptions::PyTypeError;
 use pyo3::import_exception;
 use pyo3::prelude::*;
@@ -22,8 +22,14 @@ import_exception!(anabranch.errors, WaitTimeoutError);
 import_exception!(anabranch.errors, WriterForgottenError);
 import_exception!(anabranch.errors, WriterLostError);
 
+/// It must be called by the task that made the request, whose dead-letter block is told of a refusal.
 pub fn exception(error: Error) -> PyErr {
     let message = error.to_string();
+    if is_answer(&error) {
+        Python::try_attach(|py| {
+            py.import("anabranch.state")?.call_method1("_note_refusal", (&message,)).map(drop)
+        });
+    }
     match (error.kind(), error) {
         (ErrorKind::NotApplied, _) => NotAppliedError::new_err(message),
         (ErrorKind::Unknown, _) => OutcomeUnknownError::new_err(message),

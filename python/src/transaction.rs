@@ -95,6 +95,11 @@ impl Transaction {
             .when_told(move |told| outcome.on_told(told))
     }
 
+    /// For a write whose failure the program has not seen after all.
+    fn lose_write(&self) {
+        self.outcomes.begin_write();
+    }
+
     fn renew(&self, timeout: Number<f64>) -> PyResult<Call> {
         let (handle, timeout) = (self.handle.get()?.clone(), seconds(timeout)?);
         Ok(Call::new(async move { handle.renew(timeout).await }))

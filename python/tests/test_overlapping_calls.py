@@ -173,6 +173,74 @@ def test_a_commit_follows_wrapped_writes_and_failures_that_tasks_have_caught(
     assert numbers(client, output) == [1, 2]
 
 
+@pytest.mark.parametrize("form", ["wrapped", "unstarted", "inside", "nested", "refused"])
+@pytest.mark.parametrize("end", ["commit", "hand_in"])
+def test_a_transaction_goes_on_without_a_tasks_write_only_if_the_tasks_exception_was_taken(
+    cluster: Cluster, client: Client, stream: str, output: str, form: str, end: str
+) -> None:
+    async def credit(txn: aio.Transaction, timeout: float) -> None:
+        if form == "refused":
+            await txn.write("missing", "key", "5")
+        await asyncio.wait_for(txn.write(output, "key", "5"), timeout)
+
+    def start(txn: aio.Transaction) -> asyncio.Task[None]:
+        if form in ("inside", "refused"):
+            return asyncio.create_task(credit(txn, 1e-9))
+        work = credit(txn, 60) if form == "nested" else txn.write(output, "key", "5")
+        return asyncio.create_task(asyncio.wait_for(work, 0 if form == "unstarted" else 1e-9))
+
+    async def main() -> None:
+        own = await aio.connect(cluster.address)
+        for turns in *range(1, 8), None:
+            txn = await own.transaction()
+            await txn.write(stream, "key", "-5")
+            task = start(txn)
+            for _ in range(turns or 0):
+                await asyncio.sleep(0)
+            if turns is None or form == "nested":
+                await asyncio.wait([task])
+            written, ended = await asyncio.gather(task, getattr(txn, end)(), return_exceptions=True)
+            assert written is None or isinstance(ended, AbortedError), turns
+
+        async with await own.transaction() as txn:
+            await txn.write(stream, "key", "1")
+            with suppress(asyncio.TimeoutError, RefusedError):
+                await start(txn)
+
+    asyncio.run(main())
+    assert numbers(client, stream)[-1] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1361: only tasks are seen")
+def test_a_write_whose_error_lies_unread_in_a_thread_pool_aborts_its_transaction(
+    client: Client, output: str
+) -> None:
+    with pytest.raises(AbortedError), client.transaction() as txn, ThreadPoolExecutor() as pool:
+        txn.write(output, "key", "-5")
+        pool.submit(txn.write, "missing", "key", "5")
+
+
+def test_a_task_that_fails_for_another_reason_aborts_no_transaction(
+    cluster: Cluster, client: Client, output: str
+) -> None:
+    async def fail(told: asyncio.Event) -> None:
+        await told.wait()
+        raise ValueError
+
+    async def main() -> None:
+        other = asyncio.create_task(fail(told := asyncio.Event()))
+        async with await (await aio.connect(cluster.address)).transaction() as txn:
+            with suppress(RefusedError):
+                await txn.write("missing", "key", "0")
+            await txn.write(output, "key", "1")
+            told.set()
+            await asyncio.wait([other])
+        assert other.exception()
+
+    asyncio.run(main())
+    assert numbers(client, output) == [1]
+
+
 def test_a_block_that_is_cancelled_in_its_closing_commit_aborts(cluster: Cluster) -> None:
     async def block(txn: aio.Transaction) -> None:
         async with txn:
@@ -291,6 +359,44 @@ def test_a_missing_stream_makes_no_dead_letter_however_its_error_is_wrapped(
             raise ValueError(errors)
 
     with pytest.raises(ValueError, match="missing"):
+        one_event(work)
+    assert numbers(client, output) == []
+
+
+@pytest.mark.parametrize("asker", ["block", "task", "stranger"])
+def test_a_missing_stream_whose_error_is_hidden_stops_only_the_letter_of_the_block_that_asked(
+    client: Client, cluster: Cluster, stream: str, output: str, asker: str
+) -> None:
+    async def ask(own: aio.Client) -> None:
+        with suppress(RefusedError):
+            await own.describe_stream("missing")
+
+    async def main() -> None:
+        own, outside = await aio.connect(cluster.address), copy_context()
+        async for batch in (stage := own.stage(stream, source=stream)):
+            for event in batch:
+                async with batch.or_dead_letter(event, output):
+                    context = outside if asker == "stranger" else copy_context()
+                    await (ask(own) if asker == "block" else context.run(asyncio.create_task, ask(own)))
+                    raise ValueError
+            stage.stop()
+
+    fill(client, stream, range(1))
+    with suppress(ValueError, AbortedError):
+        asyncio.run(main())
+    assert numbers(client, output) == ([0] if asker == "stranger" else [])
+
+
+def test_a_blocking_call_that_finds_a_stream_missing_stops_its_blocks_letter(
+    client: Client, one_event: OneEvent, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            with suppress(RefusedError):
+                client.describe_stream("missing")
+            raise ValueError
+
+    with pytest.raises(ValueError):
         one_event(work)
     assert numbers(client, output) == []
 

@@ -79,7 +79,7 @@ pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::{Force, Stream};
 pub use time_text::{parse_duration, parse_time};
 pub use transaction::Transaction;
-pub use trouble::is_trouble;
+pub use trouble::{is_answer, is_trouble};
 pub use worker::{
     Batch, BatchIter, CommitMode, LentState, PendingCommit, Sink, SinkBatch, SinkOptions, State, Step, Tick,
     Worker, WorkerOptions,

@@ -2,16 +2,20 @@
 //!
 //! That code may wrap an error in a type of its own, reduce it to text, or stop waiting by a timeout of its own. So trouble
 //! is noted where a wait ends, both for the task that was waiting and for its whole client.
+//!
+//! An *answer*, such as that a stream is missing, concerns only whoever asked. Another task's code is taken to have failed
+//! by it only if its error quotes it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{AbortReason, Error, Result};
 use anabranch_platform::Env;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use crate::tuning::SHORTEST_TIMEOUT;
+use crate::tuning::{ANSWERS_KEPT, SHORTEST_TIMEOUT};
 
 tokio::task_local! {
     static OF_TASK: Arc<Troubles>;
@@ -21,6 +25,8 @@ tokio::task_local! {
 pub struct Troubles {
     env: Env,
     latest: Mutex<Option<(Instant, Error)>>,
+    /// Each is here once, and the latest is first.
+    answers: Mutex<VecDeque<(Instant, Error)>>,
 }
 
 /// A wait for the store. One that is dropped before its end is trouble too, unless it was short.
@@ -42,19 +48,52 @@ pub fn is_trouble(error: &Error) -> bool {
     )
 }
 
+/// Whether it is a sound store's word on one request, which says nothing of any other.
+#[doc(hidden)]
+pub fn is_answer(error: &Error) -> bool {
+    use Error::*;
+    matches!(
+        error,
+        NotFound(_)
+            | UnknownStream(_)
+            | Replaced { .. }
+            | WriterForgotten
+            | Superseded
+            | Denied(_)
+            | Aborted { reason: AbortReason::Requested | AbortReason::MemberReplaced, .. }
+    )
+}
+
 /// Also gives the latest trouble that `work` has met in its own task.
 pub fn during<T, F: Future<Output = T>>(env: Env, work: F) -> impl Future<Output = (T, Option<Error>)> {
-    let latest = |troubles: &Arc<Troubles>| Some(troubles.latest.lock().take()?.1);
+    let latest = |troubles: &Arc<Troubles>| {
+        Some(troubles.latest.lock().take().or_else(|| troubles.answers.lock().pop_front())?.1)
+    };
     OF_TASK.scope(Troubles::new(env), work.map(move |done| (done, OF_TASK.with(latest))))
 }
 
 impl Troubles {
     pub fn new(env: Env) -> Arc<Self> {
-        Arc::new(Self { env, latest: Mutex::default() })
+        Arc::new(Self { env, latest: Mutex::default(), answers: Mutex::default() })
     }
 
-    pub fn since(&self, time: Instant) -> Option<Error> {
-        self.latest.lock().as_ref().filter(|(at, _)| *at >= time).map(|(_, error)| error.clone())
+    /// Any that may have failed code which began at `time`, and whose error says `reason`.
+    pub fn since(&self, time: Instant, reason: &str) -> Option<Error> {
+        let recent = |(at, error): &(Instant, Error)| (*at >= time).then(|| error.clone());
+        let is_quoted = |it: &Error| reason.contains(&it.to_string()) || reason.contains(&format!("{it:?}"));
+        let latest = self.latest.lock().as_ref().and_then(recent);
+        latest.or_else(|| self.answers.lock().iter().map_while(recent).find(is_quoted))
+    }
+
+    fn add(&self, error: &Error) {
+        if is_answer(error) {
+            let mut answers = self.answers.lock();
+            answers.retain(|(_, earlier)| earlier != error);
+            answers.push_front((self.env.now(), error.clone()));
+            answers.truncate(ANSWERS_KEPT);
+        } else {
+            *self.latest.lock() = Some((self.env.now(), error.clone()));
+        }
     }
 
     pub fn begin_wait(self: &Arc<Self>) -> StoreWait {
@@ -94,7 +133,7 @@ impl StoreWait {
 
     fn note(&mut self, error: &Error) {
         for (troubles, _) in std::mem::take(&mut self.0).into_iter().flatten().filter(|_| is_trouble(error)) {
-            *troubles.latest.lock() = Some((troubles.env.now(), error.clone()));
+            troubles.add(error);
         }
     }
 }

@@ -10,7 +10,7 @@ use super::batch_size::{Overrun, Timed};
 use super::output::{out_of_time, unless_aborted};
 use super::overlap::{InFlight, PendingCommit, Request, Settled, is_lost};
 use super::owed::Input;
-use super::{CommitMode, Positions, Scope, Tick, Work, Worker};
+use super::{CommitMode, Positions, Release, Scope, Tick, Work, Worker};
 use crate::Transaction;
 use crate::tuning::{LONGEST_OVERLAPPED_INTERVAL, MAX_SILENT_REDOS};
 
@@ -185,6 +185,9 @@ impl Worker {
         self.batch_size.on_commit(self.slow_start.taken_bytes());
         self.slow_start.on_commit(was_full);
         self.committed = self.committed.take().map(|_| self.reader.position());
+        if !self.wanted.is_empty() {
+            self.release = self.release.max(Release::Due);
+        }
         self.start_again();
     }
 

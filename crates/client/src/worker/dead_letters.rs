@@ -38,7 +38,8 @@ impl Worker {
     ///
     /// An outage or a missing stream is no fault of the event's. If `process` fails after one of its requests to the store
     /// has failed in such a way, or has timed out, there is no letter, and this call fails with that request's error. If
-    /// only another task of this client has met such trouble meanwhile, the input comes again without an error.
+    /// only another task of this client has met an outage meanwhile, or a refusal that the error of `process` quotes, the
+    /// input comes again without an error.
     pub fn or_dead_letter<T, E: Display>(
         &mut self,
         event: &StoredEvent,
@@ -90,7 +91,7 @@ impl Worker {
     pub async fn dead_letter(&mut self, event: &StoredEvent, stream: &Stream, reason: &str) -> Result<()> {
         let Some(Savepoint { unfinished, began, .. }) = self.take_savepoint() else { return Ok(()) };
         self.state.end_savepoint(true)?;
-        if let Some(trouble) = self.trouble_since(began) {
+        if let Some(trouble) = self.trouble_since(began, reason) {
             tracing::warn!(%trouble, reason, "an event may have failed through no fault of its own, and will come again");
             // The block stays unfinished.
             return Ok(());
@@ -110,10 +111,13 @@ impl Worker {
     }
 
     /// Any task may have been working for the block. A request that is still trying matters only to a timeout.
-    fn trouble_since(&self, began: Instant) -> Option<Error> {
+    fn trouble_since(&self, began: Instant, reason: &str) -> Option<Error> {
         let hosts = self.source.hosts();
         let may_have_timed_out = hosts.env.now() >= began + SHORTEST_TIMEOUT;
-        hosts.troubles.since(began).or_else(|| hosts.waits.outage_since(began).filter(|_| may_have_timed_out))
+        hosts
+            .troubles
+            .since(began, reason)
+            .or_else(|| hosts.waits.outage_since(began).filter(|_| may_have_timed_out))
     }
 
     fn take_savepoint(&mut self) -> Option<Savepoint> {

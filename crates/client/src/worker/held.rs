@@ -4,6 +4,7 @@
 //! and so on for ever. So such writes are *held* in memory until their work needs a transaction.
 //!
 //! Keys can be released beside such work, unless it has read or changed their state. Its output must then commit first.
+//! That could go on for ever too, so after one commit the stage has only until its next step to use the keys that are wanted.
 
 use std::collections::VecDeque;
 
@@ -27,6 +28,16 @@ pub(super) enum Reads {
     Unwanted(u64),
     #[default]
     None,
+}
+
+/// How long the keys that are wanted have been kept.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Release {
+    Early,
+    /// A commit has been made since they were wanted.
+    Due,
+    /// The stage has taken a step since then.
+    Overdue,
 }
 
 impl Work {
@@ -69,12 +80,23 @@ impl Worker {
         self.work.iter_mut().for_each(|work| work.reads = work.reads.min(reads));
     }
 
-    /// Whether only a commit that is under way keeps the worker from releasing keys.
+    pub(super) fn end_use_of_wanted_keys(&mut self) {
+        if self.release == Release::Due {
+            self.release = Release::Overdue;
+        }
+    }
+
+    /// Whether only a commit that is under way, or a last one without input, keeps the worker from releasing keys.
     pub(super) fn is_about_to_release(&self) -> bool {
-        (self.committing.is_some() || self.in_flight.is_some())
+        (self.committing.is_some() || self.in_flight.is_some() || self.release == Release::Overdue)
             && !self.wanted.is_empty()
             && self.work.as_ref().is_none_or(Work::is_local)
             && !self.state.has_changes_in(&self.wanted)
+    }
+
+    /// Input would need the keys again.
+    pub(super) fn holds_input_for_release(&self) -> bool {
+        self.release == Release::Overdue && self.work.as_ref().is_some_and(Work::is_local)
     }
 
     pub(super) fn drop_stray_work(&mut self) {

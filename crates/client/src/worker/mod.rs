@@ -44,7 +44,7 @@ use batch_size::BatchSize;
 use commit::Committing;
 use cut_off::CutOff;
 use dead_letters::Savepoint;
-use held::{Held, Reads};
+use held::{Held, Reads, Release};
 use idle_time::IdleTime;
 use inputs::{Inputs, Positions};
 pub use keyed::{LentState, State};
@@ -92,6 +92,7 @@ pub struct Worker {
     /// Of the latest share that has been acted on.
     version: u64,
     wanted: Vec<KeyRange>,
+    release: Release,
     /// Until a release has been answered, a late copy of it could still take keys away.
     is_releasing: bool,
     /// The release, or the question for the committed position.
@@ -194,6 +195,7 @@ impl Worker {
             member,
             version,
             wanted,
+            release: Release::Early,
             is_releasing: false,
             asking: Resumable::default(),
             is_stale: false,
@@ -256,6 +258,7 @@ impl Worker {
         if let Some(Committing { tick, .. }) = self.committing {
             return Ok(Step::Tick(tick));
         }
+        self.end_use_of_wanted_keys();
         self.drop_stray_work();
         self.state.fold_committed()?;
         // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
@@ -282,7 +285,7 @@ impl Worker {
                 continue;
             }
             let due = self.work.as_ref().map(|work| work.tick.due);
-            let bytes = if self.is_cut_off(env.now()) { 0 } else { bytes };
+            let bytes = if self.is_cut_off(env.now()) || self.holds_input_for_release() { 0 } else { bytes };
             let wake_at =
                 self.work.as_ref().and_then(|work| work.cut_off.at).or(due).unwrap_or(self.idle_commit_at);
             let limit = || {
@@ -437,7 +440,7 @@ impl Worker {
             self.state.grant(&position::keys(&share.position), share.has_state);
             self.committed = Some(committed.extended(&position));
             self.reader.seek(&self.reader.position().extended(&position));
-            (self.version, self.wanted) = (share.version, share.wanted);
+            (self.version, self.wanted, self.release) = (share.version, share.wanted, Release::Early);
             return Ok(true);
         }
         if self.wanted.is_empty() || self.work_needs_keys() {
@@ -463,6 +466,7 @@ impl Worker {
         self.reader.seek(&position);
         self.state.grant(&position::keys(&share.position), share.has_state);
         self.owed.on_position(&position);
+        self.release = Release::Early;
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(position));
     }
 

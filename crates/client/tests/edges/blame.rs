@@ -16,6 +16,7 @@ enum Use {
     Ack,
     Flush,
     Read,
+    OpenMissing,
 }
 
 const USES: [Use; 4] = [Use::LookUp, Use::Ack, Use::Flush, Use::Read];
@@ -69,6 +70,11 @@ async fn prepare(client: Client, stream: Stream, what: Use) -> Call {
                 writer.flush().await?;
             }
             Use::Read => _ = reader.next_event().await?,
+            Use::OpenMissing => {
+                let missing = client.stream("missing").await;
+                assert!(client.stream("optional").await.is_err());
+                missing?;
+            }
         }
         Ok(())
     };
@@ -113,4 +119,25 @@ fn a_bad_event_makes_a_letter_though_its_failure_cancels_a_call() {
             "{what:?}"
         );
     }
+}
+
+#[test]
+fn a_bad_event_makes_a_letter_though_another_task_finds_a_stream_missing() {
+    let beside = async |env: &Env, call: Call| env.spawn(call).await.or(Ok(()));
+    assert!(makes_a_letter(false, beside, Use::OpenMissing));
+}
+
+#[test]
+fn a_missing_stream_makes_no_letter_if_the_block_meets_it_or_fails_with_it() {
+    assert!(!makes_a_letter(false, async |_, call| call.await.or(Ok(())), Use::OpenMissing));
+    assert!(!makes_a_letter(false, async |env, call| env.spawn(call).await, Use::OpenMissing));
+    let debugs = async |env: &Env, call: Call| Ok(env.spawn(call).await.map_err(|it| format!("{it:?}"))?);
+    assert!(!makes_a_letter(false, debugs, Use::OpenMissing));
+}
+
+#[test]
+#[should_panic(expected = "a missing stream made a letter")] // Known bug 1360
+fn a_missing_stream_makes_no_letter_though_another_task_meets_it_and_its_error_is_hidden() {
+    let hides = async |env: &Env, call: Call| env.spawn(call).await.or(Err("no rate".into()));
+    assert!(!makes_a_letter(false, hides, Use::OpenMissing), "a missing stream made a letter");
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anabranch_client::{CommitMode, Settings, Worker, WorkerOptions};
+use anabranch_client::{CommitMode, Settings, Step, Worker, WorkerOptions};
 use anabranch_platform::Task;
 
 use crate::cluster::{Cluster, run_with};
@@ -183,4 +183,63 @@ fn state_that_is_read_before_a_commit_and_written_after_it_keeps_its_key() {
         worker.commit().await.unwrap();
         has_read
     });
+}
+
+fn hands_over_despite_a_write_after_every_commit(options: WorkerOptions) {
+    type Use = fn(&mut Worker) -> bool;
+    let scans: Use = |worker| worker.state().scan().all(|it| it.is_ok());
+    let puts: Use = |worker| {
+        gets_every_key(worker) && (0..KEYS).all(|number| worker.state().put(key(number), "").is_ok())
+    };
+    let uses: [(Use, Use); 3] = [(gets_every_key, |_| true), (|_| true, scans), (gets_every_key, puts)];
+    for (before, after) in uses {
+        run_with(false, 3, 1, async |cluster| {
+            let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+            cluster.stream("beats", 1).await;
+            let (mut worker, out) = join(&cluster, Settings::default(), options.clone()).await;
+            let beats = cluster.client("worker").await.stream("beats").await.unwrap();
+            cluster.world.node("worker").env().timeout(SECOND, worker.step()).await;
+            let (all, has_handed_over) = (worker.keys(), Cell::new(false));
+            let stage = async {
+                loop {
+                    if let Step::Events(batch) = worker.step().await.unwrap() {
+                        for event in batch {
+                            worker.state().get(event.key()).unwrap();
+                            worker.write_event(&out, &event).await.unwrap();
+                        }
+                    } else {
+                        before(&mut worker);
+                        worker.start_commit().await.unwrap();
+                        after(&mut worker);
+                        worker.write(&beats, "total", "").await.unwrap();
+                    }
+                    has_handed_over.set(worker.keys() != all);
+                }
+            };
+            let load = async {
+                for number in 0..60 {
+                    write(&input, number..number + 1).await;
+                    cluster.world.sleep(SECOND / 10).await;
+                    if number == 5 {
+                        add_a_worker(&cluster, &options).await;
+                    }
+                }
+                assert!(has_handed_over.get(), "the keys are never handed over");
+                cluster.world.sleep(3 * SECOND).await;
+            };
+            futures::future::select(Box::pin(stage), Box::pin(load)).await;
+            require_exactly(&read(&output).await, 0..60);
+        });
+    }
+}
+
+#[test]
+fn a_stage_that_uses_state_at_every_tick_and_writes_after_every_commit_hands_keys_over() {
+    each_way_to_commit().take(3).for_each(hands_over_despite_a_write_after_every_commit);
+}
+
+#[test]
+#[should_panic(expected = "the keys are never handed over")] // Known bug 1362
+fn a_write_after_every_commit_does_not_stop_a_stage_whose_rounds_are_shorter_than_a_call() {
+    each_way_to_commit().skip(3).for_each(hands_over_despite_a_write_after_every_commit);
 }
