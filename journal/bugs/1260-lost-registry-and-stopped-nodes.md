@@ -19,7 +19,7 @@ Unlike the rebuild, it changes no format, and nothing of the old cluster. It ref
 ## What failed on the way
 
 - Seed 121 of `offline-pipeline` had a container that had begun and had no entry. The controller's log now says which containers there are.
-- Seed 531 had unacknowledged entries after a hole that a roll had left. `offline/tail.rs` has the rule. By reading, `rediscover` lacks it, and a salvage could fill such a hole with an earlier owner's entry.
+- Seed 531 had unacknowledged entries after a hole that a roll had left. `ledger/line` has the rule, which [a salvage lacked too](1390-salvage-and-holes.md).
 - The command once panicked with "this keeps the watch running". The inferred cause is that the runtime's shutdown dropped a task under another, so it is no longer shut down. That was not reproduced.
 
 ## Tests

@@ -3,21 +3,18 @@
 //! This is only for a cluster that is read-only. A log that went back to what its record says would name objects that
 //! have been deleted, and disagree with the other logs. So it always goes forward to its newest state.
 //!
-//! A ledger's number tells its owner, and a later owner's entries replace an earlier one's, so the
-//! ledgers can be put in line from the newest backwards. The replay starts at the last whole snapshot. That is at or
+//! The entries are put in order by `line`. The replay starts at the last whole snapshot. That is at or
 //! after the true checkpoint, so it meets nothing that a takeover had left out and a truncation has since uncovered.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use anabranch_model::{LedgerNumber, LogId, Lsn, Result};
+use anabranch_model::{LogId, Lsn, OwnerEpoch, Result};
 use anabranch_registry::records::{Ledger, LogRecord, LostDisk};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, Parts};
-use rangemap::RangeSet;
 
 use crate::batch::{begins_snapshot, ends_snapshot};
+use crate::line::{Lines, Stretch};
 use crate::lost_disk::not_declared_lost;
 use crate::read::LedgerRead;
 use crate::settings::LEAST_QUORUM;
@@ -33,9 +30,6 @@ pub(crate) struct Rediscovered {
     pub end: Lsn,
 }
 
-/// Consecutive entries of one ledger, each of which some server holds.
-type Stretch = (LedgerNumber, Range<Lsn>);
-
 /// Gives `None` if `record` names all that the servers have of the log, or they have no snapshot to start from. A log
 /// without a ledger on record would then begin again, empty, so that waits for as long as any server holds part of it.
 pub(crate) async fn rediscover(
@@ -47,7 +41,14 @@ pub(crate) async fn rediscover(
     loop {
         client.roster_known().await;
         let answers = client.survey_all(GetReplicaStatus::of(log), usize::MAX).await;
-        let line = line_up(answers.values().flat_map(|holdings| holdings.held.iter().cloned()));
+        let line = match choose_line(client, log, &answers).await {
+            Ok(line) => line,
+            Err(error) => {
+                waiting(Wait::Unreadable(error));
+                client.env.sleep(RETRY_AFTER).await;
+                continue;
+            }
+        };
         // The log may have moved to any server, and what is settled here is settled for good.
         let silent = client.roster().keys().filter(|it| !answers.contains_key(*it)).cloned().collect();
         let silent = not_declared_lost(&client.registry, silent).await?;
@@ -62,7 +63,10 @@ pub(crate) async fn rediscover(
         // A log that began after the backup has no ledger on record, so all of it must be found again.
         let is_unrecorded = record.ledgers.is_empty();
         let has_all = reaches_start && !is_unrecorded && (silent.is_empty() || others < LEAST_QUORUM);
-        let has_gone_on = line.last().map(|(ledger, _)| *ledger) > record.ledgers.last().map(|it| it.number);
+        // A later owner has ended the record's ledger, even if all that is left of its own is detached.
+        let open = record.ledgers.last().map(|it| it.number);
+        let has_gone_on =
+            line.last().map(|(ledger, _)| *ledger) > open || last_owner(&answers) > open.map(|it| it.owner());
         if has_all && !has_gone_on {
             return Ok(None);
         }
@@ -86,27 +90,24 @@ pub(crate) async fn rediscover(
     }
 }
 
-/// The log's newest entries, as far back as they have no gap. Ledgers' numbers rise along it.
-pub fn line_up(held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
-    let mut by_ledger = BTreeMap::<_, RangeSet<Lsn>>::new();
-    for (ledger, entries) in held.filter(|(_, entries)| !entries.is_empty()) {
-        by_ledger.entry(ledger).or_default().insert(entries);
+fn last_owner(answers: &Answers) -> Option<OwnerEpoch> {
+    answers.values().filter_map(|it| Some(it.held.last()?.0.owner())).max()
+}
+
+async fn choose_line(client: &LogClient, log: LogId, answers: &Answers) -> Result<Vec<Stretch>> {
+    let (held, last) = (answers.values().flat_map(|it| it.held.iter().cloned()), last_owner(answers));
+    // A server knows how far a ledger was acknowledged only once it holds some of it. If none knows, nothing is detached.
+    let acknowledged = answers.values().filter_map(|it| {
+        let (ledger, acknowledged) = it.latest?;
+        (it.held.last()?.0 == ledger && Some(ledger.owner()) == last).then_some(acknowledged)
+    });
+    let Lines { detached, attached } = Lines::of(held, acknowledged.max().unwrap_or(Lsn(u64::MAX)));
+    for line in detached {
+        if find_checkpoint(client, log, &line, answers, None).await?.is_some() {
+            return Ok(line);
+        }
     }
-    let runs =
-        || by_ledger.iter().flat_map(|(&ledger, runs)| runs.iter().map(move |run| (ledger, run.clone())));
-    // One owner's ledgers agree where they overlap. The newest may be of a roll that a takeover cut short.
-    let rank = |(ledger, entries): &Stretch| (ledger.owner(), entries.end, Reverse(entries.start));
-    let mut line = Vec::from_iter(runs().max_by_key(rank));
-    while let Some(&(later, Range { start: end, .. })) = line.last()
-        && let Some(earlier) = runs()
-            .filter(|(ledger, run)| *ledger < later && run.start < end && end <= run.end)
-            .map(|(ledger, run)| (ledger, run.start..end))
-            .max_by_key(rank)
-    {
-        line.push(earlier);
-    }
-    line.reverse();
-    line
+    Ok(attached)
 }
 
 /// A log that has no snapshot is replayed from its `beginning`, if that is given.
@@ -151,37 +152,5 @@ impl LastSnapshot {
 
     pub fn start(&self) -> Option<Lsn> {
         self.whole
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use anabranch_model::OwnerEpoch;
-
-    use super::*;
-
-    fn stretches<const N: usize>(all: [(u64, u32, Range<u64>); N]) -> Vec<Stretch> {
-        let stretch = |(owner, nth, it): (_, _, Range<_>)| {
-            (LedgerNumber::new(OwnerEpoch(owner), nth), Lsn(it.start)..Lsn(it.end))
-        };
-        all.map(stretch).into()
-    }
-
-    #[test]
-    fn a_later_owners_entries_replace_those_that_its_takeover_left_out() {
-        let held = stretches([(1, 1, 0..30), (2, 1, 10..25), (3, 1, 20..22), (3, 1, 21..24)]);
-        assert_eq!(line_up(held.into_iter()), stretches([(1, 1, 0..10), (2, 1, 10..20), (3, 1, 20..24)]));
-    }
-
-    #[test]
-    fn a_roll_that_was_cut_short_makes_no_gap() {
-        let held = stretches([(1, 1, 0..20), (1, 2, 10..12), (2, 1, 20..30), (2, 2, 25..26)]);
-        assert_eq!(line_up(held.into_iter()), stretches([(1, 1, 0..20), (2, 1, 20..30)]));
-    }
-
-    #[test]
-    fn what_lies_before_a_gap_is_left_out() {
-        let held = stretches([(1, 1, 0..5), (1, 1, 8..10), (1, 2, 10..20)]);
-        assert_eq!(line_up(held.into_iter()), stretches([(1, 1, 8..10), (1, 2, 10..20)]));
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anabranch_ledger::{Entry, IfMissing, Import, LastSnapshot, Log, LogClient};
+use anabranch_ledger::{Entry, IfMissing, Import, LastSnapshot, Lines, Log, LogClient, Stretch};
 use anabranch_log_server::OfflineJournal;
 use anabranch_model::{ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Disk, Env};
@@ -14,7 +14,6 @@ use anabranch_registry::records::LEAST_QUORUM;
 use anabranch_wire::calls::log_server::EntryInfo;
 use futures::future::join_all;
 
-use super::tail::{Stretch, Tail};
 use crate::progress::Progress;
 use crate::tuning::{ENTRIES_READ_AT_ONCE, UNSTORED_MARKS};
 
@@ -33,8 +32,13 @@ struct FoundLog {
 }
 
 impl FoundLog {
-    fn copies(&self, (owner, run): Stretch) -> impl Iterator<Item = &Copies> {
-        self.entries.range((owner, run.start)..(owner, run.end)).map(|(_, copies)| copies)
+    fn held(&self) -> impl Iterator<Item = Stretch> {
+        self.entries.keys().map(|&(owner, lsn)| (LedgerNumber::new(owner, 0), lsn..lsn.next()))
+    }
+
+    fn copies(&self, line: &[Stretch]) -> Vec<&Copies> {
+        let keys = line.iter().map(|(ledger, run)| (ledger.owner(), run.start)..(ledger.owner(), run.end));
+        keys.flat_map(|it| self.entries.range(it)).map(|(_, copies)| copies).collect()
     }
 }
 
@@ -143,13 +147,12 @@ impl Journals {
     async fn import(&self, log: LogId, client: &LogClient, progress: &Progress) -> Result<OwnerEpoch> {
         let found = &self.logs[&log];
         let (&owner, &acknowledged) = found.acknowledged.last_key_value().expect("it was found by a ledger");
-        let line =
-            self.choose_line(log, Tail::of(found.entries.keys().copied(), owner, acknowledged)).await?;
+        let line = self.choose_line(log, Lines::of(found.held(), acknowledged)).await?;
         let line_end = line.last().map_or(Lsn(0), |(_, newest)| newest.end);
         if line_end < acknowledged {
             return Err(gap(log, format!("it had reached entry {acknowledged}, and no folder goes so far")));
         }
-        let of_line = Vec::from_iter(line.into_iter().flat_map(|it| found.copies(it)));
+        let of_line = found.copies(&line);
         let (mut import, mut end) = (Import::new(client, log, owner).await, Lsn(0));
         for batch in of_line.chunks(ENTRIES_READ_AT_ONCE) {
             // One that is damaged everywhere may have been truncated. If it is needed, its owner finds that.
@@ -174,18 +177,18 @@ impl Journals {
         }
     }
 
-    async fn choose_line(&self, log: LogId, Tail { detached, line }: Tail) -> Result<Vec<Stretch>> {
-        for run in detached {
+    async fn choose_line(&self, log: LogId, Lines { detached, attached }: Lines) -> Result<Vec<Stretch>> {
+        for line in detached {
             let mut snapshot = LastSnapshot::default();
-            for copies in self.logs[&log].copies(run.clone()) {
+            for copies in self.logs[&log].copies(&line) {
                 let damaged = || gap(log, format!("every copy of entry {} is damaged", copies.info.lsn));
                 snapshot.note(copies.info.lsn, &self.read(log, copies).await.ok_or_else(damaged)?.head);
             }
             if snapshot.start().is_some() {
-                return Ok(vec![run]);
+                return Ok(line);
             }
         }
-        Ok(line)
+        Ok(attached)
     }
 
     async fn read(&self, log: LogId, Copies { info, places }: &Copies) -> Option<Entry> {

@@ -7,7 +7,6 @@
 mod journals;
 mod overlay;
 mod private_cluster;
-mod tail;
 
 use std::sync::Arc;
 use std::time::Duration;
