@@ -3,12 +3,16 @@
 //! A cluster that can only be read takes no cuts, and its controller and containers may disagree about which segments
 //! there are and where they end. So each segment that either knows of is read by itself, as far as its container has it.
 //! Every container is asked, since the segments that led to the others may have been forgotten.
+//! Nothing in a segment shows that a commit has yet to reach it, so the leader is asked that before any is read.
 //! A successor's id is higher than its predecessors', which keeps each key's events in order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
 use anabranch_model::{ContainerId, Error, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
+use anabranch_platform::{Backoff, Env};
+use anabranch_wire::calls::control::Lack;
 use anabranch_wire::calls::events::Subscribe;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -39,7 +43,7 @@ pub struct Settings {
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
-    settings.client.run(async |_, client, output| {
+    settings.client.run(async |env, client, output| {
         let stream = client.stream(settings.stream.as_str()).await?;
         let format = settings.format.format(output.json);
         let show = |events: Vec<StoredEvent>| {
@@ -78,6 +82,14 @@ pub fn run(settings: &Settings) -> Result<()> {
                 }
             }
         }
+        for (container, lack) in await_merges(env, &stream, &silent, settings.client.patience()).await? {
+            let what = match lack {
+                Lack::Report => "has not said whether it has merged every commit",
+                Lack::Merge => "has yet to merge a commit; `anabranch status` says what it waits for",
+                Lack::Orders => "has gone back in time, and may have lost events",
+            };
+            gaps.note(format!("container {container} {what}"));
+        }
         while let Some((_, segment)) = unread.pop_first() {
             if !silent.contains(&segment.container) {
                 let successors = read_segment(&stream, segment, show, is_meant, &mut gaps).await?;
@@ -87,6 +99,24 @@ pub fn run(settings: &Settings) -> Result<()> {
         ensure!(gaps.0.is_empty(), "the salvage is incomplete, as said above; all else has been printed");
         Ok(())
     })
+}
+
+/// Gives the containers that still lack commits when `patience` has run out, but for those that are known to be `silent`.
+async fn await_merges(
+    env: &Env,
+    stream: &Stream,
+    silent: &BTreeSet<ContainerId>,
+    patience: Duration,
+) -> Result<Vec<(ContainerId, Lack)>> {
+    let (began, mut backoff) = (env.now(), Backoff::default());
+    loop {
+        let mut lacking = stream.describe().await?.lacking;
+        lacking.retain(|(container, _)| !silent.contains(container));
+        if lacking.is_empty() || env.now() - began >= patience {
+            return Ok(lacking);
+        }
+        backoff.wait(env).await;
+    }
 }
 
 /// What could not be salvaged. It fails the command only at the end, so that it keeps nothing else from being printed.

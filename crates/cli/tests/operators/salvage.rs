@@ -190,6 +190,8 @@ fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_
     }
     site.restart(&[Role::Host])?;
     site.wait_for_containers("the takeovers", |_| true)?;
+    text(&site, "", "stream create plain --segments 3")?;
+    text(&site, &round(0), "write plain --json")?;
     text(&site, "", &format!("txn commit {lost} --writes 1"))?;
     text(&site, "", &format!("txn commit {} --writes 1", begin(&site, 1)?))?;
     let is_stuck = |all: &[ContainerReport]| all.iter().flat_map(|it| &it.unreadable).count() == 2;
@@ -198,7 +200,11 @@ fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_
 
     make_read_only(&mut site)?;
     site.wait_for_containers("unreadable pieces", is_stuck)?;
-    ensure!(text(&site, "", "salvage committed --json")?.is_empty());
+    let output = run(&site, "", "salvage committed --json --wait 5s")?;
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.stdout.is_empty() && !output.status.success(), "two commits were left out in silence");
+    ensure!(complaints.contains("has yet to merge"), "{complaints}");
+    ensure!(counts(&text(&site, "", "salvage plain --json")?)?.into_iter().eq(0..ROUND_EVENTS));
 
     text(&site, "", &format!("txn give-up {lost}"))?;
     site.wait_for_containers("the merges", |all| all.iter().all(|it| it.unreadable.is_empty()))?;

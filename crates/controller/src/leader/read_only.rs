@@ -3,12 +3,13 @@
 //! Its own log may then have forgotten ids that containers still use, so it hands out none, and queues no order. It
 //! places containers, says which streams and segments it knows of, and passes on an operator's word to give up a piece.
 
-use anabranch_model::{NodeName, Result};
+use anabranch_model::{ContainerId, NodeName, Result};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::control::{ControlCall, Lack};
 use anabranch_wire::calls::orders::LeaderId;
 
 use super::Leader;
+use crate::state::Stream;
 
 impl Leader {
     /// Cuts are refused since they are orders, and transactions' outcomes since the log may have lost them.
@@ -37,6 +38,26 @@ impl Leader {
             ) => Ok(()),
             (_, Some(_)) => Err(Salvage::refusal()),
         }
+    }
+
+    /// Neither side's word is enough: this log may have forgotten a commit, and a container may never have been sent one.
+    pub(super) fn containers_that_lack_commits(&self, stream: &Stream) -> Vec<(ContainerId, Lack)> {
+        if self.salvage.is_none() {
+            return Vec::new();
+        }
+        let (hosts, queues) = (self.hosts.placer.observations(), &self.state().queues);
+        let lack = |container| {
+            let reports = hosts.values().flat_map(|it| &it.containers).filter(|it| it.container == container);
+            match reports.max_by_key(|it| it.epoch).and_then(|it| it.merges.as_ref()) {
+                Some(progress) => {
+                    queues.get(container).unwrap_or(&Default::default()).lack(stream.id(), progress)
+                }
+                None if self.context.env.level().is_finalised() => Some(Lack::Report),
+                // A host of release 0.2.0 never says.
+                None => queues.has_merges(container, stream.id()).then_some(Lack::Merge),
+            }
+        };
+        self.state().placement.seats.keys().filter_map(|&it| Some((it, lack(it)?))).collect()
     }
 
     /// A leader asks for reports only once its ledger is in the registry, so a sound log knows of every such leader.

@@ -278,6 +278,7 @@ impl Leader {
                 containers: self.state().placement.seats.len() as u32,
                 last_shared_commit: stream.last_shared_commit,
                 head_time: Some(stream.head_time(self.uptime, self.context.env.wall_clock())),
+                lacking: self.containers_that_lack_commits(stream),
             }
         });
         self.journal.answer_freshly(responder, description);

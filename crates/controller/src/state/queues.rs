@@ -9,7 +9,8 @@ use std::slice;
 use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, StreamId, TxnId};
-use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied, Piece};
+use anabranch_wire::calls::control::Lack;
+use anabranch_wire::calls::orders::{MergeProgress, OpenTransactions, Order, OrdersApplied, Piece};
 use serde::{Deserialize, Serialize};
 
 use super::Streams;
@@ -92,6 +93,16 @@ impl Queue {
             Order::Merge { pieces, .. } => Some(pieces[0].shadow.txn),
             _ => None,
         })
+    }
+
+    /// What its container lacks of a stream's commits. An order that this log never released is not the container's of that number.
+    pub fn lack(&self, stream: StreamId, progress: &MergeProgress) -> Option<Lack> {
+        if progress.accepted < self.accepted {
+            return Some(Lack::Orders);
+        }
+        let mut unaccepted = self.between(progress.accepted.min(self.last_released()), self.last);
+        (progress.waiting.contains(&stream) || unaccepted.any(|it| merged_stream(it) == Some(stream)))
+            .then_some(Lack::Merge)
     }
 
     /// The next orders to send, none later than `through`.

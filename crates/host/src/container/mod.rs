@@ -392,6 +392,7 @@ impl Container {
             read_error: self.read_failures.reason(self.env.now()),
             object_check: self.object_check.lock().clone(),
             unreadable,
+            merges: self.is_read_only.then(|| core.state().merge_progress()),
         }
     }
 }

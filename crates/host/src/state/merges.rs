@@ -4,6 +4,7 @@
 //! detour or from the shadow of a segment that has been replaced. All waiting pieces are pulled at once. Whatever the
 //! controller ordered later for the same segment waits behind them, and no other segment waits at all.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_ledger::BodyPlace;
@@ -11,7 +12,7 @@ use anabranch_model::{
     CommitNumber, ContainerId, Offset, OrderNumber, Segment, SegmentId, ShadowId, StreamId, Timestamp,
 };
 use anabranch_wire::calls::events::{PieceId, ShadowRange};
-use anabranch_wire::calls::orders::Piece;
+use anabranch_wire::calls::orders::{MergeProgress, Piece};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -55,6 +56,12 @@ impl State {
     pub fn is_closed_to_writers(&self, id: SegmentId) -> bool {
         let closed = self.segments.get(&id).and_then(|segment| self.closed.get(&segment.stream));
         closed.is_some_and(|closed| closed.contains(&id))
+    }
+
+    /// Any step that waits is a merge, or is behind one.
+    pub fn merge_progress(&self) -> MergeProgress {
+        let streams = self.steps.keys().filter_map(|(segment, _)| Some(self.segments.get(segment)?.stream));
+        MergeProgress { accepted: self.obeyed, waiting: Vec::from_iter(BTreeSet::from_iter(streams)) }
     }
 
     /// The containers that have anything to pull.

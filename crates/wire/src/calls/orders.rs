@@ -210,6 +210,16 @@ pub struct ContainerReport {
     pub object_check: ObjectCheck,
     /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
     pub unreadable: Vec<UnreadablePiece>,
+    /// Only in a read-only cluster, whose leader may have no other word from it.
+    pub merges: Option<MergeProgress>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergeProgress {
+    /// The container's last order.
+    pub accepted: OrderNumber,
+    /// The streams for which it has accepted merges, and not finished them.
+    pub waiting: Vec<StreamId>,
 }
 
 impl ContainerReport {
@@ -232,6 +242,7 @@ impl ContainerReport {
             read_error: None,
             object_check: ObjectCheck::default(),
             unreadable: Vec::new(),
+            merges: None,
         }
     }
 }

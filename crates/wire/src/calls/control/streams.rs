@@ -94,6 +94,18 @@ pub struct StreamDescription {
     pub last_shared_commit: Option<CommitNumber>,
     /// All that lies before its head had been stored by then, by the leader's clock.
     pub head_time: Option<Timestamp>,
+    /// In a read-only cluster, which takes no cuts: the containers that are not known to have all its commits.
+    pub lacking: Vec<(ContainerId, Lack)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lack {
+    /// The container has not said how far it is.
+    Report,
+    /// It has yet to merge a commit that was decided.
+    Merge,
+    /// Its log has gone back to before orders that it had accepted.
+    Orders,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
