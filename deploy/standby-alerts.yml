@@ -14,3 +14,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No standby is running, so a disaster would lose all since its last backup. Its log says why it stopped."
+      - alert: AnabranchStandbyUnchecked
+        expr: anabranch_backup_unchecked_seconds > 3600
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not seen all its files for {{ $value }} seconds, so its backups may lack one. Its location is very large, or slow to list."

@@ -74,7 +74,7 @@ impl Continuity {
         let mut checks = Vec::new();
         for (&(container, stream), wanted) in wanted {
             let (copy, mut is_newest) = (&copies[&(container, stream)], true);
-            for (&segment, Wanted { range, is_sealed }) in wanted.iter().rev() {
+            for (&segment, Wanted { range, is_sealed, .. }) in wanted.iter().rev() {
                 let Some((kept, Some(tail))) = copy.copied(segment) else { continue };
                 let is_chosen =
                     (std::mem::take(&mut is_newest) || !is_sealed) && stream == visible_stream(stream);

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -38,11 +39,26 @@ struct Rest {
     segment: SegmentId,
     from: Offset,
     until: Offset,
+    /// As [`Wanted::losses`].
+    losses: Vec<Range<Offset>>,
+}
+
+impl Rest {
+    /// Damage fails a whole read, so none crosses the edge of an accepted loss.
+    fn next_read(&self) -> Range<Offset> {
+        let edges = self.losses.iter().flat_map(|it| [it.start, it.end]);
+        self.from..edges.filter(|it| *it > self.from).fold(self.until, Offset::min)
+    }
+
+    fn has_loss_in(&self, range: &Range<Offset>) -> bool {
+        self.losses.iter().any(|it| it.start < range.end && range.start < it.end)
+    }
 }
 
 fn rests(copy: &StreamCopy, wanted: &BTreeMap<SegmentId, Wanted>) -> Vec<Rest> {
     let rest = |(&segment, wanted): (&SegmentId, &Wanted)| {
-        Some(Rest { segment, from: copy.copied(segment)?.0.end, until: wanted.range.end })
+        let from = copy.copied(segment)?.0.end;
+        Some(Rest { segment, from, until: wanted.range.end, losses: wanted.losses.clone() })
     };
     wanted.iter().filter_map(rest).filter(|it| it.from < it.until).collect()
 }
@@ -128,7 +144,7 @@ impl Copier {
             rests.retain(|it| it.from < it.until);
             goes_on = all_read.is_ok() && !rests.is_empty() && self.target.env.now() < deadline;
             let bytes: usize = parts.iter().map(|it| it.bytes.len()).sum();
-            if bytes >= if goes_on { OBJECT_BYTES } else { 1 } {
+            if bytes >= OBJECT_BYTES || !(goes_on || parts.is_empty()) {
                 // A long queue would put off the saving of progress.
                 drop(self.target.await_turn(bytes).await?);
                 let object = copy.add_object(key, self.uploader, std::mem::take(&mut parts));
@@ -142,12 +158,25 @@ impl Copier {
     }
 
     async fn read(&self, (container, stream): Key, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
-        let &mut Rest { segment, from, until } = rest;
+        let (segment, Range { start: from, end: until }) = (rest.segment, rest.next_read());
         let is_confirmed = self.continuity.is_confirmed(container, segment);
         let follows =
             copy.copied(segment).filter(|(kept, _)| kept.end == from && !is_confirmed).and_then(|it| it.1);
+        // The backup may have the only copy of its last bytes.
+        let follows =
+            follows.filter(|it| !rest.has_loss_in(&(Offset(from.0.saturating_sub(it.bytes.into()))..from)));
         let request = |no_relay| CopyEvents { no_relay, container, segment, range: from..until, follows };
-        let (events, bytes) = self.client.query_owner(container, request).await?;
+        let (events, bytes) = match self.client.query_owner(container, request).await {
+            Err(Error::Damaged(_) | Error::Unreadable(_)) if rest.has_loss_in(&(from..until)) => {
+                let for_time =
+                    |no_relay| CopyEvents { range: until..until, follows: None, ..request(no_relay) };
+                let (events, bytes) = self.client.query_owner(container, for_time).await?;
+                tracing::warn!(%segment, %from, %until, "passing over lost events, whose loss an operator has accepted");
+                rest.from = until;
+                return Ok(Copied { segment, lost_bytes: until - from, events, bytes });
+            }
+            read => read?,
+        };
 
         // No checksum covers a reply's body. So what its events' own checksums do not vouch for is fetched twice, as are
         // pages of numbers and the markers of lost events.
@@ -166,7 +195,7 @@ impl Copier {
         rest.from = end
             .ok_or_else(|| Error::Malformed("a host has sent other bytes than a backup asked for".into()))?;
         self.continuity.note_confirmed(container, segment);
-        Ok(Copied { segment, events, bytes })
+        Ok(Copied { segment, lost_bytes: 0, events, bytes })
     }
 
     /// Waits for room, so a slow target slows only the backup's reads.

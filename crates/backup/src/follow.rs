@@ -2,29 +2,31 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_client::Client;
 use anabranch_model::{ClusterId, Error, Result, Timestamp};
-use anabranch_platform::{Backoff, Env, HealthReport, Metric, Task};
+use anabranch_platform::{Backoff, Env, HealthReport, Metric};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::contents::Kind;
-use crate::index::Backup;
-use crate::needs::{Inventory, Needed};
+use crate::listings::{Listings, pause_after};
+use crate::needs::Needed;
 use crate::progress::Progress;
 use crate::prune::{Keep, prune_with};
 use crate::run::{Run, Saved};
 use crate::target::Target;
-use crate::tuning::{
-    LONGEST_RETRY_PAUSE, PROGRESS_SAVED_EVERY, STANDBY_LISTING_WAIT, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING,
-};
+use crate::tuning::{LONGEST_RETRY_PAUSE, PROGRESS_SAVED_EVERY, STANDBY_PRUNE_INTERVAL, STANDBY_SPACING};
 use crate::verify::Verifier;
 
 const LAG: Metric = Metric::new(
     "backup_lag_seconds",
     "The age of the standby's newest backup, rounded up. Until there is one, the time since it started",
+);
+const UNCHECKED: Metric = Metric::new(
+    "backup_unchecked_seconds",
+    "Since the standby last saw every file that its newest backup needs. Until it has, the time since it started",
 );
 const BACKUPS: Metric = Metric::new("backups_total", "Backups that this standby has completed");
 const COPIED: Metric =
@@ -44,6 +46,7 @@ type Faulty = Arc<Mutex<Vec<Needed>>>;
 struct Standing {
     env: Env,
     newest: Timestamp,
+    files_checked: Timestamp,
     backups: u64,
     copied_bytes: u64,
 }
@@ -60,6 +63,7 @@ pub async fn follow(
     let standing = Arc::new(Mutex::new(Standing {
         env: env.clone(),
         newest: env.wall_clock(),
+        files_checked: env.wall_clock(),
         backups: 0,
         copied_bytes: 0,
     }));
@@ -79,14 +83,18 @@ pub async fn follow(
     });
     let mut run = Run::start(&client, target, Kind::Standby, progress).await?;
     let (mut pruning, faulty, mut newest) = (None, Faulty::default(), None);
-    let mut listings = Listings { running: None, due: env.now() };
+    let mut listings = Listings::default();
     let superseded = watch::Sender::new(Vec::new());
     let _deleting = env.spawn(keep_deleting(target.clone(), superseded.subscribe()));
     loop {
         let next = env.now() + following.interval;
         if let Some(newest) = &newest {
-            let mut spoilt = listings.find_missing(target, newest).await;
-            spoilt.append(&mut faulty.lock());
+            let listed = listings.advance(target, newest).await?;
+            let mut spoilt = std::mem::take(&mut *faulty.lock());
+            if let Some(listed) = listed {
+                spoilt.extend(listed.missing);
+                run.files_checked = Some(listed.began);
+            }
             if run.copy_again(&spoilt)? {
                 // No backup is known to be whole until the next.
                 standing.lock().newest = Timestamp(0);
@@ -130,36 +138,6 @@ async fn keep_deleting(target: Target, mut superseded: watch::Receiver<Vec<Strin
     }
 }
 
-/// Looks for missing files just before a backup, as often as a tenth of the time allows.
-struct Listings {
-    running: Option<Task<(Vec<Needed>, Instant)>>,
-    due: Instant,
-}
-
-impl Listings {
-    /// A listing that takes long goes on beside the next backups.
-    async fn find_missing(&mut self, target: &Target, backup: &Arc<Backup>) -> Vec<Needed> {
-        let (env, mut patience) = (&target.env, Duration::ZERO);
-        if self.running.is_none() && env.now() >= self.due {
-            self.running = Some(env.spawn(Self::list(target.clone(), backup.clone())));
-            patience = STANDBY_LISTING_WAIT;
-        }
-        let Some(listing) = &mut self.running else { return Vec::new() };
-        let Some((missing, due)) = env.timeout(patience, listing).await else { return Vec::new() };
-        *self = Self { running: None, due };
-        missing
-    }
-
-    async fn list(target: Target, backup: Arc<Backup>) -> (Vec<Needed>, Instant) {
-        let started = target.env.now();
-        let inventory = Inventory::list(&target, &backup).await;
-        let inventory = inventory
-            .inspect_err(|error| tracing::warn!(%error, "the standby cannot look for missing files"));
-        let (faults, now) = (inventory.iter().flat_map(|it| it.faults(&backup)), target.env.now());
-        (faults.map(|it| it.file).collect(), now + pause_after(now - started))
-    }
-}
-
 async fn keep_pruning(target: Target, cluster: ClusterId, younger_than: Duration, faulty: Faulty) {
     loop {
         let (started, mut verifier) = (target.env.now(), Verifier::new(&target, &Progress::default()));
@@ -177,25 +155,26 @@ async fn keep_pruning(target: Target, cluster: ClusterId, younger_than: Duration
     }
 }
 
-/// So a long history keeps a chore busy for only a tenth of the time.
-fn pause_after(work: Duration) -> Duration {
-    work * 9
-}
-
 impl Standing {
     fn note(&mut self, saved: &Saved) {
         self.newest = saved.backup.name.time;
+        self.files_checked = saved.files_checked.unwrap_or(self.files_checked);
         self.backups += 1;
         self.copied_bytes += saved.copied_bytes;
     }
 
     fn report(&self) -> HealthReport {
-        let lag = self.env.wall_clock().since(self.newest).as_secs_f64().ceil() as u64;
+        let age = |time| self.env.wall_clock().since(time).as_secs_f64().ceil() as u64;
         HealthReport {
             obstacles: Vec::from_iter(
                 (self.backups == 0).then(|| "it has not completed a backup yet".into()),
             ),
-            readings: vec![LAG.is(lag), BACKUPS.is(self.backups), COPIED.is(self.copied_bytes)],
+            readings: vec![
+                LAG.is(age(self.newest)),
+                UNCHECKED.is(age(self.files_checked)),
+                BACKUPS.is(self.backups),
+                COPIED.is(self.copied_bytes),
+            ],
             ..HealthReport::default()
         }
     }

@@ -14,6 +14,7 @@ mod folder;
 mod follow;
 mod index;
 mod link;
+mod listings;
 mod migration;
 mod needs;
 mod offline;

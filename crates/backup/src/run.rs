@@ -27,7 +27,7 @@ use crate::needs::{Inventory, Needed};
 use crate::overtaking::Holds;
 use crate::progress::Progress;
 use crate::target::Target;
-use crate::tuning::{CONCURRENT_FILES, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
+use crate::tuning::{ALWAYS_LISTED_FILES, CONCURRENT_FILES, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
 use crate::writers::{Extent, Feeds};
 use crate::{cut, prune};
 
@@ -52,11 +52,15 @@ pub struct Run {
     next_attachment: u64,
     /// A write to the target has failed.
     is_broken: bool,
+    /// As [`Saved::files_checked`].
+    pub(crate) files_checked: Option<Timestamp>,
 }
 
 pub struct Saved {
     pub backup: Backup,
     pub copied_bytes: u64,
+    /// Each of its files has been seen at the location since then. `None` until a standby has first listed a large location.
+    pub files_checked: Option<Timestamp>,
     /// Indexes that this one makes needless.
     pub(crate) superseded: Vec<String>,
 }
@@ -92,14 +96,18 @@ impl Run {
         let base = newest_index(client, target, &contents).await?;
         // An earlier run's first index may still arrive, and name another folder.
         let is_first = base.as_ref().is_none_or(|it| it.name.kind == Kind::Progress);
+        let mut files_checked = Some(env.wall_clock());
         let (missing, index) = match base {
             Some(base) => {
                 let listing = Inventory::list(target, &base);
                 // A standby lists again as soon as it has a backup.
                 let inventory = match kind {
-                    Kind::Standby => env.timeout(LISTING_BUDGET, listing).await.transpose()?,
+                    Kind::Standby if Needed::by(&base).len() > ALWAYS_LISTED_FILES => {
+                        env.timeout(LISTING_BUDGET, listing).await.transpose()?
+                    }
                     _ => Some(listing.await?),
                 };
+                files_checked = files_checked.filter(|_| inventory.is_some());
                 let missing = inventory.iter().flat_map(|it| it.faults(&base)).map(|it| it.file);
                 (missing.collect(), Index { at_cut: None, ..base.index })
             }
@@ -124,6 +132,7 @@ impl Run {
             unnoted: target.folder.clone(),
             next_attachment: 0,
             is_broken: false,
+            files_checked,
             env,
             kind,
             index,
@@ -229,14 +238,15 @@ impl Run {
         let name = || next_attachment(self.copier.uploader, &mut self.next_attachment);
         self.access.refresh(&client, &self.copier.target, name).await?;
 
-        let mut wanted = AllWanted::new();
+        let (mut wanted, mut losses) = (AllWanted::new(), catalog.accepted_losses());
         for CatalogSegment { stream, segment, kept, successors, .. } in segments {
             let of_stream = wanted.entry((segment.container, stream)).or_default();
-            of_stream.insert(segment.id, Wanted { range: kept, is_sealed: successors.is_some() });
+            let losses = losses.remove(&segment.id).unwrap_or_default();
+            of_stream.insert(segment.id, Wanted { range: kept, is_sealed: successors.is_some(), losses });
         }
         for (container, (stream, segment, range)) in self.feeds.pages() {
             if wanted.contains_key(&(container, visible_stream(*stream))) {
-                let pages = Wanted { range: range.clone(), is_sealed: false };
+                let pages = Wanted { range: range.clone(), is_sealed: false, losses: Vec::new() };
                 wanted.insert((container, *stream), [(*segment, pages)].into());
             }
         }
@@ -296,7 +306,12 @@ impl Run {
         let index = Index { at_cut, ..self.index.clone() };
         let (name, superseded) = self.write_index(self.kind, time, encode(&self.env, &index)?).await?;
         self.number += 1;
-        Ok(Saved { backup: Backup { name, index }, copied_bytes, superseded })
+        Ok(Saved {
+            backup: Backup { name, index },
+            copied_bytes,
+            files_checked: self.files_checked,
+            superseded,
+        })
     }
 
     async fn write_index(

@@ -59,7 +59,11 @@ pub const ACCESS_TIMEOUT: Duration = Duration::from_secs(3);
 pub const STANDBY_NEWEST: usize = 10;
 /// Of the older ones, it keeps the first of each such span.
 pub const STANDBY_SPACING: Duration = Duration::from_secs(3600);
-/// A standby's backup waits so long for the listing that shows whether it can build on the last.
+/// A standby lists a location of so many files before every backup. That takes five requests to S3.
+pub const ALWAYS_LISTED_FILES: usize = 5000;
+/// For each further file it may pause so long between listings, which is about nine times what S3 takes to list one.
+pub const LISTING_PAUSE_PER_FILE: Duration = Duration::from_millis(2);
+/// At a larger location, a standby's backup waits only so long for the listing that shows whether it can build on the last.
 pub const STANDBY_LISTING_WAIT: Duration = Duration::from_secs(1);
 /// A standby prunes no more often than this, since that lists every object.
 pub const STANDBY_PRUNE_INTERVAL: Duration = Duration::from_secs(600);

@@ -210,12 +210,14 @@ fn describe(name: IndexName, summary: &Summary) -> Value {
     })
 }
 
-fn confirm(Saved { backup, copied_bytes, .. }: &Saved, output: Output) -> Result<()> {
+fn confirm(Saved { backup, copied_bytes, files_checked, .. }: &Saved, output: Output) -> Result<()> {
     let (name, summary) = (backup.name, backup.summary()?);
     let mut json = describe(name, &summary);
     json["copied_bytes"] = json!(copied_bytes);
+    json["files_checked"] = json!(files_checked);
+    let doubt = files_checked.map_or(" Its older files are still being looked for.", |_| "");
     let text = format!(
-        "Saved backup {}, as of {}. It has {} of events, of which {} were new.",
+        "Saved backup {}, as of {}. It has {} of events, of which {} were new.{doubt}",
         name.number,
         time(name.time),
         size(summary.event_bytes),

@@ -122,6 +122,17 @@ impl Catalog {
         (BTreeSet::from_iter(self.saved.streams.ids_with_bases()), self.saved.streams.last_stream())
     }
 
+    pub fn accepted_losses(&self) -> BTreeMap<SegmentId, Vec<Range<Offset>>> {
+        let (streams, mut losses) = (&self.saved.streams, BTreeMap::<_, Vec<_>>::new());
+        for stream in streams.ids_with_bases().into_iter().filter_map(|id| streams.get(id).ok()) {
+            stream
+                .accepted_losses
+                .iter()
+                .for_each(|it| losses.entry(it.segment).or_default().push(it.from..it.to));
+        }
+        losses
+    }
+
     pub fn group_count(&self) -> usize {
         self.saved.groups.groups.len()
     }

@@ -23,6 +23,12 @@ pub(crate) enum Holder {
     Page(PageRef),
 }
 
+impl Holder {
+    /// The place of events that a backup has done without, since their loss was accepted. No object is so large, and the
+    /// layout of a page cannot gain a variant.
+    pub const NOWHERE: u32 = u32::MAX;
+}
+
 /// Where an encoded [`Page`] lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PageRef {
@@ -77,6 +83,7 @@ pub(crate) fn locate_in(archive: &[Archived], range: &Range<Offset>, found: &mut
     found.extend(archive[first..].iter().take_while(|item| item.start < range.end).map(|item| {
         let (offset, end) = (item.start.max(range.start), item.end().min(range.end));
         let (commit, location) = match item.holder {
+            Holder::Events { at: Holder::NOWHERE, .. } => (None, DataLocation::Lost),
             Holder::Events { object, at, commit } => {
                 (commit, DataLocation::Object { object, at: u64::from(at) + (offset - item.start) })
             }

@@ -46,6 +46,8 @@ pub(crate) enum DataLocation {
     Page(PageRef),
     /// So does this one, which is in the log.
     LogPage(LogPage),
+    /// The backup that this cluster was restored from has a gap here.
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

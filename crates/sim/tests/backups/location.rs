@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_platform::Env;
 use parking_lot::Mutex;
 
 use super::*;
 
-#[derive(Default)]
-pub struct Location(pub Mutex<Disks>);
+pub struct Location(pub Mutex<Disks>, Env);
 
 #[derive(Default)]
 pub struct Disks {
@@ -17,11 +17,18 @@ pub struct Disks {
     pub unmounted_for: Range<usize>,
     pub denies_deletions: bool,
     pub room_bytes: Option<usize>,
+    /// Of the objects.
+    pub listing_time: Duration,
+    pub refuses_listings: bool,
 }
 
 impl Location {
+    pub fn new(world: &World) -> Self {
+        Self(Mutex::default(), world.env())
+    }
+
     pub fn open(world: &World) -> (Arc<Self>, Target) {
-        let location = Arc::new(Self::default());
+        let location = Arc::new(Self::new(world));
         (location.clone(), Target::new(&world.env(), location, Some(Duration::from_secs(60))))
     }
 
@@ -53,6 +60,14 @@ impl LongTerm for Location {
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
         let files = self.call(|files| files.clone()).into_iter().filter(|it| it.0.starts_with(prefix));
+        if prefix.starts_with("cluster-") {
+            let Disks { listing_time, refuses_listings, .. } = *self.0.lock();
+            if refuses_listings {
+                return Err(Error::Invalid("that folder may not be listed".into()));
+            } else if !listing_time.is_zero() {
+                self.1.sleep(listing_time).await;
+            }
+        }
         Ok(files.map(|(name, bytes)| (name, bytes.len() as u64)).collect())
     }
 

@@ -9,6 +9,7 @@ mod outages;
 #[path = "../pipeline/rig.rs"]
 mod rig;
 mod slow_links;
+mod slow_listings;
 mod spoilt_files;
 
 use std::ops::Range;

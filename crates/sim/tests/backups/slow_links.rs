@@ -21,7 +21,8 @@ struct SlowLink {
 
 impl SlowLink {
     fn open(world: &World, bytes_per_tick: usize) -> (Arc<Self>, Target) {
-        let (env, (location, transfers, carried_bytes)) = (world.env(), Default::default());
+        let (env, location, (transfers, carried_bytes)) =
+            (world.env(), Location::new(world), Default::default());
         let link = Arc::new(Self {
             env,
             location,

@@ -1,5 +1,6 @@
 //! What befalls a restored cluster only rarely. The `restore` scenario has the storms.
 
+mod accepted_losses;
 mod generation_model;
 mod generations;
 

@@ -54,11 +54,15 @@ struct CopiedStretch {
 pub struct Wanted {
     pub range: Range<Offset>,
     pub is_sealed: bool,
+    /// An operator has accepted the loss of these stretches.
+    pub losses: Vec<Range<Offset>>,
 }
 
 /// The next bytes of a segment, as its container has sent them.
 pub struct Copied {
     pub segment: SegmentId,
+    /// So many come before them that are lost.
+    pub lost_bytes: u64,
     pub events: CopiedEvents,
     pub bytes: Bytes,
 }
@@ -73,7 +77,7 @@ impl StreamCopy {
     /// Drops whatever is no longer wanted.
     pub fn trim_to(&mut self, wanted: &BTreeMap<SegmentId, Wanted>) -> Result<()> {
         self.segments.retain(|id, _| wanted.contains_key(id));
-        for (&id, Wanted { range, is_sealed }) in wanted {
+        for (&id, Wanted { range, is_sealed, .. }) in wanted {
             let segment = self.segments.entry(id).or_default();
             if segment.kept.start > range.start || segment.kept.end > range.end {
                 return Err(has_gone_back());
@@ -186,7 +190,13 @@ impl StreamCopy {
 }
 
 impl SegmentCopy {
-    fn add(&mut self, Copied { events, bytes: all, .. }: &Copied, object: ObjectNumber, mut at: u32) {
+    fn add(&mut self, part: &Copied, object: ObjectNumber, mut at: u32) {
+        let &Copied { lost_bytes, ref events, bytes: ref all, .. } = part;
+        if lost_bytes > 0 {
+            let holder = Holder::Events { object, at: Holder::NOWHERE, commit: None };
+            self.archive.push(Archived { start: self.kept.end, bytes: lost_bytes, holder });
+            self.kept.end += lost_bytes;
+        }
         for &Stretch { offset, bytes, commit } in &events.stretches {
             assert_eq!(offset, self.kept.end, "a segment is copied in order, without gaps");
             let goes_on = |last: &Archived| {
@@ -204,7 +214,8 @@ impl SegmentCopy {
             (self.kept.end, at) = (offset + bytes.into(), at + bytes);
         }
         let tail = &all[all.len().saturating_sub(BACKUP_TAIL_BYTES)..];
-        self.tail = Some(TailDigest { bytes: tail.len() as u16, checksum: Checksum::of(tail) });
+        self.tail =
+            (!tail.is_empty()).then(|| TailDigest { bytes: tail.len() as u16, checksum: Checksum::of(tail) });
         self.stretches.push(CopiedStretch {
             end: self.kept.end,
             latest: events.latest,

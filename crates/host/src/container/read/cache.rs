@@ -80,6 +80,7 @@ impl Cache {
                 self.block(BlockId { stream, object, index }).is_some_and(|it| it.initialized())
             }),
             DataLocation::Page(_) | DataLocation::LogPage(_) => false,
+            DataLocation::Lost => true,
         }
     }
 

@@ -228,6 +228,10 @@ impl Container {
                 DataLocation::Object { object, at } => {
                     self.read_object(*stream, object, at, bytes, add).await?
                 }
+                DataLocation::Lost => {
+                    let what = "were lost before the backup from which this cluster was restored";
+                    return Err(Error::Damaged(format!("the events at offset {first} {what}")));
+                }
                 DataLocation::Page(_) | DataLocation::LogPage(_) => unreachable!("pages have been opened"),
             }
         }

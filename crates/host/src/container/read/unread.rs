@@ -39,6 +39,7 @@ fn unread(core: &mut Core) -> impl Fn(BlockId) -> bool + use<> {
     {
         for item in segment.archive.iter().rev().take_while(|item| item.end() > from) {
             match item.holder {
+                Holder::Events { at: Holder::NOWHERE, .. } => {}
                 Holder::Events { object, at, .. } => keep(segment.stream, object, at, item.bytes),
                 Holder::Page(page) => paged.push((segment.stream, page.oldest..=page.object)),
             }

@@ -139,6 +139,7 @@ impl Bench {
             DataLocation::Object { object, at } => {
                 self.objects[&object][at as usize..][..bytes as usize].to_vec()
             }
+            DataLocation::Lost => unreachable!("nothing is restored here"),
             DataLocation::LogPage(page) => {
                 let inner = page.open(&self.bodies[page.lsn.0 as usize], whole).unwrap();
                 inner.iter().flat_map(|located| self.fetch(located)).collect()
