@@ -140,8 +140,8 @@ pub const STUCK_MERGE_DELAY: Duration = Duration::from_secs(10);
 
 /// Each backup's cut that waits keeps its catalog in memory. Beyond so many, the oldest caller is dropped.
 pub const MOST_BACKUP_CUTS: usize = 4;
-/// Once a deletion has spoilt a backup's cut, others wait so long, in which the backup can ask for another.
-pub const DELETIONS_AWAIT_CUT_FOR: Duration = Duration::from_secs(1);
+/// Once a deletion has spoilt a backup's cut, others wait for the next cut and so much longer, in which a small backup ends.
+pub const DELETIONS_AWAIT_COPY_FOR: Duration = Duration::from_secs(1);
 /// So many folders of backups are remembered, which is ten years of a new one each day.
 pub const MOST_BACKUP_FOLDERS: usize = 4096;
 /// For hosts that were waiting for a restored cluster, and have yet to register. They need one round trip to the registry.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anabranch_model::formats::OLDEST_LEVEL;
-use anabranch_model::{Cut, Error, KeyRange, Result};
+use anabranch_model::{Cut, Error, KeyRange, Result, StreamId};
 use anabranch_wire::calls::control::{
     BackupCut, BegunBackupCut, ControlCall, GetAncestors, GetCatalogPart, HoldForBackup, NoteBackupFolder,
 };
@@ -22,6 +22,8 @@ pub struct Backups {
     /// The catalogs whose later parts have yet to be fetched.
     unfetched: BTreeMap<u64, Bytes>,
     held_until: Option<Instant>,
+    /// The stream whose creation or scale a cut has last had to wait for.
+    awaited: Option<StreamId>,
 }
 
 impl Backups {
@@ -89,9 +91,17 @@ impl Backups {
 
 pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
     let state = leader.journal.state();
-    if let Some(scaling) = state.streams.iter().find(|it| !it.is_published()) {
-        return leader.waits.hold(scaling.id(), call);
+    // A stream that is stuck keeps its place, so that it delays the others' changes only once.
+    let awaited = leader.backups.awaited.take();
+    let unpublished = state.streams.iter().filter(|it| !it.is_published()).map(Stream::id);
+    if let Some(stream) = unpublished.min_by_key(|it| Some(*it) != awaited) {
+        if awaited.is_some_and(|it| it != stream) {
+            leader.delayed.new_epochs.begin_for_cut(leader.now);
+        }
+        leader.backups.awaited = Some(stream);
+        return leader.waits.hold(stream, call);
     }
+    leader.delayed.new_epochs.end_for_cut(leader.now);
     // The last release's programs make the older call, and outlast the finalising.
     let is_old = matches!(call, ControlCall::TakeBackupCut(_));
     let catalog =

@@ -13,7 +13,7 @@ mod clients;
 mod commits;
 mod confirmation;
 mod controllers;
-mod delayed_deletions;
+mod delayed_changes;
 mod delays;
 mod full_log_retention;
 mod full_log_transactions;
@@ -170,7 +170,7 @@ struct Leader {
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
-    deletions: delayed_deletions::DelayedDeletions,
+    delayed: delayed_changes::DelayedChanges,
     stuck_passes: stuck_passes::StuckPasses,
     overdrafts: passes::Overdrafts,
     balancing: balancing::Balancing,
@@ -266,7 +266,7 @@ impl Leader {
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
-            deletions: Default::default(),
+            delayed: Default::default(),
             stuck_passes: stuck_passes::StuckPasses::default(),
             overdrafts: passes::Overdrafts::default(),
             full_log_transactions: Default::default(),
@@ -436,7 +436,7 @@ impl Leader {
         if !is_woken {
             access::log_stream_change(self.state(), &call, caller.as_ref());
         }
-        let Some(call) = (if is_woken { Some(call) } else { self.deletions.pass(call) }) else { return };
+        let Some(call) = (if is_woken { Some(call) } else { self.delayed.pass(call) }) else { return };
         if log_space::adds_to_state(&call) {
             self.full_log_transactions.restart_count();
         }
@@ -460,7 +460,7 @@ impl Leader {
             }
             ControlCall::NoteBackupFolder(call) => backups::note_folder(self, call),
             ControlCall::HoldForBackup(call) => self.backups.hold(call, self.now),
-            ControlCall::DelayDeletions(call) => self.deletions.set(call, self.now, &mut self.backlog),
+            ControlCall::DelayDeletions(call) => self.delayed.set(call, self.now, &mut self.backlog),
             ControlCall::GetAncestors(call) => backups::get_ancestors(self, call),
             ControlCall::GetSegments(call) => self.get_segments(call),
             ControlCall::GetSuccessors(call) => self.get_successors(call),
@@ -545,8 +545,12 @@ impl Leader {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => {
-                    if self.backups.awaits(id) && matches!(cut, Err(Error::NotFound(_))) {
-                        self.deletions.begin(crate::tuning::DELETIONS_AWAIT_CUT_FOR, self.now);
+                    match (self.backups.awaits(id), &cut, &mut self.delayed.deletions) {
+                        (true, Err(Error::NotFound(_)), delay) => delay.begin_for_cut(self.now),
+                        (true, Ok(_), delay) => {
+                            delay.end_for_cut(self.now + crate::tuning::DELETIONS_AWAIT_COPY_FOR)
+                        }
+                        _ => {}
                     }
                     self.backups.on_cut(id, &cut, self.context.settings.catalog_part_bytes);
                     self.loss_checks.on_cut(id, &cut).into_iter().for_each(|call| self.backlog.wake(call));

@@ -47,7 +47,7 @@ impl Leader {
             self.journal.hurry();
             self.waits.expire_map_waits(self.now);
             self.loss_checks.on_tick(self.now).into_iter().for_each(|call| self.backlog.wake(call));
-            self.deletions.on_tick(self.now, &mut self.backlog);
+            self.delayed.on_tick(self.now, &mut self.backlog);
             self.make_room_for_calls();
             if self.has_quorum && self.journal.is_ready() {
                 self.tick();
