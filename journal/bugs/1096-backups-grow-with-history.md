@@ -12,6 +12,7 @@ At that rate a standby sends 6 MB with each backup after a year, so one behind a
 Each backup's index holds the whole catalog, with every segment that is not forgotten, and the leader encodes that afresh each time.
 
 No fix has been tried. One would keep sealed epochs in files that later indexes share, which changes the format of backups and what a prune may delete.
+By reading, sharing the catalog would not be enough, since the index also has an entry for each segment that it has copied. Sharing that too would end the rule that an index can be read by itself, on which a prune relies to judge damage.
 
 ## Test
 

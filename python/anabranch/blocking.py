@@ -235,6 +235,14 @@ class Client:
         """As `anabranch.join_positions`, though only some were saved since a restore or a move."""
         return Call.wait(self._native.join_positions(list(positions)))
 
+    def rewind_position(self, position: str) -> str:
+        """Takes a position, or a sink's row, back from beyond the backup that the cluster was restored from.
+
+        Each key goes on from the position or from the backup's cut, whichever is earlier. So its reader skips and
+        repeats nothing that the cluster has. First undo what it did with the events that are lost.
+        """
+        return Call.wait(self._native.rewind_position(position))
+
     def transaction(self, *, timeout: float = 60) -> Transaction:
         """Begins a transaction, which the store aborts unless it is ready to commit within `timeout`.
 

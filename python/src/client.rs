@@ -114,6 +114,11 @@ impl Client {
         Ok(Call::new(async move { Ok(client.join_tokens(tokens?).await?.to_string()) }))
     }
 
+    fn rewind_position(&self, position: &str) -> PyResult<Call> {
+        let (client, token) = (self.0.get()?.clone(), position.parse::<Token>());
+        Ok(Call::new(async move { Ok(client.rewind_token(token?).await?.to_string()) }))
+    }
+
     fn groups(&self) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move { client.groups().await.map(json) }))

@@ -1,9 +1,10 @@
 //! Cutting positions up by key, and putting them together.
 
+use std::cmp::min_by_key;
 use std::sync::Arc;
 
 use anabranch_model::{Cut, Error, EventId, KeyRange, Place, Position, Result, StreamId, Token};
-use anabranch_wire::calls::control::{Ancestor, GetAncestors, TakeCut};
+use anabranch_wire::calls::control::{Ancestor, GetAncestors, StreamSummary, TakeCut};
 
 use crate::transport::Hosts;
 use crate::{Client, GroupDescription, Stream};
@@ -61,7 +62,8 @@ fn require_usable_in(
     match ancestor.filter(|it| !position.places.iter().all(|place| it.shares(place))) {
         Some(Ancestor { cluster, .. }) => Err(Error::Invalid(format!(
             "that cut or position is of cluster {cluster}, and lies beyond the backup from which this cluster was \
-             restored; undo what was done with the lost events, and go on from the cut that `anabranch restore` printed"
+             restored. Undo what was done with the lost events, and rewind it with `anabranch position rewind`, a client's \
+             `rewind_position`, or `rewind=true` over HTTP. Starting at the backup's cut would skip its unread events"
         ))),
         None if ancestor.is_some() && position.places.iter().any(is_within_a_base) => Err(Error::Invalid(
             "that position is from before this cluster was restored, and lies among compacted events. Its reader may \
@@ -87,6 +89,44 @@ impl Client {
             name_cluster(&mut position, &self.hosts);
         }
         Ok(position)
+    }
+
+    /// Takes a position back from beyond the backup that this cluster was restored from. Each key goes on from the position
+    /// or from the backup's cut, whichever is earlier, so a reader skips and repeats nothing that the cluster has.
+    /// Any other position is only [renewed](Self::renew_position).
+    pub async fn rewind_position(&self, mut position: Position) -> Result<Position> {
+        require_valid(&position, position.stream)?;
+        let ancestors = self.hosts.query(&GetAncestors { stream: position.stream }).await?;
+        if let Some(ancestor) = ancestors.iter().find(|it| Some(it.cluster) == position.cluster)
+            && !position.places.iter().all(|it| ancestor.shares(it))
+        {
+            let is_compacted = |it: &StreamSummary| it.id == position.stream && it.compaction.is_some();
+            if ancestor.passes > 0
+                || self.streams().await?.iter().any(is_compacted)
+                || position.places.iter().any(Place::is_compacted)
+            {
+                return Err(Error::Invalid(
+                    "a position in a compacted stream cannot be rewound. Its reader may have passed over an event for the \
+                     sake of a later one that is lost, so start again from the head"
+                        .into(),
+                ));
+            }
+            let earlier = |place: Place| {
+                within(&ancestor.cut, place.range)
+                    .map(move |end| min_by_key(Place { range: end.range, ..place }, end, |it| it.next_id()))
+            };
+            position.places = position.places.into_iter().flat_map(earlier).collect();
+        }
+        self.renew_position(position).await
+    }
+
+    /// As [`Client::rewind_position`], for each stream of a cut.
+    #[doc(hidden)]
+    pub async fn rewind_token(&self, mut token: Token) -> Result<Token> {
+        for position in &mut token.0.positions {
+            *position = self.rewind_position(position.clone()).await?;
+        }
+        Ok(token)
     }
 
     /// As [`Token::join`], though only some were saved since a restore or a move.

@@ -1,4 +1,4 @@
-//! `anabranch position`. It needs a cluster only to join positions from before and after a restore.
+//! `anabranch position`. It needs a cluster only for positions from before a restore.
 
 use anabranch_model::Token;
 use anyhow::Result;
@@ -33,6 +33,11 @@ enum Action {
         position: Token,
         shares: u32,
     },
+    /// After a restore, prints each position as it was without the events that are lost, one on each line
+    Rewind {
+        #[arg(required = true)]
+        positions: Vec<Token>,
+    },
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
@@ -40,6 +45,15 @@ pub fn run(settings: &Settings) -> Result<()> {
         Action::Join { positions } if Token::are_of_several_clusters(positions) => {
             return settings.client.run(async |_, client, output| {
                 show(&[client.join_tokens(positions.clone()).await?], output)
+            });
+        }
+        Action::Rewind { positions } => {
+            return settings.client.run(async |_, client, output| {
+                let mut rewound = Vec::new();
+                for position in positions {
+                    rewound.push(client.rewind_token(position.clone()).await?);
+                }
+                show(&rewound, output)
             });
         }
         Action::Join { positions } => vec![Token::join(positions)?],

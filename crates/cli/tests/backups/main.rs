@@ -3,6 +3,7 @@
 mod ids;
 mod lost_registry;
 mod refusals;
+mod rewinds;
 mod rig;
 mod runbook;
 mod standby;

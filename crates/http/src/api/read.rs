@@ -36,6 +36,8 @@ pub struct Options {
     key_base64: Option<String>,
     #[serde(default)]
     latest: bool,
+    #[serde(default)]
+    rewind: bool,
     limit: Option<std::num::NonZeroUsize>,
 }
 
@@ -108,8 +110,14 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
     target.admitted.take(Resource::HttpReaders, 1)?;
     let (stream, last_cut) = target.open_to_read().await?;
     // A position of another version or cluster is the request's fault, and not the server's.
-    let position = async |tokens: Vec<Token>| {
+    let position = async |mut tokens: Vec<Token>, rewinds: bool| {
         let checked = async {
+            if rewinds {
+                for token in &mut tokens {
+                    let own = token.position_in(stream.id(), stream.name())?;
+                    *token = target.caller.client.rewind_position(own).await?.into();
+                }
+            }
             let position =
                 target.caller.client.join_tokens(tokens).await?.position_in(stream.id(), stream.name())?;
             stream.require_position(&position).await.map(|()| position)
@@ -123,7 +131,7 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         None | Some("head") => Start::Head,
         Some("tail") => Start::Tail,
         Some(text) => match (tokens(text), parse_time(text, gateway.env.wall_clock())) {
-            (Ok(tokens), _) => Start::At(position(tokens).await?),
+            (Ok(tokens), _) => Start::At(position(tokens, options.rewind).await?),
             (_, Ok(time)) => Start::Time(time),
             (Err(error), _) => {
                 return Err(invalid(format!(
@@ -134,7 +142,7 @@ async fn open(gateway: &Gateway, target: &Target, options: Options, follows: boo
         },
     };
     let until = match options.until {
-        Some(text) => Some(position(tokens(&text).map_err(invalid)?).await?),
+        Some(text) => Some(position(tokens(&text).map_err(invalid)?, false).await?),
         None => None,
     };
     let key = either("key", options.key, options.key_base64)?;

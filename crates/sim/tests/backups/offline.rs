@@ -1,12 +1,13 @@
 //! An offline backup has all that was acknowledged, or fails. The `offline` scenarios have the storms.
 
-use anabranch_backup::{OfflineBackup, Saved};
+use anabranch_backup::{Kind, OfflineBackup, Progress, Run, Saved};
 use anabranch_model::{LogId, Result};
 use anabranch_platform::Disk;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::MemoryBackend;
 use anabranch_world::World;
 
+use crate::location::Location;
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 const KEYS: u32 = 50;
@@ -146,4 +147,54 @@ fn old_copies_of_one_logs_folders_are_found_out_by_the_other_logs() {
             require_refusal(&rig, "the logs disagree", |_| {}).await;
         });
     }
+}
+
+/// The registry is lost, writers fill the logs, and a commit whose pieces must be pulled is then acknowledged.
+async fn commit_on_full_logs(world: &World) -> Rig {
+    let mut tuning = tiering_soon();
+    (tuning.shape.file_bytes, tuning.shape.budget_bytes) = (64 << 10, 4 << 20);
+    let rig = Rig::start(world, tuning, 3).await;
+    let filler = rig.client.create_stream("filler", 3, Default::default()).await.unwrap();
+    let mut transaction = rig.client.begin(AGES).await.unwrap();
+    for key in 0..KEYS {
+        transaction.write(&rig.stream, key.to_string(), vec![7; 20_000]).await.unwrap();
+    }
+    transaction.flush().await.unwrap();
+    rig.scale(8).await;
+    rig.await_tiering().await;
+    rig.deployment.cluster.processes()[0].lose_for_good();
+    let fill = async {
+        for key in 0_u32.. {
+            filler.writer().write(key.to_string(), vec![7; 4000]).await.unwrap().await.unwrap();
+        }
+    };
+    assert!(world.env().timeout(120 * SECOND, fill).await.is_none());
+    rig.deployment.finish("a commit", transaction.commit()).await;
+    rig
+}
+
+fn require_the_commit(saved: Result<Saved>) {
+    let cut = saved.unwrap().backup.summary().unwrap().cut;
+    assert!(cut.positions[0].places.iter().map(|it| it.offset.0).sum::<u64>() > u64::from(KEYS) * 20_000);
+}
+
+#[test]
+fn a_commit_that_full_logs_have_no_room_to_merge_is_saved_offline() {
+    World::run(0, async |world| {
+        let rig = commit_on_full_logs(&world).await;
+        rig.deployment.stop_for_good();
+        require_the_commit(back_up(&rig, |_| {}).await);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the backup waits for the merge")] // Known bug 1395
+fn a_commit_that_full_logs_have_no_room_to_merge_is_saved_from_running_nodes() {
+    World::run(0, async |world| {
+        let (rig, (_, target)) = (commit_on_full_logs(&world).await, Location::open(&world));
+        let mut run = Run::start(&rig.client, &target, Kind::Single, &Progress::default()).await.unwrap();
+        let saved = world.env().timeout(120 * SECOND, run.back_up()).await.filter(Result::is_ok);
+        assert!(saved.is_some() || world.count("cut_awaited_pulls") == 0, "the backup waits for the merge");
+        require_the_commit(saved.unwrap());
+    });
 }

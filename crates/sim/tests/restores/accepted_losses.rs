@@ -101,3 +101,32 @@ fn a_location_that_has_the_lost_events_keeps_them_and_goes_on() {
         assert_eq!(keys_from(&stream, Start::Head).await.unwrap(), keys_of(0..=ROUNDS));
     });
 }
+
+#[test]
+fn a_compacted_stream_is_backed_up_with_a_gap_in_its_base_which_a_pass_removes_after_the_restore() {
+    World::run(1, async |world| {
+        let (site, client, stream) = start(&world).await;
+        let compact = async |site: &Deployment| {
+            let (host, address) = ("host-0".parse().unwrap(), site.host_addresses().remove(0));
+            world
+                .env()
+                .timeout(600 * SECOND, Compactor { host, address, max_keys: 10 }.run(world.env()))
+                .await;
+        };
+        stream.set_compaction(Some(Compaction::default())).await.unwrap();
+        fill(&site, &stream).await;
+        compact(&site).await;
+        assert!(stream.compacted_until().await.unwrap().is_some());
+        spoil(&site, site.objects().keys().filter(|it| it.contains("/stream-"))).await;
+        write(&stream, "later").await;
+        accept_losses(&stream).await;
+
+        let (site, client) = promote(&site, &back_up(&site, &client).await, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        let before = stream.compacted_until().await.unwrap();
+        assert_eq!(keys_from(&stream, Start::Head).await.unwrap(), [b"later"]);
+        compact(&site).await;
+        assert_ne!(stream.compacted_until().await.unwrap(), before);
+        assert_eq!(keys_from(&stream, Start::Head).await.unwrap(), [b"later"]);
+    });
+}

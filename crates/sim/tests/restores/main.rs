@@ -3,6 +3,7 @@
 mod accepted_losses;
 mod generation_model;
 mod generations;
+mod rewinds;
 
 use std::ops::Range;
 use std::sync::Arc;
