@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ContainerId, EventId, KeyRange, Place, Segment};
 
-/// Set in the container of a place in the compacted part. Its low bits are [`Place::began_after_pass`].
+/// Set in the container of a place in the compacted part. Its low bits are [`Place::first_base`].
 const COMPACTED: u32 = 1 << 31;
-/// Set beside that if the place's reader is replaying what lies between two cuts, and has missed nothing of it so far.
-const REPLAYING: u32 = 1 << 30;
+/// Set beside that if the place's reader began at a time, and not at the head.
+const FROM_A_TIME: u32 = 1 << 30;
 
 /// A compacted stream keeps each key's latest event, and lets the earlier ones go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,19 +34,15 @@ impl Place {
         Self { range, segment: Segment { id: next.segment, container, range }, offset: next.offset }
     }
 
-    /// The same place, as one in the compacted part.
-    pub fn into_base(self, is_replaying: bool) -> Self {
-        let mut place = Self::compacted(self.range, self.next_id(), self.began_after_pass());
-        if is_replaying && self.can_replay() {
-            place.segment.container.0 |= REPLAYING;
-        }
-        place
+    /// The start of a reader from a time, in the base of this pass. It may have seen any value, so it needs every tombstone.
+    pub fn compacted_at_a_time(range: KeyRange, next: EventId, pass: u32) -> Self {
+        Self::compacted(range, next, FROM_A_TIME | pass)
     }
 
-    /// Whether a read from here to a cut owes every event between them. A reader that began among compacted events, or has
-    /// fallen behind into them, is owed only each key's latest.
-    pub fn can_replay(&self) -> bool {
-        !self.is_compacted() || self.segment.container.0 & REPLAYING != 0
+    /// The same place, as one in the compacted part.
+    pub fn into_base(self) -> Self {
+        let origin = if self.is_compacted() { self.segment.container.0 } else { 0 };
+        Self::compacted(self.range, self.next_id(), origin)
     }
 
     /// Where the same reader is once it has gone on within the compacted part.
@@ -61,7 +57,12 @@ impl Place {
     /// How many passes of compaction there had been when its reader began at the head, or 0 if that is not known. The
     /// reader has seen no value that those passes removed, so it does not need their tombstones.
     pub fn began_after_pass(&self) -> u32 {
-        if self.is_compacted() { self.segment.container.0 & !(COMPACTED | REPLAYING) } else { 0 }
+        if self.segment.container.0 & FROM_A_TIME == 0 { self.first_base() } else { 0 }
+    }
+
+    /// The pass in whose base its reader began, or an earlier one, or 0. The reader is owed nothing that was gone by then.
+    pub fn first_base(&self) -> u32 {
+        if self.is_compacted() { self.segment.container.0 & !(COMPACTED | FROM_A_TIME) } else { 0 }
     }
 
     /// Every event of its keys that has a lower id has been read.

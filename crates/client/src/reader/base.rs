@@ -3,7 +3,7 @@
 //! Events keep their ids in a base, and lie in that order. So a place means the same in every base, and a reader whose
 //! base is replaced only looks for the same id in the next. It gets no event twice, and misses only superseded ones.
 
-use anabranch_model::{CommitNumber, Error, Event, EventId, Place, Result, codec};
+use anabranch_model::{CommitNumber, Error, Event, EventId, Place, Position, Result, codec};
 use anabranch_wire::calls::control::{Base, BasePart};
 use bytes::BytesMut;
 use tokio::sync::mpsc;
@@ -49,6 +49,11 @@ pub fn places_in(base: &Base, place: &Place) -> Option<Vec<Place>> {
     parts_for(base, place)
         .map(|(part, place)| (place.next_id() < part.cut.next_id()).then_some(place))
         .collect()
+}
+
+/// How many passes there had been when this was the stream's head, if any.
+pub fn passes_before(head: &Position) -> Option<u32> {
+    head.places.iter().map(Place::began_after_pass).max().filter(|passes| *passes > 0)
 }
 
 /// Refuses a place after which a pass has removed an event.

@@ -72,12 +72,10 @@ impl Cursor {
     }
 
     /// Moves the keys that are to stop in the base into it. In the stream's own segments, such a stop may lie inside an event.
-    pub fn follow_limits_into_base(&mut self, is_replaying: bool) {
+    pub fn follow_limits_into_base(&mut self) {
         if self.until.iter().flat_map(|until| &until.places).any(Place::is_compacted) {
             let enter = |(place, limit): (Place, Option<Place>)| match limit {
-                Some(it) if it.is_compacted() && place.next_id() < it.next_id() => {
-                    place.into_base(is_replaying)
-                }
+                Some(it) if it.is_compacted() && place.next_id() < it.next_id() => place.into_base(),
                 _ => place,
             };
             let parts = self.position.places.iter().flat_map(|place| self.split_by_limit(*place));

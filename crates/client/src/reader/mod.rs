@@ -49,12 +49,12 @@ pub struct Reader {
     keys: KeyRange,
     key: Option<Vec<u8>>,
     until_or_later: bool,
-    /// It reads between two given positions, and so must get every event that was written there.
+    /// It reads between two given positions, and so must get every event that lay there when its first reader began.
     is_replaying: bool,
     /// The legs that have found their events gone from where they looked, each with its error. They wait for `base_lookup`.
     displaced: BTreeMap<KeyRange, Error>,
     /// It was begun after every place had got to where it is, and nothing is read until it has ended.
-    base_lookup: Option<Task<Result<Option<Base>>>>,
+    base_lookup: Option<Task<Result<FoundBase>>>,
     /// The base that its running legs read.
     base_id: Option<StreamId>,
     linger_ms: u32,
@@ -80,6 +80,12 @@ pub struct Reader {
 enum Before {
     Place(Place),
     Position(Position),
+}
+
+struct FoundBase {
+    base: Option<Base>,
+    /// How many there had been just afterwards, if that was asked.
+    passes: Option<u32>,
 }
 
 struct Running {
@@ -210,7 +216,7 @@ impl Reader {
     pub(crate) fn seek(&mut self, position: &Position) {
         let places = position::within(&position.places, self.keys).collect();
         self.cursor.seek(Position { cluster: None, stream: position.stream, places });
-        self.cursor.follow_limits_into_base(self.is_replaying);
+        self.cursor.follow_limits_into_base();
         self.displaced.clear();
         self.base_lookup = None;
         self.plan();
@@ -226,8 +232,8 @@ impl Reader {
             }
             if let Head::Lost(error) = &self.head {
                 let (error, head) = (error.clone(), self.stream.head().await?);
-                let pass = |position: &Position| position.places.iter().map(Place::began_after_pass).max();
-                let is_same_base = pass(&head) > Some(0) && pass(&head) == pass(self.cursor.position());
+                let passes = base::passes_before(&head);
+                let is_same_base = passes.is_some() && passes == base::passes_before(self.cursor.position());
                 self.head = Head::Following;
                 self.seek(&head);
                 if is_same_base {
@@ -292,18 +298,19 @@ impl Reader {
         let places = &self.cursor.position().places;
         let keys = KeyRange::new(places[0].range.start(), places[places.len() - 1].range.end());
         let request = GetBase { stream: self.stream.id(), keys: keys.expect("places are in order") };
-        let hosts = self.stream.hosts().clone();
-        self.base_lookup = Some(
-            self.stream
-                .hosts()
-                .env
-                .spawn(async move { hosts.query_until(&request, None, Wait::Suspicious).await }),
-        );
+        let needs_passes = self.is_replaying && places.iter().any(|place| place.first_base() > 0);
+        let stream = self.stream.clone();
+        let lookup = async move {
+            let base = stream.hosts().query_until(&request, None, Wait::Suspicious).await?;
+            let passes = if needs_passes { base::passes_before(&stream.head().await?) } else { None };
+            Ok(FoundBase { base, passes })
+        };
+        self.base_lookup = Some(self.stream.hosts().env.spawn(lookup));
     }
 
     /// Moves every place that needs the base into it.
-    fn enter_base(&mut self, found: Result<Option<Base>>) -> Result<()> {
-        let (mut displaced, base) = (std::mem::take(&mut self.displaced), found?);
+    fn enter_base(&mut self, found: Result<FoundBase>) -> Result<()> {
+        let (mut displaced, FoundBase { base, passes }) = (std::mem::take(&mut self.displaced), found?);
         // A stream is truncated, and a base deleted, all at once. So the other legs need not find that out one by one.
         let is_truncated = displaced.values().any(|error| matches!(error, Error::Truncated { .. }));
         if std::mem::replace(&mut self.base_id, base.as_ref().map(|base| base.id)) != self.base_id {
@@ -334,8 +341,9 @@ impl Reader {
                 if let Some(limit) = limit {
                     base.horizon.require_no_missed_deletion(&limit)?;
                 }
-                let place = place.into_base(self.is_replaying);
-                if place.can_replay() && limit.is_some_and(|limit| place.next_id() < limit.next_id()) {
+                let place = place.into_base();
+                let may_miss_events = self.is_replaying && passes != Some(place.first_base());
+                if may_miss_events && limit.is_some_and(|limit| place.next_id() < limit.next_id()) {
                     base::require_intact_from(base, &place)?;
                 }
                 position.places.push(place);
@@ -369,8 +377,7 @@ impl Reader {
             false => Before::Place(*from),
         };
         if let Some(after) = verified.place_after {
-            *from =
-                next.map_or(after, |next| Place::compacted(tag.range, next.id(), from.began_after_pass()));
+            *from = next.map_or(after, |next| from.into_base().moved_in_base(next.id()));
             self.cursor.replace(*from);
         } else {
             from.offset = next.map_or(verified.next, |next| next.offset);

@@ -14,7 +14,7 @@ use anabranch_wire::calls::control::{Base, BasePart, GetBase, Loss, SegmentDescr
 use anabranch_wire::calls::events::{FindTime, FoundTime};
 use futures::{StreamExt, stream};
 
-use super::base::restore_origin;
+use super::base::{passes_before, restore_origin};
 use super::cursor::Leg;
 use super::subscription::LegReader;
 use crate::transport::{Need, Wait, retry_query};
@@ -99,7 +99,7 @@ pub async fn search(stream: &Stream, head: &Head, time: Timestamp) -> Result<Pos
             Vec::from_iter(base.parts.iter().map(|part| search_part(stream, base, part, time, &lost)));
         let mut answers = stream::iter(searches).buffered(SEGMENTS_SEARCHED_AT_ONCE);
         while let Some(answer) = answers.next().await {
-            answer?.into_iter().for_each(|place| found.add(place));
+            answer?.into_iter().for_each(|place| found.add(naming_base(place, base, &head.position)));
         }
     }
     let (description, lost) =
@@ -119,6 +119,13 @@ pub async fn search(stream: &Stream, head: &Head, time: Timestamp) -> Result<Pos
     // Any that are left are in segments that have been sealed since the stream was described.
     passed.into_iter().rev().for_each(|place| found.add(place));
     Ok(Position { places: found.places.into_values().collect(), ..head.position })
+}
+
+/// So that it can be read up to a cut until the next pass. A place has room for one pass's number, though, and one from
+/// before a tombstone that has gone needs that for the horizon's.
+fn naming_base(place: Place, base: &Base, head: &Position) -> Place {
+    let named = Place::compacted_at_a_time(place.range, place.next_id(), passes_before(head).unwrap_or(0));
+    base.horizon.require_no_missed_deletion(&named).map_or(place, |()| named)
 }
 
 async fn search_part(

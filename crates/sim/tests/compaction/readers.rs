@@ -321,23 +321,64 @@ fn a_read_between_two_cuts_goes_on_in_pages_until_a_pass_removes_one_of_its_even
             panic!("no reader began with that key")
         };
         let replay = after_one(Start::At(first)).await;
-        let tables = [
-            after_one(Start::Head).await,
-            after_one(Start::Time(Timestamp(0))).await,
-            ReadOptions { until_or_later: true, ..replay.clone() },
-        ];
-        assert_eq!(pairs(&rig, replay.clone()).await.unwrap(), "b=1 b=2 c=1");
+        let pages =
+            [replay.clone(), after_one(Start::Head).await, after_one(Start::Time(Timestamp(0))).await];
+        for page in pages.clone() {
+            assert_eq!(pairs(&rig, page).await.unwrap(), "b=1 b=2 c=1");
+        }
 
         rig.stream.set_compaction(Some(Compaction::default())).await.unwrap();
         await_pass(&rig).await;
-        assert!(matches!(pairs(&rig, replay.clone()).await, Err(Error::Truncated { .. })));
-        for options in tables {
-            assert_eq!(pairs(&rig, options).await.unwrap(), "b=2 c=1");
+        for page in pages {
+            assert!(matches!(pairs(&rig, page.clone()).await, Err(Error::Truncated { .. })));
+            assert_eq!(pairs(&rig, ReadOptions { until_or_later: true, ..page }).await.unwrap(), "b=2 c=1");
         }
         // A later pass, which removes nothing, must not forget that.
         put(&rig, [("d", "1")]).await;
         await_pass(&rig).await;
         let of_one_key = ReadOptions { key: Some("b".into()), ..replay };
         assert!(matches!(pairs(&rig, of_one_key).await, Err(Error::Truncated { .. })));
+    });
+}
+
+#[test]
+fn a_read_from_among_compacted_events_to_a_cut_gives_the_same_events_or_is_refused() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, hasty(), 1).await;
+        let first = rig.stream.tail().await.unwrap();
+        put(&rig, [("a", "0"), ("x", "0"), ("x", "1"), ("y", "1")]).await;
+        let intact = rig.stream.tail().await.unwrap();
+        put(&rig, [("b", "0"), ("z", "1")]).await;
+        compact(&rig).await;
+        await_pass(&rig).await;
+        rig.stream.set_compaction(None).await.unwrap();
+        let mut transfer = rig.client.begin(AGES).await.unwrap();
+        transfer.write(&rig.stream, "card", "debit").await.unwrap();
+        transfer.write(&rig.stream, "shop", "credit").await.unwrap();
+        transfer.commit().await.unwrap();
+        put(&rig, [("card", "later")]).await;
+
+        let until = Some(rig.stream.tail().await.unwrap());
+        let mut reads = Vec::new();
+        let starts = [Start::Head, Start::Time(Timestamp(0)), Start::At(intact), Start::At(first)];
+        for start in starts {
+            let mut reader =
+                rig.stream.reader(ReadOptions { from: start, ..Default::default() }).await.unwrap();
+            reader.next_event().await.unwrap();
+            reads.push(ReadOptions { until: until.clone(), ..from(&reader.position()) });
+        }
+        let transfer = "card=debit card=later shop=credit";
+        for (read, rest) in reads.iter().zip([("b=0 ", "x=1 y=1 "), ("b=0 ", "x=1 y=1 "), ("", "")]) {
+            assert_eq!(
+                pairs(&rig, read.clone()).await.unwrap(),
+                format!("{}{transfer} {}z=1", rest.0, rest.1)
+            );
+        }
+        rig.stream.set_compaction(Some(Compaction::default())).await.unwrap();
+        await_pass(&rig).await;
+        for read in reads {
+            let after = pairs(&rig, read).await;
+            assert!(matches!(after, Err(Error::Truncated { .. })), "{after:?}");
+        }
     });
 }
