@@ -24,21 +24,22 @@ pub async fn first_after(source: &Stream, start: &Position, head: &Position) -> 
     first_between(source, start, Position { places: Found::first_of(places), ..*head }).await
 }
 
-/// Refuses `time`, whose position is `start`, if events of that time or later may have expired. Their times are not
-/// recorded, but an event is timed before it is stored. A kept earlier event proves nothing, since it may have been slow.
+/// Refuses `time`, whose position is `start`, if events of that time or later may have expired.
 ///
-/// Only for a time from before the stream was made does such an event have to do, since a writer has dated those.
+/// Release 0.2.0 did not record their times, so it also goes by when they were stored. A kept earlier event proves nothing,
+/// since it may have been slow. Only for a time from before the stream was made does that have to do.
 pub async fn require_none_since(source: &Stream, time: Timestamp, start: &Position) -> Result<()> {
     let Some(head) = head_past_events(source).await? else { return Ok(()) };
     let stream = source.describe().await?;
     let is_history = stream.first_epoch == Epoch(0) && stream.epochs.first().is_some_and(|made| time < *made);
-    let is_safe = !position::is_behind(start, &head)
+    let is_safe = Some(time) > stream.latest_expired
+        && !position::is_behind(start, &head)
         && (stream.head_time.is_some_and(|head_time| time > head_time)
             || (is_history && first_between(source, &head, start.clone()).await?.is_some()));
     is_safe.then_some(()).ok_or_else(|| refusal(source))
 }
 
-/// Refuses a time's position if all the kept events follow it. A writer may have dated expired ones ahead too.
+/// Refuses a time's position if all the kept events follow it. A writer may have dated expired ones ahead too, under release 0.2.0.
 pub async fn require_none_dated_ahead(source: &Stream, start: &Position) -> Result<()> {
     let Some(head) = head_past_events(source).await? else { return Ok(()) };
     let is_safe = first_between(source, &head, start.clone()).await?.is_some()

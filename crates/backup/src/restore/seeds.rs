@@ -44,7 +44,10 @@ impl Seeds {
         news: Vec<(ContainerId, Vec<WriterEvent>)>,
         access: Option<AccessRecords>,
     ) -> Result<Self> {
-        let catalog = Catalog::decode(&backup.at_cut()?.cut)?;
+        let mut catalog = Catalog::decode(&backup.at_cut()?.cut)?;
+        for (&(_, stream), copy) in &backup.index.copies {
+            catalog.note_event_time(stream, copy.latest_known());
+        }
         let ControllerSeed { encoded, segments, newest_segment, skipped_streams } =
             catalog.restore(backup.index.source, cluster);
 

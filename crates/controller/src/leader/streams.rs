@@ -279,6 +279,7 @@ impl Leader {
                 last_shared_commit: stream.last_shared_commit,
                 head_time: Some(stream.head_time(self.uptime, self.context.env.wall_clock())),
                 lacking: self.containers_that_lack_commits(stream),
+                latest_expired: stream.latest_expired(),
             }
         });
         self.journal.answer_freshly(responder, description);

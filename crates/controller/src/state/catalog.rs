@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{
-    ClusterId, CommitNumber, Cut, Error, IdGap, KeyRange, Level, Offset, Result, SegmentId, StreamId, TxnId,
-    codec,
+    ClusterId, CommitNumber, Cut, Error, IdGap, KeyRange, Level, Offset, Result, SegmentId, StreamId,
+    Timestamp, TxnId, codec,
 };
 use anabranch_wire::calls::control::{Ancestor, BackupCut, CatalogSegment};
 use serde::{Deserialize, Serialize};
@@ -135,6 +135,13 @@ impl Catalog {
 
     pub fn group_count(&self) -> usize {
         self.saved.groups.groups.len()
+    }
+
+    /// For an event that the backup has. The catalog is from before its cut, and so may not know of it.
+    pub fn note_event_time(&mut self, stream: StreamId, time: Option<Timestamp>) {
+        if let Some(stream) = self.saved.streams.find_mut(stream) {
+            stream.retained.latest_measured = stream.retained.latest_measured.max(time);
+        }
     }
 
     /// `cluster` is the new one.

@@ -315,7 +315,11 @@ impl State {
         self.accounts.clients().map(|(client, usage)| (client.clone(), usage.clone())).collect()
     }
 
-    fn note_progress(&mut self, Progress { container, accepted, completed, lengths }: Progress) {
+    fn note_progress(&mut self, progress: Progress) {
+        let Progress { container, accepted, completed, lengths, latest_times } = progress;
+        for (stream, time) in latest_times {
+            self.streams.stream_mut(stream).retained.latest_measured = Some(time);
+        }
         let mut lengths = lengths.into_iter();
         self.queues.accept(container, accepted);
         for number in completed {

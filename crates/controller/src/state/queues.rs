@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::slice;
 use std::sync::Arc;
 
-use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, StreamId, TxnId};
+use anabranch_model::{
+    ContainerId, Error, Offset, OrderNumber, Result, SegmentId, StreamId, Timestamp, TxnId,
+};
 use anabranch_wire::calls::control::Lack;
 use anabranch_wire::calls::orders::{MergeProgress, OpenTransactions, Order, OrdersApplied, Piece};
 use serde::{Deserialize, Serialize};
@@ -51,6 +53,8 @@ pub struct Progress {
     pub completed: Vec<OrderNumber>,
     /// Their results, end to end.
     pub lengths: Vec<Offset>,
+    /// Of the events that have been measured, for the streams whose latest has changed.
+    pub latest_times: BTreeMap<StreamId, Timestamp>,
 }
 
 impl Queue {
@@ -239,7 +243,11 @@ impl Queues {
             accepted: through.max(queue.accepted),
             completed: Vec::new(),
             lengths: Vec::new(),
+            latest_times: answer.latest_times.clone(),
         };
+        progress
+            .latest_times
+            .retain(|id, time| streams.get(*id).is_ok_and(|it| Some(*time) > it.retained.latest_measured));
         let done = queue
             .orders
             .range(..=through)

@@ -36,6 +36,8 @@ pub struct Retained {
     milestones: VecDeque<Milestone>,
     /// Of the head and the milestones.
     pub(super) encoded_bytes: u64,
+    /// The latest time of any event that a cut or a seal has measured.
+    pub(super) latest_measured: Option<Timestamp>,
 }
 
 /// A cut that the head may move to.
@@ -48,13 +50,15 @@ pub struct Milestone {
     offsets: Vec<Offset>,
     /// All that the stream ever took before it.
     bytes: u64,
+    /// No event before it has a later time, of those whose times have been reported.
+    latest: Option<Timestamp>,
 }
 
 impl Retained {
     pub(super) fn from_the_start(segments: &[Segment]) -> Self {
         let head = Milestone { offsets: vec![Offset(0); segments.len()], ..Milestone::default() };
         Self {
-            encoded_bytes: bytes_of(&head),
+            encoded_bytes: head.charged_bytes(),
             head,
             head_segments: segments.iter().map(|segment| segment.id).collect(),
             passed: Vec::new(),
@@ -62,6 +66,7 @@ impl Retained {
             truncated: true,
             truncated_bytes: 0,
             milestones: VecDeque::new(),
+            latest_measured: None,
         }
     }
 
@@ -81,7 +86,7 @@ impl Retained {
 
     pub(super) fn drop_milestones(&mut self) {
         self.milestones.clear();
-        self.encoded_bytes = bytes_of(&self.head);
+        self.encoded_bytes = self.head.charged_bytes();
     }
 
     fn newest(&self) -> &Milestone {
@@ -109,7 +114,12 @@ impl Milestone {
     pub(super) fn advanced_to(self, position: &Position, at: Uptime) -> Self {
         let offsets: Vec<_> = position.places.iter().map(|place| place.offset).collect();
         let bytes = self.bytes + offsets.iter().map(|offset| offset.0).sum::<u64>();
-        Self { at, epoch: self.epoch, offsets, bytes }
+        Self { at, epoch: self.epoch, offsets, bytes, latest: None }
+    }
+
+    /// It leaves out `latest`, since release 0.2.0's milestones were charged without that.
+    fn charged_bytes(&self) -> u64 {
+        bytes_of(&(self.at, self.epoch, &self.offsets, self.bytes))
     }
 }
 
@@ -150,6 +160,10 @@ impl Stream {
         Timestamp(wall.0.saturating_sub(now.since(self.retained.head.at).as_micros() as u64))
     }
 
+    pub fn latest_expired(&self) -> Option<Timestamp> {
+        self.retained.head.latest
+    }
+
     pub(super) fn head_places(&self) -> usize {
         self.retained.head.offsets.len()
     }
@@ -162,14 +176,14 @@ impl Stream {
             return;
         }
         let limit = limit.min(MAX_MILESTONE_OFFSETS / milestone.offsets.len());
-        let Retained { milestones, encoded_bytes, .. } = &mut self.retained;
-        *encoded_bytes += bytes_of(&milestone);
-        milestones.push_back(milestone);
+        let Retained { milestones, encoded_bytes, latest_measured, .. } = &mut self.retained;
+        *encoded_bytes += milestone.charged_bytes();
+        milestones.push_back(Milestone { latest: *latest_measured, ..milestone });
         let gap = |&at: &usize| milestones[at + 1].at.since(milestones[at - 1].at);
         if milestones.len() > limit
             && let Some(crowded) = (1..milestones.len() - 1).min_by_key(gap)
         {
-            *encoded_bytes -= milestones.remove(crowded).map_or(0, |dropped| bytes_of(&dropped));
+            *encoded_bytes -= milestones.remove(crowded).map_or(0, |dropped| dropped.charged_bytes());
         }
     }
 }
@@ -344,7 +358,7 @@ impl State {
         retained.truncated = expired == 0;
         retained.truncated_bytes += truncated_bytes;
         for head in retained.milestones.drain(..expired) {
-            retained.encoded_bytes -= bytes_of(&std::mem::replace(&mut retained.head, head));
+            retained.encoded_bytes -= std::mem::replace(&mut retained.head, head).charged_bytes();
         }
         self.streams.follow_head(id);
         self.charge_stream(id);

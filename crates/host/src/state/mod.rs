@@ -62,6 +62,7 @@ pub(crate) use self::shelf::TieringQueue;
 use self::store::Data;
 pub(crate) use self::store::Target;
 pub(crate) use self::tiering::{Plan, Tiered};
+pub(crate) use self::time_index::UNKNOWN as UNKNOWN_TIME;
 
 /// Detours are tiered and throttled as if they were all of this stream, which does not exist. So their holder need not
 /// hear of their real stream, or of its deletion: the sweep that follows their transaction's end drops them.

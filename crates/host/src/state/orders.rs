@@ -1,9 +1,9 @@
 //! Accepts the controller's orders, each once and in turn. What may have to wait for a pull is left to `merges`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anabranch_model::{OrderNumber, SegmentId, StreamId};
+use anabranch_model::{OrderNumber, SegmentId, StreamId, Timestamp};
 use anabranch_wire::calls::orders::{OpenTransactions, Order, OrdersApplied};
 use rustc_hash::FxHashSet;
 
@@ -26,7 +26,19 @@ impl State {
             through: self.obeyed,
             waiting: Vec::from_iter(waiting),
             lengths: self.lengths.iter().copied().collect(),
+            latest_times: self.latest_times_measured(),
         }
+    }
+
+    fn latest_times_measured(&self) -> BTreeMap<StreamId, Timestamp> {
+        let mut times = BTreeMap::new();
+        for (_, id, length) in self.lengths.iter().filter(|(.., length)| length.0 > 0) {
+            if let Some(segment) = self.segments.get(id) {
+                let latest = times.entry(segment.stream).or_default();
+                *latest = segment.times.latest_known_in(0..length.0).max(*latest);
+            }
+        }
+        times
     }
 
     pub fn open_transactions(&self) -> &OpenTransactions {

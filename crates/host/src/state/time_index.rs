@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::tuning::{LEAST_TIMED_BYTES, TIMED_STRETCHES, TIMED_STRETCHES_ONCE_SEALED};
 
 /// Stands for the times of events that were stored before any were noted.
-pub(super) const UNKNOWN: Timestamp = Timestamp(u64::MAX);
+pub(crate) const UNKNOWN: Timestamp = Timestamp(u64::MAX);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TimeIndex {
@@ -69,10 +69,19 @@ impl TimeIndex {
 
     /// No event in `range` has a later time.
     pub fn latest_in(&self, range: Range<u64>) -> Timestamp {
+        self.times_in(range).max().unwrap_or_default()
+    }
+
+    /// The same, among the events whose times were noted.
+    pub(super) fn latest_known_in(&self, range: Range<u64>) -> Timestamp {
+        self.times_in(range).filter(|time| *time != UNKNOWN).max().unwrap_or_default()
+    }
+
+    fn times_in(&self, range: Range<u64>) -> impl Iterator<Item = Timestamp> {
         let place = |offset| self.closed.partition_point(|(end, _)| *end < offset);
         let (first, last) = (place(range.start + 1), place(range.end));
         let last_time = self.closed.get(last).map_or(self.latest, |(_, latest)| *latest);
-        self.closed[first..last].iter().map(|(_, latest)| *latest).fold(last_time, Ord::max)
+        self.closed[first..last].iter().map(|(_, latest)| *latest).chain([last_time])
     }
 
     /// Joins neighbours that are small enough together, which leaves at most twice this many stretches.

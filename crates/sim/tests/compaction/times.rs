@@ -181,3 +181,50 @@ fn a_sinks_empty_rows_stand_for_every_key_once_the_first_segments_are_forgotten(
         });
     }
 }
+
+async fn write_dated(rig: &Rig, time: Timestamp) {
+    let event = Event::encode(&mut Default::default(), b"key", b"", time).unwrap();
+    rig.stream.writer().write_event(event).await.unwrap().await.unwrap();
+}
+
+async fn expire_everything(rig: &Rig) {
+    let retention = Retention { age: Some(SECOND), bytes: None };
+    rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+    rig.world.sleep(20 * SECOND).await;
+    rig.stream.configure(StreamSettings::default()).await.unwrap();
+}
+
+/// The event is dated an hour ahead, or lies out of order in a stream that is filled from history.
+#[test]
+fn a_new_group_is_refused_the_time_of_an_expired_event_whenever_that_was_stored() {
+    for (is_history, is_scaled) in [(false, false), (false, true), (true, false)] {
+        World::run(1, async |world| {
+            let rig = Rig::start(&world, hasty(), 2).await;
+            let early = if is_history { Timestamp(1) } else { world.env().wall_clock() };
+            let late = early + 3600 * SECOND;
+            if is_scaled {
+                rig.scale(12).await;
+            }
+            write_dated(&rig, late).await;
+            if is_scaled {
+                rig.scale(1).await;
+            }
+            write_dated(&rig, early).await;
+            expire_everything(&rig).await;
+            write_dated(&rig, early).await;
+            write_dated(&rig, late + 3600 * SECOND).await;
+            rig.stream.tail().await.unwrap();
+            let leader = rig.leader().await;
+            leader.lose_power();
+            leader.start();
+
+            let join = async |time| {
+                let options = WorkerOptions { start: Start::Time(time), ..Default::default() };
+                rig.stream.worker("group", options).await.map(drop)
+            };
+            let refusal = join(late).await;
+            assert!(matches!(&refusal, Err(Error::Invalid(why)) if why.contains("retention")), "{refusal:?}");
+            join(Timestamp(late.0 + 1)).await.unwrap();
+        });
+    }
+}

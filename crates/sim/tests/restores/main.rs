@@ -1,6 +1,7 @@
 //! What befalls a restored cluster only rarely. The `restore` scenario has the storms.
 
 mod accepted_losses;
+mod expired_times;
 mod generation_model;
 mod generations;
 mod rewinds;

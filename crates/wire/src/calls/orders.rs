@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{
     Address, BootId, ClientId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber,
-    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, StreamName, TxnId, Usage,
+    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, StreamName, Timestamp, TxnId, Usage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -420,6 +420,8 @@ pub struct OrdersApplied {
     pub waiting: Vec<OrderNumber>,
     /// The results that the controller is not known to have logged.
     pub lengths: Vec<(OrderNumber, SegmentId, Offset)>,
+    /// Of each stream's events before those lengths. A time may be too late, but is never too early.
+    pub latest_times: BTreeMap<StreamId, Timestamp>,
 }
 
 /// What each client holds in a container, and its connections to the host. Clients that hold nothing are left out.

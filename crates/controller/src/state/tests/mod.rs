@@ -372,7 +372,7 @@ fn vouched(who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> (
 }
 
 fn complete_through(through: OrderNumber) -> OrdersApplied {
-    OrdersApplied { through, waiting: Vec::new(), lengths: Vec::new() }
+    OrdersApplied { through, waiting: Vec::new(), lengths: Vec::new(), latest_times: Default::default() }
 }
 
 fn aborted<T>(who: Enlisted, reason: AbortReason) -> Result<T> {

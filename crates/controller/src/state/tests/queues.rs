@@ -46,6 +46,7 @@ fn cut_whose_reply_is_lost_is_not_measured_again_after_the_next_merge() {
 
     // The container obeyed both orders, and only its answer to the repeat arrives.
     let answer = OrdersApplied {
+        latest_times: Default::default(),
         lengths: vec![(OrderNumber(2), segment.id, Offset(0))],
         ..complete_through(OrderNumber(3))
     };

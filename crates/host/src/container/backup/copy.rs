@@ -16,7 +16,8 @@ use super::has_gone_back;
 use super::objects::{BackupObject, Uploader};
 use crate::container::tiering::object::{Draft, Header, Object};
 use crate::state::{
-    Archived, Holder, MakerNumber, ObjectNumber, State, TieringQueue, due_for_paging, page_of, replace_with,
+    Archived, Holder, MakerNumber, ObjectNumber, State, TieringQueue, UNKNOWN_TIME, due_for_paging, page_of,
+    replace_with,
 };
 use crate::tuning::{BACKUP_PAGE_EXTENTS, BACKUP_STRETCHES, BACKUP_TAIL_BYTES};
 
@@ -107,6 +108,12 @@ impl StreamCopy {
     /// None of the events that it has of a segment has a later time.
     pub fn latest(&self, segment: SegmentId) -> Option<Timestamp> {
         self.segments.get(&segment)?.stretches.iter().map(|it| it.latest).max()
+    }
+
+    /// The same for the whole stream, among the events whose times were noted.
+    pub fn latest_known(&self) -> Option<Timestamp> {
+        let stretches = self.segments.values().flat_map(|it| &it.stretches);
+        stretches.map(|it| it.latest).filter(|time| *time != UNKNOWN_TIME).max()
     }
 
     pub fn event_bytes(&self) -> u64 {

@@ -94,6 +94,8 @@ pub struct StreamDescription {
     pub last_shared_commit: Option<CommitNumber>,
     /// All that lies before its head had been stored by then, by the leader's clock.
     pub head_time: Option<Timestamp>,
+    /// No event before its head has a later time. That may leave out those from before an upgrade from 0.2.0 was finalised.
+    pub latest_expired: Option<Timestamp>,
     /// In a read-only cluster, which takes no cuts: the containers that are not known to have all its commits.
     pub lacking: Vec<(ContainerId, Lack)>,
 }
