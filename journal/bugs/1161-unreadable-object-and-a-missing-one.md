@@ -27,4 +27,3 @@ Both failed before:
 ## Cost, and what is left
 
 - An object that is cut short may go unnoticed while another cannot be read.
-- Storage that is replaced under running hosts [still stalls](1163-unreadable-object-in-replaced-storage.md).

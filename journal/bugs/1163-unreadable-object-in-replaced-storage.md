@@ -8,12 +8,21 @@ Reads of one object hung. A copy that lacked another object took the storage's p
 
 ## Cause
 
-From reading: each host checks every container's objects in replaced storage before it puts any, and that check cannot end without the header. There may be a second cause.
+Each host checks every container's objects in replaced storage before it puts any, and that check could not end without the header.
+
+## Fix
+
+The check reads no header while the listing lacks anything. If a read then fails or hangs for ten seconds, while listings are answered, it goes by the listing.
+After a read has hung, the host's checks read no more of that container's objects until the storage is replaced again.
 
 ## A fix that failed
 
-The check went by the listing after ten seconds without an answer. The test still failed, and why is not known. It also abandoned a hung read at each try, which may use up the storage's threads.
+An earlier try only went by the listing after ten seconds. It abandoned a hung read at each try, which probably used up the file store's 32 turns to read.
 
 ## Test
 
-`replaced_storage_is_checked_though_an_object_cannot_be_read` is expected to fail.
+`replaced_storage_is_checked_though_an_object_cannot_be_read` was expected to fail, and passes.
+
+## Cost
+
+An object that is cut short within a sector may go unnoticed while another of its container cannot be read.

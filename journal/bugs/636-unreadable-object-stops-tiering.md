@@ -14,10 +14,13 @@ A new owner makes sure that each stream's newest object exists before it puts an
 
 They answer from the file's metadata, as S3 did already.
 
-## Test
+That left a file whose metadata cannot be read either, which also failed every listing. A host's listing now has such a file, with an unknown size. A look that fails is answered by a listing of that one name.
+
+## Tests
 
 `tiering_goes_on_after_a_takeover_though_the_newest_object_cannot_be_read` was expected to fail, and passes.
+`tiering_goes_on_though_no_old_objects_metadata_can_be_read` and `a_file_whose_size_cannot_be_read_is_listed_only_beside_a_witness` cover the second part.
 
-## What is left
+## Cost
 
-While even the metadata cannot be read, the container still tiers nothing, since the storage might be an old copy.
+A look that fails costs one more request. A file whose metadata hangs is a hung mount, since no listing of its folder ends.

@@ -15,5 +15,5 @@ mod s3;
 pub use anabranch_wire::calls::file_store::VolumeId;
 pub use check_budget::CheckBudget;
 pub use location::Location;
-pub use long_term::{Listing, LongTerm, get_whole};
+pub use long_term::{Listing, LongTerm, UNKNOWN_SIZE, get_whole};
 pub use pin::Pin;

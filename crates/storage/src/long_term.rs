@@ -22,6 +22,9 @@ const WHOLE_PART_BYTES: u64 = 16 << 20;
 /// Objects' names, each with its size in bytes.
 pub type Listing = BTreeMap<String, u64>;
 
+/// What [`LongTerm::list_beside`] gives for a file whose size cannot be read. No object is so large.
+pub const UNKNOWN_SIZE: u64 = u32::MAX as u64;
+
 /// Immutable objects, named like `container-3/stream-7/0000000002-0000000031`.
 ///
 /// A name is made of letters, digits and `-_.`, in parts joined by `/`, and is never the folder of another.

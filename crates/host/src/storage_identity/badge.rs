@@ -255,6 +255,17 @@ impl Badged {
         }
     }
 
+    /// An object whose metadata cannot be read is there all the same, if its folder has its name.
+    async fn require_unless_listed(&self, name: &str) -> Result<()> {
+        let answer = self.storage.require(name).await;
+        if matches!(answer, Ok(()) | Err(Error::NotFound(_))) {
+            return answer;
+        }
+        let badge = self.object_of(self.latest(), self.storage.place_of(name));
+        let listing = self.storage.list_beside(&badge, name).await;
+        if listing.is_ok_and(|it| it.get(name) > Some(&0)) { Ok(()) } else { answer }
+    }
+
     fn unavailable_if_missing(&self, error: Error) -> Error {
         let Error::NotFound(what) = error else { return error };
         self.env.count("storage_not_recognized");
@@ -380,7 +391,7 @@ impl LongTerm for Badged {
 
     async fn require(&self, name: &str) -> Result<()> {
         let name = &self.full_name(name);
-        self.ask_for_object(name, || self.storage.require(name)).await
+        self.ask_for_object(name, || self.require_unless_listed(name)).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {

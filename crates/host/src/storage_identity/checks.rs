@@ -154,7 +154,7 @@ impl StorageChecks {
     }
 
     pub async fn run(&self, env: &Env, storage: &Badged, logs: &LogClient) -> Infallible {
-        let check = &OutsideCheck { env, registry: &self.registry, logs, storage };
+        let check = &OutsideCheck { env, registry: &self.registry, logs, storage, hung: Default::default() };
         let (at_start, after_swaps) = (self.check_at_start(env, check), self.check_after_swaps(env, check));
         futures::future::join4(self.follow(), at_start, self.stand_in(env, check), after_swaps).await.0
     }
@@ -168,6 +168,7 @@ impl StorageChecks {
             // What has landed in the old storage has been listed by then, or does not count.
             if std::mem::replace(&mut awaited, count) != count {
                 env.sleep(SWAP_GRACE).await;
+                check.hung.lock().clear();
             }
             match self.first_lack_of_any(check).await {
                 Ok(None) => {

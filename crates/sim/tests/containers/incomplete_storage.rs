@@ -685,7 +685,6 @@ fn nothing_is_put_into_a_copy_that_lacks_an_object_behind_a_partly_truncated_pag
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")] // Known bug 312
 fn a_replaced_owner_that_is_cut_off_raises_no_alarm_over_what_its_successor_deletes() {
     World::run(0, async |world| {
         let (rig, _) = start(&world).await;

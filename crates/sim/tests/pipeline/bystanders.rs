@@ -82,7 +82,6 @@ fn tiering_resumes_once_a_missing_object_is_back_though_another_cannot_be_read()
 }
 
 #[test]
-#[should_panic(expected = "tiering never resumed")] // Known bug 1163
 fn replaced_storage_is_checked_though_an_object_cannot_be_read() {
     World::run(0, async |world| {
         let (rig, name, object) = stop_with_an_unreadable_object(&world).await;
@@ -92,6 +91,36 @@ fn replaced_storage_is_checked_though_an_object_cannot_be_read() {
         copy.remove(&name).unwrap();
         rig.deployment.backend.swap_for(copy);
         require_tiering_only_once_restored(&rig, &name, &object).await;
+    });
+}
+
+#[test]
+fn tiering_goes_on_though_no_old_objects_metadata_can_be_read() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 1).await;
+        let require_tiering = async |when| {
+            rig.deployment.finish("a write", rig.write(30, 10)).await;
+            world.sleep(90 * SECOND).await;
+            assert_eq!(rig.backlog_bytes().await, 0, "nothing is tiered {when}");
+            rig.deployment.objects().keys().for_each(|name| rig.deployment.backend.spoil_metadata(name));
+        };
+        require_tiering("at first").await;
+        require_tiering("by the same owner").await;
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        require_tiering("after a takeover").await;
+
+        let (mut copy, (name, object)) =
+            (rig.deployment.backend.objects(), rig.deployment.objects().pop_first().unwrap());
+        copy.remove(&name).unwrap();
+        rig.deployment.backend.swap_for(copy);
+        rig.deployment.finish("a write", rig.write(30, 10)).await;
+        world.sleep(120 * SECOND).await;
+        assert!(rig.backlog_bytes().await > 0, "an object was put into storage that lacks {name}");
+        let mut draft = rig.deployment.backend.begin(&name, 0).await.unwrap();
+        draft.push(&object);
+        draft.publish().await.unwrap();
+        require_tiering("in replaced storage").await;
     });
 }
 

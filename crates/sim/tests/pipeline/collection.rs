@@ -484,6 +484,26 @@ fn an_aborted_transactions_objects_go_from_among_those_that_are_kept() {
 }
 
 #[test]
+#[should_panic(expected = "the aborted events take")] // Known bug 1153
+fn an_aborted_transactions_objects_go_though_a_page_of_the_index_spans_them() {
+    World::run(0, async |world| {
+        let rig = start(&world).await;
+        make_objects(&rig, 3, 10).await;
+        let mut aborted = rig.client.begin(AGES).await.unwrap();
+        for _ in 0..10 {
+            rig.fill_with(&mut aborted, 10, 1000).await.unwrap();
+            world.sleep(SECOND).await;
+        }
+        make_objects(&rig, 6, 10).await;
+        aborted.abort().await.unwrap();
+        world.sleep(60 * SECOND).await;
+        let bytes = agreed_size(&rig, &rig.stream).await;
+        assert!(bytes < 30_000, "the aborted events take {bytes} bytes");
+        require_none_missed_by_the_next_owner(&rig).await;
+    });
+}
+
+#[test]
 fn an_open_transaction_keeps_no_expired_objects_but_its_own() {
     World::run(0, async |world| {
         let rig = start(&world).await;

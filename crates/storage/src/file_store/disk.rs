@@ -25,7 +25,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::blocks::{Block, Blocks, PAGE_BYTES};
 use super::{Draft, ObjectBackend};
 use crate::open_folder::OpenFolder;
-use crate::partial_files::unless_gone;
+use crate::partial_files::listed_size;
 use crate::{Listing, VolumeId};
 
 /// No object's name starts with this.
@@ -137,13 +137,14 @@ impl ObjectBackend for DiskBackend {
     async fn list(&self, prefix: &str, beside: Option<&Witness>) -> io::Result<Option<Listing>> {
         let (folder, prefix, beside) = (self.0.clone(), file_name(prefix), beside.cloned());
         let list = move || {
+            let has_witness = beside.is_some();
             let Some(open) = folder.open_beside(beside)? else { return Ok(None) };
             let mut listing = Listing::new();
             for (name, entry) in
                 files(&open.path(), &prefix)?.into_iter().filter(|(name, _)| !name.starts_with('.'))
             {
-                let found = unless_gone(entry.metadata())?;
-                listing.extend(found.map(|found| (name.replace('+', "/"), found.len())));
+                let bytes = listed_size(entry.metadata(), has_witness)?;
+                listing.extend(bytes.map(|bytes| (name.replace('+', "/"), bytes)));
             }
             Ok(Some(listing))
         };

@@ -1,6 +1,6 @@
 //! The backend of a simulated file store. It outlives the node, as a disk would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{Draft, ObjectBackend};
-use crate::{Listing, VolumeId};
+use crate::{Listing, UNKNOWN_SIZE, VolumeId};
 
 type Harm = Box<dyn FnMut(Bytes) -> BoxFuture<'static, Bytes> + Send>;
 
@@ -41,6 +41,7 @@ pub struct MemoryBackend {
     stand_in: Arc<Mutex<Option<Volume>>>,
     swaps: Arc<AtomicU64>,
     harm_to_reads: Arc<Mutex<Option<Harm>>>,
+    bad_inodes: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl MemoryBackend {
@@ -70,6 +71,15 @@ impl MemoryBackend {
 
     pub fn mend_reads(&self) {
         *self.harm_to_reads.lock() = None;
+    }
+
+    /// From now on its folder shows the object's name, and nothing else about it can be read.
+    pub fn spoil_metadata(&self, name: &str) {
+        self.bad_inodes.lock().insert(name.into());
+    }
+
+    fn require_metadata(&self, name: &str) -> io::Result<()> {
+        if self.bad_inodes.lock().contains(name) { Err(io::Error::other("a bad inode")) } else { Ok(()) }
     }
 
     fn served(&self) -> Volume {
@@ -107,6 +117,7 @@ impl ObjectBackend for MemoryBackend {
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let object = self.served().lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        self.require_metadata(name)?;
         let end = range.end.min(object.len() as u64);
         let read = object.slice(range.start.min(end) as usize..end as usize);
         let harmed = self.harm_to_reads.lock().as_mut().map(|harm| harm(read.clone()));
@@ -118,12 +129,14 @@ impl ObjectBackend for MemoryBackend {
         let has_witness = beside.is_none_or(|it| it.is(volume.id_if_it_has(&it.name)));
         let objects = volume.lock();
         let wanted = objects.iter().filter(|(name, _)| name.starts_with(prefix));
-        let listing = wanted.map(|(name, object)| (name.clone(), object.len() as u64));
+        let listing = wanted.map(|(name, object)| {
+            (name.clone(), self.require_metadata(name).map_or(UNKNOWN_SIZE, |()| object.len() as u64))
+        });
         Ok(has_witness.then(|| listing.collect()))
     }
 
     async fn volume_of(&self, name: &str) -> io::Result<Option<VolumeId>> {
-        Ok(self.served().id_if_it_has(name))
+        self.served().id_if_it_has(name).map(|id| self.require_metadata(name).map(|()| id)).transpose()
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

@@ -37,8 +37,13 @@ pub(crate) async fn check_objects(container: Arc<Container>) {
         swaps.mark_unchanged();
         let in_use = container.surely_in_use();
         container.sample.lock().note_in_use(&in_use, &ObjectSet::default());
-        let mut check =
-            Check { container: &container, began: container.env.now(), in_use, logged: BTreeSet::new() };
+        let mut check = Check {
+            container: &container,
+            began: container.env.now(),
+            in_use,
+            has_missed: false,
+            logged: BTreeSet::new(),
+        };
         check.await_newest().await;
         let is_complete = tokio::select! {
             biased;
@@ -47,7 +52,7 @@ pub(crate) async fn check_objects(container: Arc<Container>) {
         };
         if is_complete {
             // What was found before the missing ones came may have been in other storage.
-            if !check.logged.is_empty() || !container.sample.lock().missed.is_empty() {
+            if check.has_missed || !container.sample.lock().missed.is_empty() {
                 continue;
             }
             check.report(ObjectCheck::NoneKnownMissing);
@@ -147,6 +152,7 @@ struct Check<'a> {
     began: Instant,
     /// The objects that were in use when the check began.
     in_use: ObjectSet,
+    has_missed: bool,
     /// The missing objects that the host's log has named.
     logged: BTreeSet<ObjectId>,
 }
@@ -278,7 +284,7 @@ impl Check<'_> {
                     .filter_map(|&((stream, number), _)| container.object_name(state, stream, number).ok()),
             )
         });
-        self.report_missing(&names)?;
+        self.report_missing(&names).await?;
         failures.pop().map_or(Ok(()), |(_, error)| {
             self.report_failure(&error);
             Err(error)
@@ -294,21 +300,35 @@ impl Check<'_> {
         }
     }
 
-    fn report_missing(&mut self, missing: &[ObjectName]) -> Result<()> {
+    async fn report_missing(&mut self, missing: &[ObjectName]) -> Result<()> {
         let Some(first) = missing.first() else { return Ok(()) };
         self.container.may_put.send_replace(false);
-        for name in missing.iter().filter(|name| self.logged.insert((name.stream, name.number))) {
-            tracing::error!(%name, "an object is missing or cut short; see \"Missing objects\" in the runbook");
-        }
-        self.container.env.count("objects_missing");
+        self.has_missed = true;
         let what = match missing.len() - 1 {
             0 => first.to_string(),
             others => format!("{first} and {others} more"),
         };
         self.report(ObjectCheck::Missing(what.clone()));
+        self.raise_alarm(missing).await;
         Err(Error::Unavailable(format!(
             "long-term storage lacks {what}, so it may be an old or unfinished copy"
         )))
+    }
+
+    /// A later owner may have collected them, unless a write that follows the look is durable. A full log takes none, though.
+    async fn raise_alarm(&mut self, missing: &[ObjectName]) {
+        let container = self.container;
+        let is_new = missing.iter().any(|name| !self.logged.contains(&name.id()));
+        if is_new && !container.serving().is_ok_and(|core| core.is_log_full()) {
+            let barrier = container.durably(SpaceClass::Control, |_| Ok(()));
+            if container.env.timeout(container.settings.rpc_timeout, barrier).await != Some(Ok(())) {
+                return;
+            }
+        }
+        for name in missing.iter().filter(|name| self.logged.insert(name.id())) {
+            tracing::error!(%name, "an object is missing or cut short; see \"Missing objects\" in the runbook");
+        }
+        container.env.count("objects_missing");
     }
 
     /// Only a failure that lasts is shown.

@@ -1,25 +1,28 @@
 //! Looks for the objects of a container that this host need not own, by its `manifest` and its log's later `listings`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_ledger::{LogClient, LogTail};
 use anabranch_model::{ContainerId, Error, LogId, Lsn, Result};
-use anabranch_platform::Env;
+use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::ObjectManifest;
 use anabranch_storage::LongTerm;
+use parking_lot::Mutex;
 
-use super::object::ObjectName;
+use super::object::{ObjectName, is_cut_short};
 use super::object_set::{ObjectId, ObjectSet};
-use super::sizes::find_cut_short;
+use super::sizes::{self, Survey, survey};
 use crate::state::{Record, State};
-use crate::tuning::{MOST_MANIFEST_RANGES, POLL_INTERVAL};
+use crate::tuning::{
+    LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, MOST_MANIFEST_RANGES, POLL_INTERVAL,
+};
 
 /// What a host has seen of a container's objects.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Finding {
     Whole,
-    /// None is missing, but the manifest has no room for all, or was never written.
+    /// None is missing, but the manifest has no room for all, or was never written, or some cannot be read.
     Inconclusive,
     Lacks(String),
 }
@@ -39,6 +42,8 @@ pub(crate) struct OutsideCheck<'a> {
     pub registry: &'a Registry,
     pub logs: &'a LogClient,
     pub storage: &'a dyn LongTerm,
+    /// The containers of which a read has hung. None is made again, since each may hold one of the storage's threads.
+    pub hung: Mutex<BTreeSet<ContainerId>>,
 }
 
 /// Each with its entry.
@@ -71,17 +76,80 @@ impl OutsideCheck<'_> {
         // Once a number has been recorded, no later owner uses it. So of several objects, the latest maker's counts.
         listed.sort_by_key(|(name, _)| name.maker);
         let mut present = BTreeMap::from_iter(listed.into_iter().map(|it| (it.0.id(), it)));
-        for name in find_cut_short(self.storage, &Vec::from_iter(present.values().copied())).await? {
-            present.remove(&name.id());
+        present.retain(|_, (_, bytes)| !is_cut_short(*bytes));
+        let unlisted = wanted.objects().filter(|object| !present.contains_key(object)).collect();
+        if let Some(lack) = self.lack_among(id, unlisted, &later).await? {
+            return Ok(lack);
         }
-        let mut missing = wanted.objects().filter(|object| !present.contains_key(object)).peekable();
-        if missing.peek().is_none() {
-            return Ok(all_found);
+        let Some(cut_short) = self.find_cut_short(id, &Vec::from_iter(present.into_values())).await? else {
+            return Ok(Finding::Inconclusive);
+        };
+        Ok(self
+            .lack_among(id, cut_short.iter().map(ObjectName::id).collect(), &later)
+            .await?
+            .unwrap_or(all_found))
+    }
+
+    /// The owner may have deleted them meanwhile.
+    async fn lack_among(
+        &self,
+        id: ContainerId,
+        missing: Vec<ObjectId>,
+        later: &Listed,
+    ) -> Result<Option<Finding>> {
+        if missing.is_empty() {
+            return Ok(None);
         }
-        // The owner may have deleted them meanwhile.
-        let still_wanted = named_by(&self.manifest(id).await?, &later);
-        let first = missing.find(|object| still_wanted.contains(object));
-        Ok(first.map_or(all_found, |object| Finding::Lacks(format!("{}*", ObjectName::stem(id, object)))))
+        let still_wanted = named_by(&self.manifest(id).await?, later);
+        let first = missing.into_iter().find(|object| still_wanted.contains(object));
+        Ok(first.map(|object| Finding::Lacks(format!("{}*", ObjectName::stem(id, object)))))
+    }
+
+    /// `None` if some read keeps failing, or hangs, while the storage answers listings.
+    async fn find_cut_short(
+        &self,
+        id: ContainerId,
+        listed: &[sizes::Listed],
+    ) -> Result<Option<Vec<ObjectName>>> {
+        if self.hung.lock().contains(&id) {
+            return Ok(None);
+        }
+        let (began, steps) = (self.env.now(), Mutex::new(0_u64));
+        let examine = async {
+            let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_WAIT_FOR_CHECK);
+            loop {
+                let Survey { cut_short, failure } =
+                    survey(self.storage, listed, &|| *steps.lock() += 1).await;
+                if failure.is_none() || !cut_short.is_empty() {
+                    return Ok(Some(cut_short));
+                }
+                ObjectName::list(self.storage, id).await?;
+                if self.env.now() - began > LONGEST_WAIT_FOR_CHECK {
+                    return Ok(None);
+                }
+                backoff.wait(self.env).await;
+            }
+        };
+        let notice_hang = async {
+            loop {
+                let before = *steps.lock();
+                self.env.sleep(LONGEST_WAIT_FOR_CHECK).await;
+                if before == *steps.lock() {
+                    ObjectName::list(self.storage, id).await?;
+                    // The whole storage may have stood still until now.
+                    self.env.sleep(LONGEST_STORAGE_RETRY_PAUSE).await;
+                }
+                if before == *steps.lock() {
+                    self.hung.lock().insert(id);
+                    return Ok(None);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            found = examine => found,
+            given_up = notice_hang => given_up,
+        }
     }
 
     async fn manifest(&self, id: ContainerId) -> Result<Option<ObjectManifest>> {

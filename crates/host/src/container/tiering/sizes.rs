@@ -4,7 +4,7 @@
 //! the objects between them, and the others are read only if a listing does not add up to that.
 
 use anabranch_model::{Error, Result};
-use anabranch_storage::LongTerm;
+use anabranch_storage::{LongTerm, UNKNOWN_SIZE};
 use futures::StreamExt;
 use futures::future::join;
 
@@ -90,7 +90,7 @@ async fn search(storage: &dyn LongTerm, series: &[Listed], on_progress: &(impl F
 /// `None` for a file that is half written, or is no object at all.
 pub(crate) async fn header_if_whole(storage: &dyn LongTerm, listed: &Listed) -> Result<Option<Header>> {
     Ok(match read_start(storage, listed).await? {
-        Start::Header(header) if header.object_bytes == listed.1 => Some(header),
+        Start::Header(header) if [header.object_bytes, UNKNOWN_SIZE].contains(&listed.1) => Some(header),
         _ => None,
     })
 }
