@@ -241,9 +241,9 @@ class Client:
         return await wait(self._native.join_positions(list(positions)))
 
     async def rewind_position(self, position: str) -> str:
-        """Takes a position, or a sink's row, back from beyond the backup that the cluster was restored from.
+        """After a restore, takes a position or a sink's row back from beyond the backup.
 
-        Each key goes on from the position or from the backup's cut, whichever is earlier. So its reader skips and
+        Each key goes on from the position or the backup's cut, whichever is earlier. Its reader skips and
         repeats nothing that the cluster has. First undo what it did with the events that are lost.
         """
         return await wait(self._native.rewind_position(position))
