@@ -8,7 +8,7 @@ These are the changes that no other file here records, apart from renamed words,
 | test | change | verdict |
 | --- | --- | --- |
 | The test of a choked owner among 80 hosts | It is renamed, and expected to fail, for [bug 1051](../bugs/1051-takeover-asks-every-log-server.md). Its seed and limits are the same | **weaker** until that is fixed. The mark accepts any p99, even one that is too high before the choke. That should have an assertion of its own |
-| Rust's unruly application | It had 60 s after its last misdeed, ran for all of them, and was then audited. It now has 200 s, and stops at the first audit that passes | Was weaker. The 60 s are put back, and the workers run for all of them. With shared transactions it misses them, and is still **weaker** |
+| Rust's unruly application | It had 60 s after its last misdeed, ran for all of them, and was then audited. It now has 200 s, and stops at the first audit that passes | Was weaker. The 60 s are put back, and the workers run for all of them. With shared transactions that took the fix of [bug 1363](../bugs/1363-cancelled-abort-stalls-a-round.md) |
 | Python's unruly application | It no longer requires that the group's lag be 0, or that each key end with no timer and no expiry. It stops at the first audit that passes, and makes none once the sink has stopped | Was weaker. Both checks are put back, with a last audit after one more life of the stage |
 | The same | It ignores every `PytestUnraisableExceptionWarning`, which used to fail it | Was weaker. It now ignores only those for `SignalError` |
 | The tests of bugs 425, 431, 478, 566, 630 to 640, 704, 709, 711, 714 and 716 | They are no longer expected to fail. Those of 709 and 714 also count a replay | stricter |

@@ -87,7 +87,7 @@ impl Worker {
                 if let (Error::Forgotten(_), Some(input)) = (&error, &input) {
                     self.owed.add(&error, input.clone());
                 }
-                self.take_less_after(&error);
+                self.take_less_after(&error, is_complete);
                 self.work.iter_mut().for_each(|later| later.is_stray = true);
                 self.rewind(input.is_some());
                 Err(Failure { error, input, was_complete: is_complete })
@@ -192,13 +192,19 @@ impl Worker {
     }
 
     /// The worker would otherwise make the same transaction again, and lose it in the same way, for ever.
-    fn take_less_after(&mut self, error: &Error) {
+    fn take_less_after(&mut self, error: &Error, was_complete: bool) {
         // These have nothing to do with its size.
-        if matches!(
-            error,
-            Error::Aborted { reason: AbortReason::MemberReplaced | AbortReason::PositionConflict, .. }
-        ) {
-            return;
+        match error {
+            Error::Aborted {
+                reason: AbortReason::MemberReplaced | AbortReason::PositionConflict, ..
+            } => return,
+            // Another worker has given up its part.
+            Error::Aborted { reason: AbortReason::Requested, .. }
+                if was_complete && self.options.mode == CommitMode::Stage =>
+            {
+                return;
+            }
+            _ => {}
         }
         self.slow_start.on_loss();
         if let Some(Overrun { batch: Timed { events, took }, bytes }) = self.batch_size.on_loss() {
@@ -219,11 +225,15 @@ impl Worker {
         let (hosts, mut had_input) = (self.source.hosts().clone(), false);
         if let Some(Committing { in_flight, handle, .. }) = self.committing.take() {
             had_input = in_flight.input.is_some();
+            self.finish_abort_in_background();
             self.aborting = Some(handle);
             self.work.iter_mut().for_each(|next| next.is_stray = true);
         } else if let Some(Work { tick, transaction, mut beginning, .. }) = self.work.take() {
             had_input = tick.events > 0;
-            self.aborting = transaction.or(self.aborting.take());
+            if transaction.is_some() {
+                self.finish_abort_in_background();
+                self.aborting = transaction;
+            }
             // A write that was cancelled may have joined a transaction that others share, and they would wait for it.
             if let Some(begun) = beginning.take() {
                 let abort = async move {
@@ -240,6 +250,13 @@ impl Worker {
                 self.aborting = None;
             }
             Ok(())
+        }
+    }
+
+    /// For an abort that the stage will not repeat. Others may share its transaction, and would wait for its timeout.
+    pub(super) fn finish_abort_in_background(&mut self) {
+        if let Some(mut transaction) = self.aborting.take() {
+            self.source.hosts().env.spawn(async move { transaction.abort().await }).detach();
         }
     }
 

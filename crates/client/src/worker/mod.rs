@@ -251,7 +251,7 @@ impl Worker {
         let env = self.source.hosts().env.clone();
         self.close_batch()?;
         self.give_reads_to_work();
-        self.aborting = None;
+        self.finish_abort_in_background();
         if let Scope::Free = self.scope {
             self.scope = Scope::Waiting;
         }

@@ -130,3 +130,49 @@ fn an_abort_after_a_cancelled_write_ends_the_transaction_that_the_stage_shares()
         require_all_copied(&cluster, &input, &output).await;
     });
 }
+
+#[test]
+fn a_cancelled_abort_does_not_hold_up_a_shared_transaction() {
+    run_with(false, 3, 1, async |cluster| {
+        let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+        let origin = Some(cluster.world.env().wall_clock() - SECOND);
+        let options = WorkerOptions { mode: CommitMode::Stage, origin, ..WorkerOptions::default() };
+        let (mut worker, out) = join(&cluster, Settings::default(), options.clone()).await;
+        let (mut other, others_out) = join(&cluster, Settings::default(), options).await;
+        let aborts = async {
+            cluster.world.env().timeout(3 * SECOND, worker.next_batch()).await;
+            write(&input, 0..EVENTS).await;
+            for event in worker.next_batch().await.unwrap() {
+                worker.write_event(&out, &event).await.unwrap();
+            }
+            drop(worker.abort());
+            copy(&mut worker, &out).await
+        };
+        cluster
+            .world
+            .env()
+            .timeout(30 * SECOND, futures::future::join(aborts, copy(&mut other, &others_out)))
+            .await;
+        require_all_copied(&cluster, &input, &output).await;
+    });
+}
+
+#[test]
+fn others_aborts_of_a_shared_transaction_do_not_slow_a_worker() {
+    run_with(false, 3, 1, async |cluster| {
+        let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+        write(&input, 0..EVENTS).await;
+        let origin = Some(cluster.world.env().wall_clock() - SECOND);
+        let options = WorkerOptions { mode: CommitMode::Stage, origin, ..WorkerOptions::default() };
+        let (mut worker, out) = join(&cluster, Settings::default(), options).await;
+        for _ in 0..2 {
+            for event in worker.next_batch().await.unwrap() {
+                worker.write_event(&out, &event).await.unwrap();
+            }
+            worker.transaction().unwrap().handle().abort().await.unwrap();
+            worker.commit().await.unwrap_err();
+        }
+        cluster.world.env().timeout(15 * SECOND, copy(&mut worker, &out)).await;
+        require_all_copied(&cluster, &input, &output).await;
+    });
+}

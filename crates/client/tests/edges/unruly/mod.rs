@@ -18,13 +18,11 @@ use crate::events::read;
 use crate::{MILLISECOND, SECOND};
 
 fn require_whole_books(options: WorkerOptions) {
-    // A shared transaction may have to time out first.
-    let patience = if options.mode == CommitMode::Stage { 200 * SECOND } else { 60 * SECOND };
     for origin in ORIGINS {
         run_with(false, 3, 1, async |cluster| {
             let (node, client) = (cluster.world.node("application"), cluster.client("application").await);
             let misdeeds = Misdeeds::new(cluster.world.env());
-            let bank = Bank::open(&misdeeds, client, origin, options.clone(), SECOND / 2, patience).await;
+            let bank = Bank::open(&misdeeds, client, origin, options.clone(), SECOND / 2, 60 * SECOND).await;
             let signals = async {
                 while misdeeds.one_in(1) {
                     misdeeds.signal.notify_waiters();
