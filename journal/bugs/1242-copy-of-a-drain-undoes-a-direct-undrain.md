@@ -12,9 +12,8 @@ A copy may finish its request until the controller has admitted a later one abou
 
 ## Fix
 
-The controller logs the revision of the server's record with the drain. A copy may set the flag only while the record has that revision.
+A copy may set the flag only while the server's record has the revision that the drain began with. The controller logged that at first. Since [bug 1243](1243-abandoned-drain-undoes-a-direct-undrain.md), the drain carries it.
 Logging that the drain had finished was rejected unbuilt, since a drain that calls for `--direct` may have left the controller's log without a quorum.
-A drain of which no copy had arrived before is [bug 1243](1243-abandoned-drain-undoes-a-direct-undrain.md).
 
 ## Test
 
@@ -22,4 +21,4 @@ A drain of which no copy had arrived before is [bug 1243](1243-abandoned-drain-u
 
 ## Cost
 
-`RequestReport` has a new variant, in the protocol and the controller's log. A drain that is interrupted before it sets the flag must be run again if the server restarts meanwhile, or if an upgrade is not yet finalised.
+A drain that is interrupted before it sets the flag must be run again if the server restarts meanwhile, or if it passes through a node of 0.2.0.

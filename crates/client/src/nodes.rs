@@ -5,11 +5,13 @@
 
 use anabranch_model::{Error, NodeName, Result, TxnId};
 use anabranch_wire::calls::control::{
-    ChangeNode, GetDrain, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending, RotateKey,
+    ChangeNode, GetDrain, GetLogServerRevision, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending,
+    RotateKey,
 };
 use anabranch_wire::calls::releases::{GetReleases, Releases};
 
 use crate::Client;
+use crate::transport::Wait;
 use crate::tuning::PROGRESS_POLL_INTERVAL;
 
 impl Client {
@@ -72,7 +74,18 @@ impl Client {
 
     async fn change_node(&self, role: NodeRole, name: &str, change: NodeChange) -> Result<Pending> {
         let name: NodeName = name.parse()?;
-        self.hosts.change(|request_id| ChangeNode { request_id, role, name: name.clone(), change }).await
+        let read = || async {
+            if (role, change) != (NodeRole::LogServer, NodeChange::Drain) {
+                return Ok(None);
+            }
+            match self.hosts.call_once(&GetLogServerRevision { name: name.clone() }, Wait::Suspicious).await {
+                // A node of the last release lacks the call.
+                Err(Error::Invalid(_)) => Ok(None),
+                revision => revision.map(Some),
+            }
+        };
+        let request = |request_id, seen| ChangeNode { request_id, role, name: name.clone(), change, seen };
+        self.hosts.change_after(self.hosts.settings.call_deadline, read, request).await
     }
 
     async fn follow<F: Future<Output = Result<Pending>>>(

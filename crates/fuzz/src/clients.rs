@@ -364,7 +364,9 @@ impl<'a> Scene<'a> {
                     caller.dice.pick(&[(NodeRole::Host, "host-0"), (NodeRole::LogServer, "log-0")]);
                 // A removed node is to be stopped, and nothing here would start another.
                 let change = caller.dice.pick(&[NodeChange::Drain, NodeChange::Undrain]);
-                caller.call(ChangeNode { request_id, role, name: name.parse().ok()?, change }).await;
+                caller
+                    .call(ChangeNode { request_id, role, name: name.parse().ok()?, change, seen: None })
+                    .await;
             }
             7 => positions.push(caller.call(GetHead { stream }).await?),
             8 if caller.dice.one_in(4) => {

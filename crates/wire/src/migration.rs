@@ -38,6 +38,8 @@ fn changes() -> Changes {
         .dispensable("PartContents", "intact_from")
         .added("ResetGroup", "is_to_head")
         .dispensable("ResetGroup", "is_to_head")
+        .added("ChangeNode", "seen")
+        .dispensable("ChangeNode", "seen")
         .added("events::Registration", "gaps")
         .dispensable("events::Registration", "gaps")
         .added("events::Registration", "inherited")

@@ -325,6 +325,7 @@ impl Scene {
             (Request::of(CountClients), &[]),
             (Request::of(GetStatus), &[Watcher, Root]),
             (Request::of(GetPending { controllers: 1 }), &[Root]),
+            (Request::of(GetLogServerRevision { name: "no-such-server".parse().unwrap() }), &[Root]),
             (Request::of(GetDrain { role: NodeRole::Host, name: "no-such-host".parse().unwrap() }), &[Root]),
             (
                 Request::of(ChangeNode {
@@ -332,6 +333,7 @@ impl Scene {
                     role: NodeRole::Host,
                     name,
                     change: NodeChange::Remove,
+                    seen: None,
                 }),
                 &[Root],
             ),

@@ -19,30 +19,41 @@ impl Hosts {
         self.change_until(self.settings.call_deadline, request).await
     }
 
-    /// It takes a new id only when it is certain that the last one has changed nothing, and never will.
     pub async fn change_until<C: Call + Sync>(
         self: &Arc<Self>,
         deadline: Option<Duration>,
         request: impl Fn(RequestId) -> C,
     ) -> Result<C::Reply> {
-        // The id in use, and whether a try with it may have taken effect.
+        self.change_after(deadline, || std::future::ready(Ok(())), |id, ()| request(id)).await
+    }
+
+    /// It takes a new id only when it is certain that the last one has changed nothing, and never will. With each, it
+    /// calls `read` for what the request depends on.
+    pub async fn change_after<C: Call + Sync, T: Copy, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        deadline: Option<Duration>,
+        read: impl Fn() -> F,
+        request: impl Fn(RequestId, T) -> C,
+    ) -> Result<C::Reply> {
+        // The id in use, what was read with it, and whether a try with it may have taken effect.
         let current = Mutex::new(None);
         let tries = retry(self.retries(None), deadline, || async {
             let kept = current.lock().take();
-            let (id, in_doubt) = match kept {
+            let (id, seen, in_doubt) = match kept {
                 Some(kept) => kept,
                 None => (
                     self.call_once(&NewRequestId, Wait::Suspicious).await.map_err(Error::without_effect)?,
+                    read().await.map_err(Error::without_effect)?,
                     false,
                 ),
             };
-            match self.call_once(&request(id), Wait::Suspicious).await {
+            match self.call_once(&request(id, seen), Wait::Suspicious).await {
                 Err(Error::Superseded) => Err(Error::Unavailable("other changes keep coming first".into())),
                 Err(Error::Forgotten(_)) if !in_doubt => {
                     Err(Error::Unavailable("the request took too long".into()))
                 }
                 answer => outcome_of_all_copies(answer).inspect_err(|error| {
-                    *current.lock() = Some((id, in_doubt || error.kind() == ErrorKind::Unknown));
+                    *current.lock() = Some((id, seen, in_doubt || error.kind() == ErrorKind::Unknown));
                 }),
             }
         });

@@ -345,7 +345,11 @@ impl Hosts {
         self.waits.watch(Awaited::Controller, |_| wait == Wait::Suspicious, tries).await
     }
 
-    async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {
+    pub(crate) async fn call_once<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        wait: Wait,
+    ) -> Result<C::Reply> {
         let route = self.route(Need::Controller)?;
         let call = if wait == Wait::Suspicious { Peer::call_with } else { Peer::call_deferrable };
         Ok(self.await_reply(&route, wait, call(&route.peer, request, &[])).await?.0)

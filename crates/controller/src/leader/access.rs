@@ -191,6 +191,7 @@ impl Rules<'_> {
             | C::RotateKey(_)
             | C::GetPending(_)
             | C::GetDrain(_)
+            | C::GetLogServerRevision(_)
             | C::GetUsage(_)
             | C::FreeClient(_) => principal.require_cluster_admin(),
             C::Identify(_) | C::GetOwner(_) | C::GetCompactionWork(_) | C::FinishPart(_) => {

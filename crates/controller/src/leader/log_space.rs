@@ -53,7 +53,7 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         C::GetOutcome(_) | C::AwaitMerges(_) | C::ListTxns(_) | C::Poll(_) | C::ListGroups(_) => None,
         C::GetStatus(_) | C::GetCheckedStatus(_) => None,
         C::HoldForBackup(_) | C::DelayDeletions(_) | C::GetAncestors(_) | C::GetCatalogPart(_) => None,
-        C::GetDrain(_) | C::GetPending(_) | C::GetUsage(_) => None,
+        C::GetDrain(_) | C::GetLogServerRevision(_) | C::GetPending(_) | C::GetUsage(_) => None,
         C::GetBase(_) | C::GetAcceptedLosses(_) | C::GetCompactionWork(_) | C::GetRequestReport(_) => None,
 
         // Without security anyone may delete a stream, or shorten its retention.

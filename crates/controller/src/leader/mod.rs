@@ -501,6 +501,7 @@ impl Leader {
             ControlCall::GetAcceptedLosses(call) => self.get_accepted_losses(call),
             ControlCall::RotateKey(call) => self.rotate_key(call),
             ControlCall::GetDrain(call) => self.get_drain(call),
+            ControlCall::GetLogServerRevision(call) => nodes::get_revision(&self.context, call),
             ControlCall::GetCheckedStatus(call) => self.get_checked_status(call),
             ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::GetUsage(call) => self.get_usage(call),

@@ -8,15 +8,15 @@
 //! admitted in the log, and write the record unless it has been written since. A request is finished only by such a
 //! write, even if that changes nothing. So a leader that pauses between two steps cannot undo a later request.
 //! Any copy of a request may finish what another began, until a later request about the node has been admitted.
-//! A log server can also be undrained without the controller, so a copy of its drain needs the record as the first found it.
+//! A log server can also be undrained without the controller, so its drain needs the record as its sender saw it.
 
 use anabranch_ledger::FailureDomains;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 use anabranch_wire::calls::control::{
-    Cause, ChangeNode, GetDrain, GetPending, NodeChange, NodeRole, Pending, Problem, RequestId,
-    RequestReport, RotateKey,
+    Cause, ChangeNode, GetDrain, GetLogServerRevision, GetPending, NodeChange, NodeRole, Pending, Problem,
+    RequestId, RotateKey,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::VoucherKey;
@@ -32,8 +32,8 @@ pub struct Checked {
     subject: Subject,
     /// Whether it would change the record.
     verdict: Result<bool>,
-    /// The record's revision, for the drain of a log server.
-    found: Option<Revision>,
+    /// Whether an undrain may have passed the controller by since the request began. `None` if that cannot be told.
+    is_stale: Option<bool>,
     /// Whether it may go on. A repeat may not if it has been refused since, or would undo a later request.
     reply: oneshot::Sender<Result<bool>>,
 }
@@ -75,25 +75,18 @@ impl Leader {
         self.context.env.spawn(change.map(|pending| responder.finish(pending))).detach();
     }
 
-    pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, found, reply }: Checked) {
+    pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, is_stale, reply }: Checked) {
         let (mut is_first, would_change) = (false, verdict.clone());
         let admitted = self.require_log_for_administrator().and_then(|()| {
-            let admit = |leader: &mut Self| {
+            self.once(id, subject.clone(), |leader| {
                 is_first = true;
                 if verdict? {
                     leader.state().requests.require_latest(id, &subject)?;
                 }
-                Ok(None)
-            };
-            let found = found.filter(|_| self.context.env.level().is_finalised());
-            let report = found.map(|found| RequestReport::NodeChange { found });
-            self.once_with_report(id, subject.clone(), false, admit, |_, _, _| report)
+                if is_stale == Some(true) { Err(Error::Superseded) } else { Ok(None) }
+            })
         });
-        let first_found = match self.state().requests.report(self.own(id)) {
-            Some(RequestReport::NodeChange { found }) => Some(*found),
-            _ => None,
-        };
-        let is_overtaken = found != first_found || self.state().requests.is_overtaken(id, &subject);
+        let is_overtaken = is_stale != Some(false) || self.state().requests.is_overtaken(id, &subject);
         let may_go_on = is_first
             || match would_change {
                 Ok(would_change) => !would_change || !is_overtaken,
@@ -172,6 +165,18 @@ impl Leader {
     }
 }
 
+pub(super) fn get_revision(
+    context: &ControllerContext,
+    Inbound { request, responder, .. }: Inbound<GetLogServerRevision>,
+) {
+    let (registry, name) = (context.registry.clone(), request.name);
+    let read = async move {
+        let record = registry.get::<LogServerRecord>(&name).await?;
+        record.map(|it| it.revision).ok_or_else(|| Error::NotFound(format!("log server {name}")))
+    };
+    context.env.spawn(read.map(|revision| responder.finish(revision))).detach();
+}
+
 async fn require_draining<R: Drainable>(registry: &Registry, role: NodeRole, name: &NodeName) -> Result<()> {
     let record = registry.get::<R>(name).await?;
     let mut record = record.ok_or_else(|| Error::NotFound(format!("{role} {name}")))?;
@@ -211,16 +216,18 @@ async fn next_step<R: Drainable>(
 async fn take<R: Drainable>(
     registry: &Registry,
     events: &Events,
-    &ChangeNode { request_id: id, role, ref name, change }: &ChangeNode,
+    &ChangeNode { request_id: id, role, ref name, change, seen }: &ChangeNode,
     step: Result<Step<R>>,
 ) -> Result<Pending> {
     let verdict = step.as_ref().map(|it| matches!(it, Step::Mark(_) | Step::Delete(_))).map_err(Error::clone);
-    let found = match (&step, role, change) {
-        (Ok(Step::Mark(record)), NodeRole::LogServer, NodeChange::Drain) => Some(record.revision),
-        _ => None,
+    let is_stale = match (&step, role, change) {
+        (Ok(Step::Mark(record)), NodeRole::LogServer, NodeChange::Drain) => {
+            seen.map(|it| it != record.revision)
+        }
+        _ => Some(false),
     };
     let (subject, (reply, admitted)) = (Subject::Node(role, name.clone()), oneshot::channel());
-    events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, found, reply })).ok();
+    events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, is_stale, reply })).ok();
     if !admitted.await.map_err(|_| Error::Interrupted("the controller has stopped leading".into()))?? {
         return Err(Error::Overtaken(format!("the change of {role} {name}")));
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ClientName, Error, Result, StreamId, codec};
-use anabranch_wire::calls::control::{ControlCall, NewRequestId, RequestId, RequestReport};
+use anabranch_wire::calls::control::{ControlCall, NewRequestId, RequestId};
 use anabranch_wire::rpc::Inbound;
 
 use super::{Leader, loss_checks, request_reports};
@@ -52,17 +52,6 @@ impl Leader {
         force: bool,
         admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
     ) -> Result<()> {
-        self.once_with_report(id, subject, force, admit, request_reports::make)
-    }
-
-    pub(super) fn once_with_report(
-        &mut self,
-        id: RequestId,
-        subject: Subject,
-        force: bool,
-        admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
-        report: impl FnOnce(&Self, &Subject, Option<&Record>) -> Option<RequestReport>,
-    ) -> Result<()> {
         if let Some(outcome) = self.outcome_of(id) {
             return outcome;
         }
@@ -78,7 +67,7 @@ impl Leader {
             self.hurry_retention_for(record);
         }
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
-        let report = effect.as_ref().ok().and_then(|it| report(self, &subject, it.as_ref()));
+        let report = effect.as_ref().ok().and_then(|it| request_reports::make(self, &subject, it.as_ref()));
         let report_bytes = report.as_ref().map_or(0, codec::encoded_bytes);
         self.charge_request(codec::encoded_bytes(&(id, &subject, &outcome)) + report_bytes);
         let admitted = self.state().requests.admit(self.own(id), subject, effect, report);

@@ -369,7 +369,6 @@ fn a_copy_of_a_drain_does_not_undo_a_direct_undrain() {
 }
 
 #[test]
-#[should_panic(expected = "it is drained again")] // Known bug 1243
 fn a_drain_that_was_given_up_and_first_arrives_after_a_direct_undrain_does_nothing() {
     deliver_a_drain_after_a_direct_undrain(Fate::Abandoned, false);
 }

@@ -84,6 +84,7 @@ crate::service! {
         65: RotateKey -> Vec<NodeName>,
         68: GetCheckedStatus -> Status,
         69: GetDrain -> Pending,
+        75: GetLogServerRevision -> super::registry::Revision,
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,

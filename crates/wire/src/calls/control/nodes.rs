@@ -9,6 +9,7 @@ use anabranch_model::NodeName;
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
+use crate::calls::registry::Revision;
 
 /// What is yet to happen, for people. Each reads well after "waiting for".
 pub type Pending = Vec<String>;
@@ -35,6 +36,14 @@ pub struct ChangeNode {
     pub role: NodeRole,
     pub name: NodeName,
     pub change: NodeChange,
+    /// A log server can be undrained without the controller, so its drain begins only while its record has this revision.
+    pub seen: Option<Revision>,
+}
+
+/// Asks for [`ChangeNode::seen`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogServerRevision {
+    pub name: NodeName,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,13 +10,12 @@ use anabranch_model::{Epoch, Error, RequestNumber, Result};
 use serde::{Deserialize, Serialize};
 
 use super::GroupDescription;
-use crate::calls::registry::Revision;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewRequestId;
 
-/// Asks what one of the caller's own requests did, whatever has happened since. There is a report only of a scale, a
-/// reset or a log server's drain that has been admitted, for as long as its id is good.
+/// Asks what one of the caller's own requests did, whatever has happened since. There is a report only of a scale or a
+/// reset that has been admitted, for as long as its id is good.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRequestReport {
     pub request_id: RequestId,
@@ -26,7 +25,6 @@ pub struct GetRequestReport {
 pub enum RequestReport {
     Scale { epoch: Epoch, segments: u32 },
     Reset { before: Box<GroupDescription>, after: Box<GroupDescription> },
-    NodeChange { found: Revision },
 }
 
 /// A call that has one fails with `Error::Superseded` if a later request came first, and can then be sent again
