@@ -6,6 +6,6 @@ It is open, and is a form of [bug 407](407-restore-revives-a-forgotten-writer.md
 
 **Cause.** The sample is of the first event after finalising. The later use never reached that number.
 
-**No fix has been tried.** Release 0.2.0 kept no sample. Refusing every such replay would stop programs that follow its documents.
+**Why it is open.** Release 0.2.0 kept no sample, and a stored event has neither its writer's name nor its number, so none can be made later. Refusing every such replay would stop programs that follow that release's documents.
 
-**Test.** None yet.
+**Test.** `test_a_later_use_of_a_name_is_not_taken_for_one_that_began_under_the_release` is expected to fail.

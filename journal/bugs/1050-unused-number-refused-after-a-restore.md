@@ -13,13 +13,11 @@ There were two. A print of the restored writers showed both.
 
 ## Fix
 
-A restore leaves out the hash in a container where the backup has none of the generation's numbers.
-
-**What is left.** Where it has other numbers, a hash from beyond the cut stays, and still refuses: another event there shows a later use, whose other events might be skipped. Where a restored generation has no hash, the next event that it stores gives it one. By reading, another event under that number is then refused with a message that wrongly names the backup.
+A restore leaves out each hash whose number the backup lacks. A hash that was recorded since the restore refuses nothing, and serves only the next one.
 
 ## Tests
 
-`a_first_event_is_not_restored_where_the_backup_has_none_of_its_writers_numbers`. It was not run without the fix.
+`a_first_event_is_not_restored_where_the_backup_has_none_of_its_writers_numbers`, `an_event_that_was_stored_since_the_restore_is_not_taken_for_the_backups`. They were not run without the fix.
 
 ## Cost
 

@@ -115,6 +115,14 @@ def test_the_releases_backups_are_restored(location: str) -> None:
         go_on(client, 110)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1043: the release kept no hashes")
+def test_a_later_use_of_a_name_is_not_taken_for_one_that_began_under_the_release() -> None:
+    with running("restored", "--from-backup=backup") as client:
+        till = client.named_writer("payments", "till")
+        with pytest.raises(anabranch.RefusedError, match="earlier use"):
+            till.write(1, "card-1", "of another day").wait()
+
+
 def test_a_standby_goes_on_through_an_upgrade_and_each_stage_of_it_is_restored() -> None:
     """Until the finalising, nodes restart as for a roll back, and only the release's formats are saved."""
     with socket.create_server(("127.0.0.1", 0)) as probe:

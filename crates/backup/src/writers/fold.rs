@@ -38,7 +38,7 @@ pub fn fold(
                 WriterFact::Stored { numbers, .. } => saved.stored.extend(numbers),
                 WriterFact::Enlisted(other, anchor) => saved.enlisted.push((other, anchor)),
                 WriterFact::Inputs(inputs) if inputs.version > saved.inputs.version => saved.inputs = inputs,
-                WriterFact::FirstEvent(sample) => saved.first_event = Some(sample),
+                WriterFact::FirstEvent(sample) => saved.first_events.push(sample),
                 WriterFact::Inputs(_) | WriterFact::BackedUp | WriterFact::EarlierForgotten => {}
             }
         }
@@ -56,16 +56,18 @@ pub fn fold(
         saved.enlisted.sort_unstable_by_key(|&(other, anchor)| (other, std::cmp::Reverse(anchor)));
         saved.enlisted.dedup_by_key(|(other, _)| *other);
         // A first event has no offset, so it is saved even if it lies beyond the cut.
-        saved.first_event = saved.first_event.filter(|_| has_numbers(&saved));
+        saved.first_events =
+            Vec::from_iter(saved.first_events.iter().copied().filter(|it| has_used(&saved, it.sequence)));
         folded.entry(container).or_default().living.push((life, saved));
     }
     folded
 }
 
-fn has_numbers(saved: &SavedWriter) -> bool {
-    !saved.stored.is_empty()
-        || saved
-            .used
-            .iter()
-            .any(|(used, _)| used.series().next().is_some() || used.evicted_through() > Sequence(0))
+fn has_used(saved: &SavedWriter, number: Sequence) -> bool {
+    let image = saved.used.iter().map(|(used, _)| used);
+    image.clone().any(|used| number <= used.evicted_through())
+        || image
+            .flat_map(|used| used.series())
+            .chain(saved.stored.iter().copied())
+            .any(|it| it.contains(number))
 }

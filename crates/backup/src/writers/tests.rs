@@ -69,7 +69,9 @@ fn a_first_event_is_not_restored_where_the_backup_has_none_of_its_writers_number
         let container = ContainerId(0);
         fold(vec![(container, news)], &[(container, STREAM, SegmentId(5))])[&container].living[0]
             .1
-            .first_event
+            .first_events
+            .first()
+            .copied()
     };
     let used = |series: Option<Series>| {
         let mut numbers = Box::<UsedNumbers>::default();
@@ -79,4 +81,5 @@ fn a_first_event_is_not_restored_where_the_backup_has_none_of_its_writers_number
     assert_eq!(first_event_with(stored(1, 5, 9)), Some(sample));
     assert_eq!(first_event_with(used(Some(Series::one(Sequence(9))))), Some(sample));
     assert_eq!(first_event_with(used(None)), None);
+    assert_eq!(first_event_with(stored(1, 5, 8)), None);
 }

@@ -51,7 +51,7 @@ pub struct Named {
     registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<SegmentId>>>>,
     pub(super) enlisted: Enlisted,
     /// As [`Registration::inherited`].
-    inherited: Mutex<BTreeMap<ContainerId, EventSample>>,
+    inherited: Mutex<BTreeMap<Sequence, EventSample>>,
 }
 
 impl Name {
@@ -172,12 +172,12 @@ impl Named {
 
     pub(super) fn note_registered(&self, container: ContainerId, found: &Registration) {
         _ = self.registered.lock().entry(container).or_default().set(found.anchor);
-        self.inherited.lock().extend(found.inherited.map(|sample| (container, sample)));
+        self.inherited.lock().extend(found.inherited.iter().map(|it| (it.sequence, *it)));
     }
 
     /// Some events of the generation, if it came from a backup. They are known once its marks are.
-    pub fn inherited(&self) -> Vec<EventSample> {
-        self.inherited.lock().values().copied().collect()
+    pub fn inherited(&self) -> BTreeMap<Sequence, EventSample> {
+        self.inherited.lock().clone()
     }
 
     /// Tries once, and gives the anchor. The error is for an append that was waiting, so it never says that the outcome is unknown.

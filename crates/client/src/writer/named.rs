@@ -1,5 +1,6 @@
 //! Writers whose events are numbered by the caller, so that they can be written again after a restart.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -29,7 +30,7 @@ pub struct NamedWriter {
     /// That of the name's recorded inputs, when it last recorded one.
     inputs_version: u64,
     /// Events that a backup has of this generation. It is an error once this writer has contradicted one.
-    inherited: Result<Vec<EventSample>>,
+    inherited: Result<BTreeMap<Sequence, EventSample>>,
 }
 
 /// How many of a named writer's events are known to have been stored by it, and how many to have been skipped.
@@ -133,11 +134,12 @@ impl NamedWriter {
 
     /// A restore brings back a use of the name that may have been forgotten since. A later use would be skipped as its replay.
     fn require_same_use(&mut self, sequence: Sequence, event: &Event) -> Result<()> {
-        let differs = |it: &EventSample| it.sequence == sequence && *it != EventSample::of(sequence, event);
-        if self.inherited.iter().flatten().any(differs) {
+        let differs = |it: &EventSample| *it != EventSample::of(sequence, event);
+        if self.inherited.iter().filter_map(|all| all.get(&sequence)).any(differs) {
             self.inherited = Err(Error::Invalid(format!(
                 "the backup from which this cluster was restored has another event under this writer's number {sequence}, \
-                 so it has an earlier use of the name. Finish replaying that use, forget the writer, and then repeat this"
+                 so it has an earlier use of the name. Finish replaying that use, forget the writer, and then \
+                 write all the later use's events again"
             )));
         }
         self.inherited.as_ref().map(drop).map_err(Error::clone)

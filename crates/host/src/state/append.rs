@@ -133,18 +133,22 @@ impl State {
         Ok(verdict)
     }
 
-    /// The record that goes with an append which is to be stored, if that is a generation's first here.
-    pub fn first_event(&self, append: &Append, events: &Bytes) -> Option<Record> {
-        let Source::Writer(Sequenced { writer: WriterId::Named(name, _), first, .. }) = append.source else {
+    /// The records that go with an append which is to be stored, if it has some of a generation's first events here.
+    pub fn first_events(&self, append: &Append, events: &Bytes) -> Option<Vec<Record>> {
+        let Source::Writer(Sequenced { writer: WriterId::Named(name, _), first, last, opening, .. }) =
+            append.source
+        else {
             return None;
         };
         let stream = self.segment(append.segment).ok()?.stream;
-        let event = self
-            .marks
-            .named
-            .lacks_first_event((stream, name))
-            .then(|| Event::split_from(&mut events.clone()));
-        Some(Record::FirstEvent { stream, name, sample: EventSample::of(first, &event?.ok()?) })
+        let lacking = Some(self.marks.named.lacking_first_events((stream, name))).filter(|it| *it > 0)?;
+        let mut events = events.clone();
+        let record = |number| {
+            let sample = EventSample::of(number, &Event::split_from(&mut events).ok()?);
+            Some(Record::FirstEvent { stream, name, sample })
+        };
+        let numbers = opening?.gaps.numbers(first, last).into_iter().flat_map(|series| series.numbers());
+        numbers.take(lacking).map(record).collect()
     }
 
     /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions

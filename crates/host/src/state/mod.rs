@@ -241,7 +241,7 @@ impl StateMachine for State {
             }
             Record::FirstEvent { stream, name, sample } => {
                 self.marks.named.note_first_event((stream, name), sample);
-                self.feeds.record(|| self.marks.named.describe_first_event((stream, name)));
+                self.feeds.record(|| self.marks.named.describe_first_event((stream, name), sample));
             }
             Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),
             Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),

@@ -149,26 +149,60 @@ fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the replay was skipped")] // Known bug 407
-fn a_later_use_that_begins_with_the_same_event_is_not_skipped() {
+/// Each use begins with so many events that are `alike`.
+fn replay_a_later_use_without_its_generation(alike: u64, is_batched: bool) {
     World::run(1, async |world| {
         let work = async |stream: &Stream, day: &str| {
-            pay(stream, "open").await?;
-            stream.named_writer("till").await?.write(Sequence(2), day, "event").await?.await
+            let mut till = stream.named_writer("till").await?;
+            for number in 1..=alike {
+                let ack = till.write(Sequence(number), "open", "event").await?;
+                if !is_batched {
+                    ack.await?;
+                }
+            }
+            till.write(Sequence(100), day, "event").await?.await
         };
         let (old, client, stream) = start(&world).await;
         work(&stream, "mon").await.unwrap();
         let backup = back_up(&old, &client).await;
         stream.forget_writer("till").await.unwrap();
         work(&stream, "tue").await.unwrap();
+        let wanted = days(&stream).await;
 
         let (_site, client) = promote(&old, &backup, 1).await;
         let stream = client.stream("payments").await.unwrap();
-        assert!(
-            work(&stream, "tue").await.is_err() || days(&stream).await.contains("tue"),
-            "the replay was skipped"
-        );
+        let replayed = work(&stream, "tue").await;
+        assert!(replayed.is_err() || days(&stream).await.contains("tue"), "the replay was skipped");
+        work(&stream, "mon").await.unwrap();
+        stream.forget_writer("till").await.unwrap();
+        work(&stream, "tue").await.unwrap();
+        assert_eq!(days(&stream).await, wanted);
+    });
+}
+
+#[test]
+fn a_later_use_that_begins_with_the_same_event_is_not_skipped() {
+    for (alike, is_batched) in [(1, false), (7, false), (7, true)] {
+        replay_a_later_use_without_its_generation(alike, is_batched);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the replay was skipped")] // Known bug 407
+fn a_later_use_that_begins_with_the_same_eight_events_is_not_skipped() {
+    replay_a_later_use_without_its_generation(8, true);
+}
+
+#[test]
+fn an_event_that_was_stored_since_the_restore_is_not_taken_for_the_backups() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        stream.named_writer("till").await.unwrap();
+        let (_site, client) = promote(&old, &back_up(&old, &client).await, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        pay(&stream, "mon").await.unwrap();
+        pay(&stream, "repeat").await.unwrap();
+        assert_eq!(days(&stream).await, "mon");
     });
 }
 

@@ -658,18 +658,17 @@ fn shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again()
     });
 }
 
-#[test]
-fn a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked() {
+fn restore_after_a_revocation(is_backed_up: bool) {
     World::run(1, async |world| {
         world.set_tls(Credential::node());
         let ((old, client, _), env) = (start(&world).await, world.env());
         let (tokens, secret) = (Tokens::follow(&env, old.registry()), Secret(std::array::from_fn(|_| 1)));
         let principal = Principal { client: "bank".parse().unwrap(), grants: Vec::new() };
         tokens.create(secret.hash(), principal, None).await.unwrap();
-        back_up(&old, &client).await;
+        let first = back_up(&old, &client).await;
         tokens.revoke(secret.hash().id()).await.unwrap();
         drop(tokens);
-        let latest = back_up(&old, &client).await;
+        let latest = if is_backed_up { back_up(&old, &client).await } else { first };
 
         let site = replace(&old, latest.heir(), 1).await;
         let restore = Restore { backup: Some(1), storage: Some(target(&site)), ..promotion(&site) };
@@ -677,6 +676,17 @@ fn a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revok
         let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
         assert!(matches!(outcome.expect_err("a revoked token works again"), Error::Denied(_)));
     });
+}
+
+#[test]
+#[should_panic(expected = "a revoked token works again")] // Known bug 640
+fn a_restore_revives_no_token_that_was_revoked_after_the_last_backup() {
+    restore_after_a_revocation(false);
+}
+
+#[test]
+fn a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked() {
+    restore_after_a_revocation(true);
 }
 
 #[test]

@@ -142,7 +142,7 @@ pub enum WriterFact {
     EarlierForgotten,
     /// It lies in a gap, but that restore did not lose it.
     BackedUp,
-    /// The first event that it stored in this container.
+    /// One of the first events that it stored in this container.
     FirstEvent(EventSample),
 }
 

@@ -336,8 +336,8 @@ pub struct Registration {
     pub inputs: RecordedInputs,
     /// The ids that restores have skipped, which hold this name's lost generations.
     pub gaps: Vec<Gap>,
-    /// If the generation came from a backup, the first event that it stored in this container.
-    pub inherited: Option<EventSample>,
+    /// If the generation came from a backup, the first events that it had stored in this container.
+    pub inherited: Vec<EventSample>,
 }
 
 impl Registration {

@@ -372,9 +372,11 @@ impl Core {
             let before_bytes = flying_bytes(&self.machine);
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
             if self.env.level().is_finalised()
-                && let Some(first) = self.state().first_event(&append, &events)
+                && let Some(records) = self.state().first_events(&append, &events)
             {
-                self.propose(first, SpaceClass::Data);
+                for record in records {
+                    self.propose(record, SpaceClass::Data);
+                }
             }
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));

@@ -7,6 +7,7 @@
 //! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers, or
 //! among its old ones.
 
+mod first_events;
 mod restores;
 mod saved;
 
@@ -21,6 +22,7 @@ use anabranch_wire::input_digest::{EventSample, RecordedInputs};
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use self::first_events::FirstEvents;
 use self::restores::Restores;
 pub use self::saved::{SavedWriter, SavedWriters};
 use super::by_stream::ByStream;
@@ -56,7 +58,7 @@ pub(crate) struct NamedWriters {
     all_forgotten_at: WritersRevision,
     /// Apart from the writers, since few names have any.
     inputs: BTreeMap<Key, RecordedInputs>,
-    first_events: BTreeMap<Key, EventSample>,
+    first_events: BTreeMap<Key, FirstEvents>,
     restores: Restores,
     /// All the writers are from after so many changes of security.
     security_changes: u32,
@@ -115,7 +117,8 @@ impl NamedWriters {
             gaps: self.restores.gaps_of(key),
             inherited: writer
                 .filter(|it| self.restores.is_inherited(it.generation))
-                .and_then(|_| self.first_events.get(&key).copied()),
+                .and_then(|_| self.first_events.get(&key))
+                .map_or(Vec::new(), |it| it.inherited.clone()),
         }
     }
 
@@ -123,12 +126,12 @@ impl NamedWriters {
         WriterGeneration(self.revision.0)
     }
 
-    pub fn lacks_first_event(&self, key: Key) -> bool {
-        !self.first_events.contains_key(&key)
+    pub fn lacking_first_events(&self, key: Key) -> usize {
+        self.first_events.get(&key).unwrap_or(&FirstEvents::default()).lacking()
     }
 
     pub(in crate::state) fn note_first_event(&mut self, key: Key, sample: EventSample) {
-        self.first_events.insert(key, sample);
+        self.first_events.entry(key).or_default().own.push(sample);
     }
 
     pub fn term(&self, key: Key) -> Term {

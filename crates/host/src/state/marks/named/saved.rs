@@ -23,7 +23,7 @@ pub struct SavedWriter {
     pub stored: Vec<Series>,
     pub enlisted: Vec<(ContainerId, SegmentId)>,
     pub inputs: RecordedInputs,
-    pub first_event: Option<EventSample>,
+    pub first_events: Vec<EventSample>,
 }
 
 /// All that one container is to know of named writers.
@@ -65,16 +65,26 @@ impl NamedWriters {
                         .map(|&(container, anchor)| WriterFact::Enlisted(container, anchor)),
                 )
                 .chain(self.inputs.get(&key).cloned().map(WriterFact::Inputs))
-                .chain(self.first_events.get(&key).copied().map(WriterFact::FirstEvent))
+                .chain(
+                    self.first_events
+                        .get(&key)
+                        .into_iter()
+                        .flat_map(|it| it.all())
+                        .map(WriterFact::FirstEvent),
+                )
                 .map(move |fact| WriterEvent::Writer(life, fact))
         });
         living.chain(self.restores.describe()).chain([WriterEvent::issued(self.next_generation())])
     }
 
-    pub(in crate::state) fn describe_first_event(&self, key @ (stream, name): Key) -> Option<WriterEvent> {
+    pub(in crate::state) fn describe_first_event(
+        &self,
+        key @ (stream, name): Key,
+        sample: EventSample,
+    ) -> Option<WriterEvent> {
         let writer = self.writers.get(&key)?;
         let life = WriterLife { stream, name, generation: writer.generation };
-        Some(WriterEvent::Writer(life, WriterFact::FirstEvent(*self.first_events.get(&key)?)))
+        Some(WriterEvent::Writer(life, WriterFact::FirstEvent(sample)))
     }
 
     /// For a change that has just been made.
@@ -113,7 +123,7 @@ impl NamedWriters {
 
     fn restore_one(&mut self, life: WriterLife, saved: SavedWriter) -> Result<()> {
         let (WriterLife { stream, name, generation }, seen) = (life, self.revision);
-        let (SavedWriter { client, used, stored, enlisted, inputs, first_event }, key) =
+        let (SavedWriter { client, used, stored, enlisted, inputs, first_events }, key) =
             (saved, (stream, name));
         self.change(client, key, WriterChange::Register { generation, seen });
         if let Some((numbers, old_numbers)) = used {
@@ -129,7 +139,9 @@ impl NamedWriters {
                 writer.acknowledge(series.last(), None);
             }
         });
-        self.first_events.extend(first_event.map(|sample| (key, sample)));
+        if !first_events.is_empty() {
+            self.first_events.entry(key).or_default().inherited = first_events;
+        }
         self.inputs.extend((inputs.version > 0).then_some((key, inputs)));
         Ok(())
     }
