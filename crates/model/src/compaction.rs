@@ -57,7 +57,11 @@ impl Place {
     /// How many passes of compaction there had been when its reader began at the head, or 0 if that is not known. The
     /// reader has seen no value that those passes removed, so it does not need their tombstones.
     pub fn began_after_pass(&self) -> u32 {
-        if self.segment.container.0 & FROM_A_TIME == 0 { self.first_base() } else { 0 }
+        if self.began_at_a_time() { 0 } else { self.first_base() }
+    }
+
+    pub fn began_at_a_time(&self) -> bool {
+        self.is_compacted() && self.segment.container.0 & FROM_A_TIME != 0
     }
 
     /// The pass in whose base its reader began, or an earlier one, or 0. The reader is owed nothing that was gone by then.

@@ -23,11 +23,15 @@ pub async fn find_last<T>(
     let mut start = options.from.position_in(stream).await?;
     loop {
         let search = async {
-            let mut options = ReadOptions { from: Start::At(start.clone()), ..options.clone() };
+            let mut options = options.clone();
+            if !matches!(options.from, Start::Time(_)) {
+                options.from = Start::At(start.clone());
+            }
             if options.until.is_none() {
                 (options.until, options.until_or_later) = (Some(stream.tail().await?), true);
             }
-            let (mut reader, mut last) = (Reader::open(stream, options, allowance.clone()).await?, None);
+            let (mut reader, mut last) =
+                (Reader::open_at(stream, start.clone(), options, allowance.clone()).await?, None);
             // An event that has been replaced is not the last.
             reader.is_replaying = false;
             while let Some(mut batch) = reader.next_batch().await? {

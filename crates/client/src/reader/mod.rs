@@ -5,6 +5,7 @@ pub(crate) mod base;
 pub(crate) mod commit_search;
 pub(crate) mod cursor;
 pub(crate) mod last;
+mod late_start;
 mod options;
 mod stored_event;
 pub(crate) mod subscription;
@@ -111,11 +112,35 @@ impl Reader {
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
         let position = options.from.position_in(stream).await?;
+        Self::open_at(stream, position, options, allowance).await
+    }
+
+    /// `position` is that of `options.from`.
+    async fn open_at(
+        stream: &Stream,
+        position: Position,
+        options: ReadOptions,
+        allowance: Option<Arc<dyn Allowance>>,
+    ) -> Result<Self> {
         for given in options.until.iter().chain([&position]) {
             position::require_usable(given, stream).await?;
             given.require_covers(options.key_range())?;
         }
+        let may_start_late = match options.from {
+            Start::Time(_) => options.until.is_some(),
+            _ => options.is_replay() && position.places.iter().any(Place::began_at_a_time),
+        };
         let mut reader = Self::within(stream, position, options, None, allowance);
+        if may_start_late {
+            Box::pin(late_start::settle_limit(
+                stream,
+                &mut reader.cursor,
+                reader.keys,
+                reader.until_or_later,
+            ))
+            .await?;
+            reader.seek(&reader.position());
+        }
         reader.objection.take().map_or(Ok(reader), Err)
     }
 

@@ -382,3 +382,34 @@ fn a_read_from_among_compacted_events_to_a_cut_gives_the_same_events_or_is_refus
         }
     });
 }
+
+/// The event that replaces the debit is dated after the time, or before it.
+#[test]
+fn a_read_from_a_time_up_to_a_cut_that_compaction_has_passed_never_leaves_a_key_out_in_silence() {
+    for (later, is_dated_later) in [("later", true), ("", false)] {
+        World::run(1, async |world| {
+            let (rig, time) = (Rig::start(&world, hasty(), 16).await, world.env().wall_clock());
+            put(&rig, [("card", "debit"), ("shop", "credit")]).await;
+            let until = Some(rig.stream.tail().await.unwrap());
+            put(&rig, [("card", later)]).await;
+            compact(&rig).await;
+            await_pass(&rig).await;
+            let from_time = ReadOptions { from: Start::Time(time), until, ..Default::default() };
+            let its_position = Start::At(rig.stream.position_at(time).await.unwrap());
+            let of_key = |key: &str| ReadOptions { key: Some(key.into()), ..from_time.clone() };
+            for options in
+                [from_time.clone(), ReadOptions { from: its_position, ..from_time.clone() }, of_key("card")]
+            {
+                let read = pairs(&rig, options).await;
+                assert!(matches!(read, Err(Error::Truncated { .. })), "{read:?}");
+            }
+            assert_eq!(pairs(&rig, of_key("shop")).await.unwrap(), "shop=credit");
+            let present = if is_dated_later { "card=later shop=credit" } else { "shop=credit" };
+            let up_to_tail =
+                ReadOptions { until: Some(rig.stream.tail().await.unwrap()), ..from_time.clone() };
+            for options in [ReadOptions { until_or_later: true, ..from_time }, up_to_tail] {
+                assert_eq!(pairs(&rig, options).await.unwrap(), present);
+            }
+        });
+    }
+}
