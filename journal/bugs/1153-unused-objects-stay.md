@@ -13,15 +13,18 @@ The collector counted all of a stream's objects as in use, from the oldest that 
 ## Fix
 
 It now finds the *holes* among them too. A page of the index is known only by its oldest and newest objects, so a later page can span a hole. Holes are therefore logged before their objects go, and no owner or manifest expects those.
+A page that was made while the transaction was open hid its objects too. So a container notes, in memory, the objects of each shadow that it drops, and the next round opens only the pages that span those.
 
 Opening every page instead would need no record, but each takeover would read a stream's whole index before it could tell whether an object was missing.
 
 ## Tests
 
-`an_aborted_transactions_objects_go_from_among_those_that_are_kept` and `an_open_transaction_keeps_no_expired_objects_but_its_own` both failed before.
+`an_aborted_transactions_objects_go_from_among_those_that_are_kept` and `an_open_transaction_keeps_no_expired_objects_but_its_own` both failed before, and so did `an_aborted_transactions_objects_go_though_a_page_of_the_index_spans_them`.
 
 ## Cost, and what is left
 
 - The container's log has a new record and field, so this waits until the upgrade is finalised.
-- An object stays if it has any event that is kept, or if a live page spanned it before it became unused.
+- An object stays if it has any event that is kept.
+- An abort can cost reads of the pages that were made since its events were tiered.
+- **Open:** there is only one try at those pages. If they cannot be read then, the container moves just after a snapshot, or the upgrade is not finalised, the objects stay until retention passes them. `an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again` is expected to fail.
 - Past 128 holes in a stream's part of a container, a new one must have two objects, past 256 four, and so on. That bounds snapshots and manifests.

@@ -251,6 +251,8 @@ pub const ROUNDS_PER_LISTING: u32 = 120;
 pub const OBJECTS_PER_LIST_REQUEST: usize = 1000;
 /// S3 deletes so many at a time. The right to delete is checked again before each such batch.
 pub const OBJECTS_PER_DELETION: usize = 1000;
+/// A page of the index whose read hangs must not stop collection. In this time S3 gives about two thousand.
+pub const LONGEST_SEARCH_FOR_HOLES: Duration = Duration::from_secs(60);
 /// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
 /// `node wait` waits as long for a check that the storage does not answer.
 pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);

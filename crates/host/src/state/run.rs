@@ -3,11 +3,13 @@
 //! A run's extents are in the order in which they were logged. So what has been tiered is always a prefix, and
 //! tiering can name what it moved by run and length, whatever merges happened meanwhile.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId, Timestamp};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -151,6 +153,9 @@ pub(crate) struct Runs {
     /// How often all of them have been gone through, since this was last asked.
     #[serde(skip)]
     scans: AtomicU64,
+    /// The objects of the runs that have been removed since this was last asked. They may have become unused.
+    #[serde(skip)]
+    released: Mutex<BTreeSet<(StreamId, ObjectNumber)>>,
 }
 
 impl Runs {
@@ -189,7 +194,13 @@ impl Runs {
     }
 
     pub(super) fn remove(&mut self, id: RunId) {
-        self.logged_extents -= self.runs.remove(&id).expect("a run is removed once").logged.len() as u64;
+        let run = self.runs.remove(&id).expect("a run is removed once");
+        self.logged_extents -= run.logged.len() as u64;
+        self.released.get_mut().extend(run.tiered.iter().map(|extent| (run.stream, extent.within)));
+    }
+
+    pub fn take_released(&self) -> BTreeSet<(StreamId, ObjectNumber)> {
+        std::mem::take(&mut self.released.lock())
     }
 
     /// Changes a run, if it is still there.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings, Writer};
+use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings, Transaction, Writer};
 use anabranch_model::codec;
 use anabranch_registry::Location;
 use anabranch_registry::records::ObjectManifest;
@@ -483,23 +483,56 @@ fn an_aborted_transactions_objects_go_from_among_those_that_are_kept() {
     });
 }
 
+async fn open_a_transaction_behind_pages(rig: &Rig) -> Transaction {
+    make_objects(rig, 3, 10).await;
+    let mut transaction = rig.client.begin(AGES).await.unwrap();
+    for _ in 0..10 {
+        rig.fill_with(&mut transaction, 10, 1000).await.unwrap();
+        rig.world.sleep(SECOND).await;
+    }
+    make_objects(rig, 6, 10).await;
+    transaction
+}
+
 #[test]
-#[should_panic(expected = "the aborted events take")] // Known bug 1153
 fn an_aborted_transactions_objects_go_though_a_page_of_the_index_spans_them() {
     World::run(0, async |world| {
         let rig = start(&world).await;
-        make_objects(&rig, 3, 10).await;
-        let mut aborted = rig.client.begin(AGES).await.unwrap();
-        for _ in 0..10 {
-            rig.fill_with(&mut aborted, 10, 1000).await.unwrap();
-            world.sleep(SECOND).await;
-        }
-        make_objects(&rig, 6, 10).await;
-        aborted.abort().await.unwrap();
+        open_a_transaction_behind_pages(&rig).await.abort().await.unwrap();
         world.sleep(60 * SECOND).await;
         let bytes = agreed_size(&rig, &rig.stream).await;
         assert!(bytes < 30_000, "the aborted events take {bytes} bytes");
         require_none_missed_by_the_next_owner(&rig).await;
+        assert_eq!(rig.audit().await, 170);
+    });
+}
+
+async fn abort_while_pages_cannot_be_read(world: &World) -> Rig {
+    let rig = start(world).await;
+    let mut aborted = open_a_transaction_behind_pages(&rig).await;
+    rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+    rig.deployment.hosts().iter().for_each(|host| host.start());
+    world.sleep(30 * SECOND).await;
+    rig.deployment.backend.spoil_reads(|read| Box::pin(async move { vec![0; read.len()].into() }));
+    aborted.abort().await.unwrap();
+    world.sleep(60 * SECOND).await;
+    rig.deployment.backend.mend_reads();
+    rig
+}
+
+#[test]
+fn a_page_that_cannot_be_read_keeps_its_objects_when_a_transaction_among_them_is_aborted() {
+    World::run(0, async |world| assert_eq!(abort_while_pages_cannot_be_read(&world).await.audit().await, 90));
+}
+
+#[test]
+#[should_panic(expected = "the aborted events take")] // Known bug 1153
+fn an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again() {
+    World::run(0, async |world| {
+        let rig = abort_while_pages_cannot_be_read(&world).await;
+        world.sleep(60 * SECOND).await;
+        let bytes = agreed_size(&rig, &rig.stream).await;
+        assert!(bytes < 30_000, "the aborted events take {bytes} bytes");
     });
 }
 

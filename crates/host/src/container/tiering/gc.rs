@@ -26,8 +26,8 @@ use super::sizes::Listed;
 use crate::container::Container;
 use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
 use crate::tuning::{
-    OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, PUT_OFF_SHOWN_AFTER, ROUNDS_PER_LISTING,
-    UNUSED_MAKERS_KEPT,
+    LONGEST_SEARCH_FOR_HOLES, OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, PUT_OFF_SHOWN_AFTER,
+    ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT,
 };
 
 const PUT_OFF: &str = "no leader can tell whether the cluster has had a break; start the log servers that are down, \
@@ -105,7 +105,13 @@ impl Collector<'_> {
         let mut holes = container.inspect(Holes::of);
         for (stream, mut references) in container.inspect(|state| References::find(state, true)) {
             container.open_pages_of(stream, &mut references).await.ok();
-            if let Some(spans) = references.spans.take() {
+            if !references.spanning_pages.is_empty() {
+                container
+                    .env
+                    .timeout(LONGEST_SEARCH_FOR_HOLES, container.open_spanning_pages(stream, &mut references))
+                    .await;
+            }
+            if let Some(spans) = references.take_spans() {
                 holes.record_new(container, stream, spans, references.next, &mut references.holes);
             }
             let used = references.in_use();
@@ -312,6 +318,16 @@ impl Container {
         outcome
     }
 
+    /// Opens the pages that span a released object, for as long as nothing is known to refer to that.
+    async fn open_spanning_pages(&self, stream: StreamId, references: &mut References) {
+        while let Some(index) = references.spanning_pages.iter().rposition(|it| references.spans_released(it))
+            && let Ok(items) = self.page(stream, references.spanning_pages[index]).await
+        {
+            references.spanning_pages.swap_remove(index);
+            references.note(&items, Offset(0));
+        }
+    }
+
     /// A page that cannot be read keeps all that it ever referred to. It is a failure if another try may read it.
     async fn open_pages_of(&self, stream: StreamId, references: &mut References) -> Result<()> {
         let (mut outcome, mut perhaps) = (Ok(()), references.next);
@@ -354,6 +370,10 @@ struct References {
     holes: Vec<Range<u64>>,
     /// All that may be referred to, in no order. Only a search for new holes needs these.
     spans: Option<Vec<Range<u64>>>,
+    /// The objects of runs that have just been removed, less those that something is known to refer to.
+    released: BTreeSet<ObjectNumber>,
+    /// Whole pages that span one of those. `spans` leaves out what they refer to.
+    spanning_pages: Vec<PageRef>,
     /// Detours end in any order, and are in no index. So each of their objects is kept only for its own sake.
     of_detours: BTreeSet<ObjectNumber>,
     /// Those that are partly truncated, each with its segment's head. They must be opened, or they would keep all that
@@ -370,10 +390,18 @@ impl References {
     fn find(state: &State, wants_spans: bool) -> BTreeMap<StreamId, Self> {
         let mut all = BTreeMap::from_iter(state.shelves().iter().map(|(&stream, tiering_queue)| {
             let (next, holes) = (tiering_queue.next_object(), tiering_queue.holes.clone());
-            let (of_detours, cut_pages) = Default::default();
+            let (of_detours, cut_pages, released, spanning_pages) = Default::default();
             let spans = (wants_spans && stream != DETOURS).then(Vec::new);
-            (stream, Self { oldest: next, next, holes, spans, of_detours, cut_pages })
+            (
+                stream,
+                Self { oldest: next, next, holes, spans, released, spanning_pages, of_detours, cut_pages },
+            )
         }));
+        if wants_spans {
+            for (stream, object) in state.runs().take_released() {
+                all.entry(stream).and_modify(|it| _ = it.released.insert(object));
+            }
+        }
         for segment in state.segments_with_hidden() {
             all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
         }
@@ -396,6 +424,18 @@ impl References {
         older.chain(gaps(self.oldest.0..self.next.0, &self.holes)).collect()
     }
 
+    fn spans_released(&self, page: &PageRef) -> bool {
+        self.released.range(page.oldest..).next().is_some_and(|it| *it < page.object)
+    }
+
+    /// A page that has not been opened may refer to all that it spans.
+    fn take_spans(&mut self) -> Option<Vec<Range<u64>>> {
+        std::mem::take(&mut self.spanning_pages)
+            .into_iter()
+            .for_each(|it| self.note_span(it.oldest, it.object));
+        self.spans.take()
+    }
+
     fn note_span(&mut self, ObjectNumber(first): ObjectNumber, ObjectNumber(last): ObjectNumber) {
         let Some(spans) = &mut self.spans else { return };
         match spans.last_mut().filter(|it| (it.start..=it.end).contains(&first)) {
@@ -409,7 +449,10 @@ impl References {
             let cut_page = item.page().filter(|_| item.start < head);
             let oldest = cut_page.map_or(item.oldest_object(), |page| page.object);
             self.oldest = self.oldest.min(oldest);
-            self.note_span(oldest, item.newest_object());
+            self.released.remove(&item.newest_object());
+            let spanning = item.page().filter(|page| cut_page.is_none() && self.spans_released(page));
+            self.note_span(spanning.map_or(oldest, |page| page.object), item.newest_object());
+            self.spanning_pages.extend(spanning);
             self.cut_pages.extend(cut_page.map(|page| (page, head)));
         }
     }
