@@ -12,7 +12,7 @@ The commit's pieces must be pulled, and a pull is an append. No log can be trunc
 
 ## What was done
 
-The runbook now sends this case to [the offline backup](1260-lost-registry-and-stopped-nodes.md), whose logs have room to finish the merge.
+The runbook and the failed command now send this case to [the offline backup](1260-lost-registry-and-stopped-nodes.md), whose logs have room to finish the merge.
 No fix for running nodes was tried. A reserve cannot hold every commit, so a backup would have to merge the pieces itself, which is what the offline one does.
 
 ## Tests

@@ -24,8 +24,8 @@ impl Folder {
             return Ok(());
         }
         Err(Error::Invalid(format!(
-            "{} has had this cluster's backups, and has none now, as if it had been emptied or unmounted; mount it, or \
-             begin there again by taking one backup with --afresh",
+            "{} has had this cluster's backups, and lacks the files `backups/run-*` that they left, as if it had been \
+             emptied or unmounted; mount it, or go on there by taking one backup with --afresh, which deletes nothing",
             self.path.display()
         )))
     }

@@ -178,7 +178,7 @@ impl Run {
     }
 
     /// Whether a backup may be tried again after this one's error.
-    pub(crate) fn can_go_on(&self) -> bool {
+    pub fn can_go_on(&self) -> bool {
         !self.is_broken
     }
 

@@ -148,7 +148,14 @@ impl Settings {
     async fn back_up(&self, env: &Env, output: Output, progress: &Progress) -> Result<()> {
         let client = self.client.connect(env).await?;
         let target = self.target(env, Some(self.client.patience()))?;
-        let saved = Run::start(&client, &target, Kind::Single, progress).await?.back_up().await?;
+        let mut run = Run::start(&client, &target, Kind::Single, progress).await?;
+        let saved = run.back_up().await.inspect_err(|error| {
+            if run.can_go_on() && !error.is_refusal() {
+                note(format_args!(
+                    "if etcd is lost for good, `anabranch backup offline` can still save the cluster"
+                ));
+            }
+        })?;
         if let Err(error) = saved.delete_superseded(&target).await {
             note(format_args!("some old indexes are left for the next prune: {error}"));
         }
