@@ -38,8 +38,11 @@ fn lose_a_machine(secure: bool) -> Result<()> {
         let mut logs = site.nodes(Role::Controller).flat_map(|node| std::fs::read_to_string(&node.log));
         Ok(logs.any(|log| log.contains(STEP)).then_some(()))
     })?;
-    let status = run(&site, "status --wait 2s")?;
-    ensure!(String::from_utf8_lossy(&status.stderr).contains(STEP), "{status:?}");
+    wait_for("the status to name the step", || {
+        let said = String::from_utf8(run(&site, "status --wait 2s")?.stderr)?;
+        ensure!(said.contains(STEP) || said.contains("not heard from a controller yet"), "{said}");
+        Ok(said.contains(STEP).then_some(()))
+    })?;
 
     let declared = declare_lost(&site, &lost)?;
     ensure!(declared.status.success(), "{declared:?}");
