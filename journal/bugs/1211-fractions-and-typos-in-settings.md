@@ -10,7 +10,7 @@ The parser of sizes rounds down. `Autoscale` is the model's type, which lacked t
 
 ## Fix
 
-A fraction needs a unit, and quotas use the same parser. `Autoscale` refuses unknown fields.
+A fraction needs a unit, and quotas use the same parser. A later test found that `0.5B` was still zero, so that unit must be larger than a byte, and nothing is rounded down to zero. `Autoscale` refuses unknown fields.
 
 ## Tests
 

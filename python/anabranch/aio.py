@@ -6,6 +6,7 @@ import asyncio
 import atexit
 import json
 import os
+import sys
 from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
@@ -82,9 +83,9 @@ def _seconds(given: _T | datetime) -> _T | float:
     return given.timestamp() if isinstance(given, datetime) else given
 
 
-def _is_trouble(error: BaseException, has_cancelled_a_call: bool) -> bool:
+def _is_trouble(error: BaseException, has_cancelled_a_call: bool, earlier: BaseException | None) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
-    for cause in _causes(error):
+    for cause in _causes(error, earlier):
         if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
             return True
         # Before Python 3.11, the standard library has several classes of this name.
@@ -636,7 +637,7 @@ class Batch:
         If the block raises one of `on`, what it wrote or changed is taken back, the event is written to
         `stream` instead, and the stage goes on. The header `dead-letter-reason` says why.
         """
-        outer = _block.get()
+        outer, earlier = _block.get(), sys.exc_info()[1]
         block, begun = self._native.begin_block(outer, stream)
         try:
             await wait(begun)
@@ -647,7 +648,7 @@ class Batch:
                 yield
             except on as error:
                 letter = event, stream, ascii(error)
-                is_blameless = refusals or _is_trouble(error, bool(cancelled))
+                is_blameless = refusals or _is_trouble(error, bool(cancelled), earlier)
                 if is_blameless or not (ended := self._native.end_block(block, letter)):
                     raise
             else:
@@ -707,7 +708,7 @@ class Stage:
         self._group = group
         self._source, *self._other_sources = [source] if isinstance(source, str) else source or [""]
         self._options = options
-        self._worker: _native.Worker | None = None
+        self._workers = set[_native.Worker]()
         self._stopping = False
 
     def stop(self) -> None:
@@ -716,14 +717,15 @@ class Stage:
         The loop raises an error, such as `AbortedError`, unless all the input that it gave is then committed.
         """
         self._stopping = True
-        if self._worker is not None:
-            self._worker.stop()
+        for worker in self._workers.copy():
+            worker.stop()
 
     async def __aiter__(self) -> AsyncIterator[Batch]:
         client = self._client._native
         first = await wait(client.stream_to_write(self._source))
         others = [await wait(client.stream_to_write(source)) for source in self._other_sources]
-        self._worker = worker = await wait(first.worker(client, others, self._group, self._options))
+        worker = await wait(first.worker(client, others, self._group, self._options))
+        self._workers.add(worker)
         atexit.unregister(_let_workers_leave)
         atexit.register(_let_workers_leave)
         if self._stopping:
@@ -738,8 +740,7 @@ class Stage:
                     batch._exceptions.close()
                 await asyncio.sleep(0)  # A backlog must not starve other tasks.
         finally:
-            if self._worker is worker:
-                self._worker = None
+            self._workers.discard(worker)
             with suppress(AnabranchError, TimeoutError):
                 await wait(worker.give_up(), _GIVE_UP_WITHIN)
 
@@ -767,22 +768,24 @@ class Sink:
         self._group = group
         self._source = source
         self._options = options
-        self._native: _native.Sink | None = None
+        self._workers = set[_native.Sink]()
         self._stopping = False
 
     def stop(self) -> None:
         """Ends the loop after the present batch. Any thread or signal handler may call it."""
         self._stopping = True
-        if self._native is not None:
-            self._native.stop()
+        for worker in self._workers.copy():
+            worker.stop()
 
     async def __aiter__(self) -> AsyncIterator[SinkBatch]:
         source = await wait(self._client._native.stream_to_write(self._source))
-        self._native = native = await wait(source.sink(self._group, self._options))
+        native = await wait(source.sink(self._group, self._options))
+        self._workers.add(native)
         try:
             while not self._stopping and (slots := await wait(native.ready())):
                 yield SinkBatch(native, slots)
                 await asyncio.sleep(0)  # A backlog must not starve other tasks.
         finally:
+            self._workers.discard(native)
             with suppress(AnabranchError, TimeoutError):
                 await wait(native.leave(), _GIVE_UP_WITHIN)

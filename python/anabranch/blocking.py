@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import json
 import os
+import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from datetime import datetime
@@ -79,9 +80,9 @@ def _seconds(given: _T | datetime) -> _T | float:
     return given.timestamp() if isinstance(given, datetime) else given
 
 
-def _is_trouble(error: BaseException, has_cancelled_a_call: bool) -> bool:
+def _is_trouble(error: BaseException, has_cancelled_a_call: bool, earlier: BaseException | None) -> bool:
     """Whether it comes of an outage, a missing stream or the like, for which no event is to blame."""
-    for cause in _causes(error):
+    for cause in _causes(error, earlier):
         if isinstance(cause, AnabranchError | WaitTimeoutError) and type(cause) is not RefusedError:
             return True
         # Before Python 3.11, the standard library has several classes of this name.
@@ -622,7 +623,7 @@ class Batch:
         If the block raises one of `on`, what it wrote or changed is taken back, the event is written to
         `stream` instead, and the stage goes on. The header `dead-letter-reason` says why.
         """
-        outer = _block.get()
+        outer, earlier = _block.get(), sys.exc_info()[1]
         block, begun = self._native.begin_block(outer, stream)
         try:
             Call.wait(begun)
@@ -633,7 +634,7 @@ class Batch:
                 yield
             except on as error:
                 letter = event, stream, ascii(error)
-                is_blameless = refusals or _is_trouble(error, bool(cancelled))
+                is_blameless = refusals or _is_trouble(error, bool(cancelled), earlier)
                 if is_blameless or not (ended := self._native.end_block(block, letter)):
                     raise
             else:
@@ -693,7 +694,7 @@ class Stage:
         self._group = group
         self._source, *self._other_sources = [source] if isinstance(source, str) else source or [""]
         self._options = options
-        self._worker: _native.Worker | None = None
+        self._workers = set[_native.Worker]()
         self._stopping = False
 
     def stop(self) -> None:
@@ -702,14 +703,15 @@ class Stage:
         The loop raises an error, such as `AbortedError`, unless all the input that it gave is then committed.
         """
         self._stopping = True
-        if self._worker is not None:
-            self._worker.stop()
+        for worker in self._workers.copy():
+            worker.stop()
 
     def __iter__(self) -> Iterator[Batch]:
         client = self._client._native
         first = Call.wait(client.stream_to_write(self._source))
         others = [Call.wait(client.stream_to_write(source)) for source in self._other_sources]
-        self._worker = worker = Call.wait(first.worker(client, others, self._group, self._options))
+        worker = Call.wait(first.worker(client, others, self._group, self._options))
+        self._workers.add(worker)
         atexit.unregister(_let_workers_leave)
         atexit.register(_let_workers_leave)
         if self._stopping:
@@ -723,8 +725,7 @@ class Stage:
                 finally:
                     batch._exceptions.close()
         finally:
-            if self._worker is worker:
-                self._worker = None
+            self._workers.discard(worker)
             with suppress(AnabranchError, TimeoutError):
                 Call.wait(worker.give_up(), _GIVE_UP_WITHIN)
 
@@ -752,21 +753,23 @@ class Sink:
         self._group = group
         self._source = source
         self._options = options
-        self._native: _native.Sink | None = None
+        self._workers = set[_native.Sink]()
         self._stopping = False
 
     def stop(self) -> None:
         """Ends the loop after the present batch. Any thread or signal handler may call it."""
         self._stopping = True
-        if self._native is not None:
-            self._native.stop()
+        for worker in self._workers.copy():
+            worker.stop()
 
     def __iter__(self) -> Iterator[SinkBatch]:
         source = Call.wait(self._client._native.stream_to_write(self._source))
-        self._native = native = Call.wait(source.sink(self._group, self._options))
+        native = Call.wait(source.sink(self._group, self._options))
+        self._workers.add(native)
         try:
             while not self._stopping and (slots := Call.wait(native.ready())):
                 yield SinkBatch(native, slots)
         finally:
+            self._workers.discard(native)
             with suppress(AnabranchError, TimeoutError):
                 Call.wait(native.leave(), _GIVE_UP_WITHIN)

@@ -69,11 +69,12 @@ class WaitTimeoutError(TimeoutError):
     """A call's `timeout` has passed. Only the wait has ended, so this is of none of the three kinds."""
 
 
-def _causes(error: BaseException) -> list[BaseException]:
-    """The exception, and all that led to it or that it groups."""
+def _causes(error: BaseException, earlier: BaseException | None = None) -> list[BaseException]:
+    """The exception, and all that led to it or that it groups, up to one that was being handled `earlier`."""
     causes = [error]
     for cause in causes:
         grouped = getattr(cause, "exceptions", ())
-        inner = [cause.__cause__, cause.__context__, *(grouped if isinstance(grouped, tuple) else ())]
+        context = None if cause.__context__ is earlier else cause.__context__
+        inner = [cause.__cause__, context, *(grouped if isinstance(grouped, tuple) else ())]
         causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
     return causes

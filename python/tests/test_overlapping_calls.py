@@ -387,6 +387,38 @@ def test_a_missing_stream_whose_error_is_hidden_stops_only_the_letter_of_the_blo
     assert numbers(client, output) == ([0] if asker == "stranger" else [])
 
 
+def test_a_stage_that_runs_in_the_handler_of_a_missing_stream_makes_dead_letters(
+    client: Client, one_event: OneEvent, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output):
+            raise ValueError
+
+    try:
+        client.describe_stream("missing")
+    except RefusedError:
+        one_event(work)
+    assert numbers(client, output) == [0]
+
+
+def test_stop_ends_every_loop_over_a_stage(cluster: Cluster, stream: str) -> None:
+    async def work(stage: aio.Stage) -> None:
+        async for batch in stage:
+            list(batch)
+
+    async def main() -> None:
+        client = await aio.connect(cluster.address)
+        stage, members = client.stage(stream, source=stream), 0
+        loops = asyncio.gather(work(stage), work(stage))
+        while members < 2:
+            members = sum(len(it.members) for it in await client.groups() if it.name == stream)
+            await asyncio.sleep(0.2)
+        stage.stop()
+        await asyncio.wait_for(loops, 30)
+
+    asyncio.run(main())
+
+
 def test_a_blocking_call_that_finds_a_stream_missing_stops_its_blocks_letter(
     client: Client, one_event: OneEvent, output: str
 ) -> None:

@@ -96,3 +96,51 @@ fn abort_on_panic() {
         }
     }));
 }
+
+#[cfg(test)]
+mod flag_tests {
+    use clap::error::{ContextKind, ContextValue, ErrorKind};
+    use clap::{Arg, CommandFactory, value_parser};
+
+    /// What these flags are said to need. `None` if they are refused for another reason.
+    fn missing(command: &clap::Command, flags: &[&Arg]) -> Option<Vec<String>> {
+        let word = |it: &&Arg| {
+            format!("--{}{}", it.get_long().unwrap(), if it.get_action().takes_values() { "=1" } else { "" })
+        };
+        let Err(error) = command.clone().no_binary_name(true).try_get_matches_from(flags.iter().map(word))
+        else {
+            return Some(Vec::new());
+        };
+        match (error.kind(), error.get(ContextKind::InvalidArg)) {
+            (ErrorKind::MissingRequiredArgument, Some(ContextValue::Strings(names))) => Some(names.clone()),
+            _ => None,
+        }
+    }
+
+    fn waivers(command: &clap::Command) -> Vec<String> {
+        let takes_any = |it: Arg| {
+            if it.get_action().takes_values() { it.value_parser(value_parser!(String)) } else { it }
+        };
+        let mut found = Vec::from_iter(command.get_subcommands().flat_map(waivers));
+        let mut command = command.clone().mut_args(|it| takes_any(it).required(false));
+        command.build();
+        let flags = Vec::from_iter(command.get_arguments().filter(|it| it.get_long().is_some()));
+        let always = missing(&command, &[]).unwrap_or_default();
+        for flag in &flags {
+            for needed in missing(&command, &[flag]).iter().flatten().filter(|it| !always.contains(it)) {
+                for other in flags.iter().filter(|it| it.to_string() != *needed) {
+                    if missing(&command, &[flag, other]).is_some_and(|it| !it.contains(needed)) {
+                        found.push(format!("{command} {flag} {other}"));
+                    }
+                }
+            }
+        }
+        found
+    }
+
+    /// Clap stops requiring a flag that conflicts with one that is given.
+    #[test]
+    fn no_flag_waives_what_another_needs() {
+        assert_eq!(waivers(&super::Cli::command()), [""; 0]);
+    }
+}

@@ -13,10 +13,12 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 /// `4096`, `64MiB`, `4GB`. A GB is 10^9 bytes, and a GiB is 2^30.
 pub fn bytes(text: &str) -> Result<u64, String> {
     // Such a fraction has lost its unit, and would be rounded down to next to nothing.
-    let lacks_unit = text.contains('.') && !text.contains(char::is_alphabetic);
+    let lacks_unit =
+        text.contains('.') && !text.trim_end_matches(['b', 'B', ' ']).contains(char::is_alphabetic);
+    let is_zero = !text.contains(|it| matches!(it, '1'..='9'));
     text.parse()
         .ok()
-        .filter(|_| !lacks_unit)
+        .filter(|&ByteSize(bytes)| !lacks_unit && (bytes > 0 || is_zero))
         .map(|ByteSize(bytes)| bytes)
         .ok_or_else(|| "write a size like 4096, 64MiB or 4GB".into())
 }
@@ -40,6 +42,7 @@ mod tests {
     #[test]
     fn a_fraction_needs_a_unit() {
         assert_eq!(["0.5GB", "0.5", "1.000"].map(|it| bytes(it).ok()), [Some(500_000_000), None, None]);
+        assert_eq!(["0.5B", "1.5 b", "0.0001kB", "0B"].map(|it| bytes(it).ok()), [None, None, None, Some(0)]);
     }
 
     #[test]

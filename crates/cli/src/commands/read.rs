@@ -54,7 +54,7 @@ pub struct Settings {
     key: Option<String>,
 
     /// Print only the key's last event, or nothing if that is a tombstone
-    #[arg(long, requires = "key", conflicts_with_all = ["from", "until", "follow", "count", "position_file"])]
+    #[arg(long, requires = "key", conflicts_with_all = ["from", "until", "follow", "count", "position_file", "share"])]
     latest: bool,
 
     /// Stop after this many events

@@ -42,7 +42,7 @@ pub struct Settings {
     /// Promote without checking the backup's objects. If one is damaged, its events are lost, and so are the older backups
     // It takes seconds, however much is there. It is off because it can destroy the last whole backup. Use it just after
     // `backup verify`, or if no backup is whole (journal/bugs/503-promotion-of-a-damaged-backup.md).
-    #[arg(long, requires = "in_place")]
+    #[arg(long, requires = "in_place", conflicts_with = "number")]
     unverified: bool,
 
     #[command(flatten)]

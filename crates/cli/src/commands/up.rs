@@ -238,11 +238,17 @@ async fn wait_until_ready(env: Env, hosts: &[Address], credentials: Option<Crede
 /// A host of an earlier, larger run has no data, and the cluster would never be whole without it.
 async fn remove_surplus_hosts(client: &Client, wanted: usize) -> Result<()> {
     for host in client.status().await?.hosts {
-        if (0..wanted).all(|index| Role::Host.node_name(index) != host.name.as_str()) {
+        if is_surplus(host.name.as_str(), wanted) {
             client.remove_node(NodeRole::Host, host.name.as_str(), |_| {}).await?;
         }
     }
     Ok(())
+}
+
+/// A host of another name was added by hand.
+fn is_surplus(host: &str, wanted: usize) -> bool {
+    let index = host.rsplit('-').next().and_then(|it| it.parse().ok());
+    index.is_some_and(|index| index >= wanted && Role::Host.node_name(index) == host)
 }
 
 /// Makes one unless the file is there already, and tells a shell how to use it.
@@ -276,4 +282,12 @@ async fn keep_running(env: &Env, cluster: &mut Cluster) -> Result<Infallible> {
 /// The cluster runs on even if no one is reading.
 fn report(news: &str) {
     writeln!(stderr(), "{news}").ok();
+}
+
+#[test]
+fn only_hosts_that_up_has_named_are_surplus() {
+    assert_eq!(
+        ["host-1", "host-2", "extra", "extra-2"].map(|it| is_surplus(it, 2)),
+        [false, true, false, false]
+    );
 }

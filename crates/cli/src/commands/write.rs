@@ -21,6 +21,9 @@ use crate::input::Input;
 use crate::output::Output;
 use crate::units;
 
+/// Clap does not require --writer beside these, since it conflicts with them.
+const TRANSACTIONAL: [&str; 3] = ["atomic", "txn", "part"];
+
 #[derive(Args)]
 #[command(
     after_help = r#"Lines may end in LF or CRLF. A byte order mark is dropped, and UTF-16 that has one is stored as UTF-8. Empty lines
@@ -61,21 +64,21 @@ pub struct Settings {
     #[arg(long, group = "way", value_name = "NAME")]
     writer: Option<String>,
 
-    /// Skip what the writer has stored. It is refused unless the input begins with all that the last run sent. Without this, used numbers are an error
+    /// Skip what the writer has stored. It is refused unless the input begins with all that the last run sent, apart from times. Without this, used numbers are an error
     // It finishes an interrupted run without repeats. It is off because a name that is used again by mistake should be
     // an error. Use it to run the same input again (journal/wrong-answers.md).
-    #[arg(long, requires = "writer")]
+    #[arg(long, requires = "writer", conflicts_with_all = TRANSACTIONAL)]
     resume: bool,
 
     /// With --resume, also skip used numbers whose events cannot be compared with the input. A line that differs is then lost
     // It lets a run begin in the middle of an earlier input. It is off because an input that is out by one line then
     // loses that line unnoticed. Use it when the start of the input is gone and the numbers are certain
     // (journal/review-wrong-answers.md).
-    #[arg(long, requires = "resume")]
+    #[arg(long, requires = "resume", conflicts_with_all = TRANSACTIONAL)]
     unchecked: bool,
 
     /// The number of the writer's first event here. Each later one is numbered one higher
-    #[arg(long, requires = "writer", value_parser = clap::value_parser!(u64).range(1..), value_name = "NUMBER")]
+    #[arg(long, requires = "writer", conflicts_with_all = TRANSACTIONAL, value_parser = clap::value_parser!(u64).range(1..), value_name = "NUMBER")]
     first_sequence: Option<u64>,
 
     /// Store all of the input or none of it, in a transaction that commits when the input ends

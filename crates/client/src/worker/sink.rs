@@ -83,7 +83,13 @@ impl Sink {
             )));
         }
         let ancestors = position::ancestors_of(source).await?;
-        let (member, _) = Member::join(&[source], group.clone(), name, start, member_timeout, true).await?;
+        let (member, share) =
+            Member::join(&[source], group.clone(), name, start, member_timeout, true).await?;
+        if share.has_state {
+            // If this fails, the member times out.
+            _ = member.leave().await;
+            return Err(has_state(&group));
+        }
         let nowhere = position::nowhere(source.id());
         let reading = ReadOptions { from: Start::At(nowhere.clone()), ..ReadOptions::default() };
         Ok(Self {
@@ -238,6 +244,9 @@ impl Sink {
                 None => return Ok(()),
             },
         };
+        if share.has_state {
+            return Err(has_state(&self.member.membership.group));
+        }
         while !share.wanted.is_empty() {
             share = self.member.release(share.version, share.wanted).await?;
         }
@@ -256,9 +265,19 @@ impl Sink {
     }
 }
 
+fn has_state(group: &GroupName) -> Error {
+    Error::Invalid(format!(
+        "group {group} has a stage's state, which would miss all that a sink reads; give the sink a group of its own"
+    ))
+}
+
 /// The group follows the database, also back after a restore, since its position is what guards unread events.
 async fn report(hosts: Arc<Hosts>, member: Membership, stored: Position) -> Result<()> {
-    let (from, to) = (share_now(&hosts, &member).await?.position, Position { cluster: None, ..stored });
+    let share = share_now(&hosts, &member).await?;
+    if share.has_state {
+        return Err(has_state(&member.group));
+    }
+    let (from, to) = (share.position, Position { cluster: None, ..stored });
     if position::keys(&from) != position::keys(&to) || !position::differ(&from, &to) {
         return Ok(());
     }

@@ -297,3 +297,23 @@ fn a_worker_that_was_paused_across_a_reset_fills_emptied_rows_from_the_start() {
         }
     });
 }
+
+#[test]
+fn a_sink_does_not_move_a_group_that_has_state() {
+    run(1, async |cluster| {
+        let input = cluster.stream("in", 2).await;
+        write(&input, 0..50).await;
+        let mut worker = input.worker("ledger", Default::default()).await.unwrap();
+        let batch = worker.next_batch().await.unwrap();
+        let mut early = input.sink("ledger", options()).await.unwrap();
+        for event in batch {
+            worker.state().put(event.key(), "1").unwrap();
+        }
+        worker.finish_batch();
+        worker.leave().await.unwrap();
+        cluster.world.sleep(SECOND).await;
+        for refused in [early.ready().await.map(drop), input.sink("ledger", options()).await.map(drop)] {
+            assert!(refused.unwrap_err().to_string().contains("has a stage's state"));
+        }
+    });
+}
