@@ -33,4 +33,4 @@ In 35 of those runs a storm had left so many disks in doubt that the command ref
 Tokens and quotas are lost. All folders and all containers' indexes must fit one machine, and no large cluster has been tried. One missing object fails the whole backup.
 Too low a `--log-servers` goes unnoticed if a folder is also counted as missing, or the omitted servers made few marks. So do old copies of all the folders, and a wrong `--security`.
 
-An independent reading found one more limit. Only the registry knew how far a journal was durable, so damage in a folder's very last batch looks like a write that a power cut tore. It does not count towards the two folders at which the command refuses. It loses an event only if that event's other folder is missing or damaged too.
+Later tests found [bug 1396](1396-offline-backup-of-read-only-folders.md) and [bug 1397](1397-offline-backup-misses-a-lost-end.md).

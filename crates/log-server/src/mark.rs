@@ -9,7 +9,7 @@ use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
 use anabranch_registry::records::JournalMark;
 use anabranch_registry::{Registry, Revision, Swap};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 
 use crate::folder::read_patiently;
 use crate::journal::{Manifest, Position};
@@ -60,7 +60,6 @@ impl StoredMark {
     /// own number u64 | total u64 | checksum u32 [ boot u64 | checksum u32 ]
     /// ```
     pub fn encode(self) -> Vec<u8> {
-        let checked = |part: &[u8]| [part, &Checksum::of(part).0.to_le_bytes()].concat();
         let mut bytes =
             checked(&[self.confirmed.own.0.to_le_bytes(), self.confirmed.total.to_le_bytes()].concat());
         bytes.extend(self.boot.into_iter().flat_map(|boot| checked(&boot.0.to_le_bytes())));
@@ -76,26 +75,49 @@ impl StoredMark {
 }
 
 /// Holds a [`StoredMark`]. It has a block of its own, so no entry waits for it.
+///
+/// After the most that this can take comes how far the journal was durable, for a reader that has no registry to tell it.
+///
+/// ```text
+/// position u64 | checksum u32
+/// ```
 pub struct MarkFile(Arc<dyn DiskFile>, usize);
 
 impl MarkFile {
     /// A file that is missing, torn or damaged proves nothing against the registry. One that cannot be read might.
     pub async fn read(env: &Env, disk: &dyn Disk) -> io::Result<StoredMark> {
-        let file = match disk.open(FILE_NAME).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(StoredMark::default()),
-            opened => opened?,
-        };
-        let bytes = read_patiently(env, &*file, FILE_NAME, 0, StoredMark::BYTES).await?;
-        Ok(StoredMark::decode(&bytes).unwrap_or_default())
+        Ok(StoredMark::decode(&Self::read_part(env, disk, 0, StoredMark::BYTES).await?).unwrap_or_default())
+    }
+
+    /// It is 0 if that is not known, as with release 0.2.0.
+    pub async fn read_durable(env: &Env, disk: &dyn Disk) -> io::Result<Position> {
+        let bytes =
+            Self::read_part(env, disk, StoredMark::BYTES, size_of::<u64>() + size_of::<u32>()).await?;
+        let position = bytes.clone().try_get_u64_le().ok().filter(|it| bytes == checked(&it.to_le_bytes()));
+        Ok(Position(position.unwrap_or(0)))
+    }
+
+    async fn read_part(env: &Env, disk: &dyn Disk, offset: usize, bytes: usize) -> io::Result<Bytes> {
+        match disk.open(FILE_NAME).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+            opened => read_patiently(env, &*opened?, FILE_NAME, offset as u64, bytes).await,
+        }
     }
 
     pub async fn allocate(disk: &dyn Disk) -> io::Result<Self> {
         Ok(Self(disk.allocate(FILE_NAME, disk.block_bytes() as u64).await?, disk.block_bytes()))
     }
 
-    pub async fn write(&self, mark: StoredMark) -> io::Result<()> {
-        self.0.write_synced(0, AlignedBuffer::padded(&mark.encode(), self.1)).await.map(drop)
+    pub async fn write(&self, mark: StoredMark, durable: Position) -> io::Result<()> {
+        let mut bytes = mark.encode();
+        bytes.resize(StoredMark::BYTES, 0);
+        bytes.extend(checked(&durable.0.to_le_bytes()));
+        self.0.write_synced(0, AlignedBuffer::padded(&bytes, self.1)).await.map(drop)
     }
+}
+
+fn checked(part: &[u8]) -> Vec<u8> {
+    [part, &Checksum::of(part).0.to_le_bytes()].concat()
 }
 
 pub fn name_taken(name: &NodeName) -> Error {

@@ -191,7 +191,8 @@ pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infa
     loop {
         let total = marks.borrow_and_update().total;
         let (own, boot) = shared.state.lock().lasting_mark;
-        file.write(StoredMark { confirmed: ConfirmedMarks { own, total }, boot }).await?;
+        let durable = shared.state.lock().store.journal.durable();
+        file.write(StoredMark { confirmed: ConfirmedMarks { own, total }, boot }, durable).await?;
         shared.state.lock().stored_mark = own;
         marks.changed().await.expect("the server outlives its tasks");
     }

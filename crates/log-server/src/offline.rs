@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{ClusterId, LedgerNumber, LogId, Lsn, NodeName, Result};
+use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, Lsn, NodeName, Result};
 use anabranch_platform::{Disk, Env};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Entry, EntryInfo, Parts};
 use bytes::BytesMut;
 
-use crate::folder::{Folder, FoundManifests, disk_failed, file_name, read_patiently};
-use crate::journal::{Manifest, Position};
+use crate::folder::{Folder, FoundManifests, MANIFEST_NAMES, file_name, read_patiently};
+use crate::journal::Manifest;
 use crate::mark::MarkFile;
 use crate::recovery::{Recovered, recover};
 
@@ -22,13 +22,22 @@ pub struct OfflineJournal {
 impl OfflineJournal {
     /// `None` if no server has joined a cluster on this disk.
     pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> Result<Option<Self>> {
+        let unusable = |error| Error::Invalid(format!("{error}; check its mount and permissions"));
+        // A failure to open these would otherwise be worded for a running server.
+        for name in
+            disk.list().await.map_err(unusable)?.iter().filter(|it| MANIFEST_NAMES.contains(&it.as_str()))
+        {
+            disk.open(name).await.map_err(unusable)?;
+        }
         let manifest = FoundManifests::read(env, &*disk).await?.newest;
         let Some(manifest) = manifest.filter(|it| it.cluster != Manifest::NO_CLUSTER) else {
             return Ok(None);
         };
-        let marks = MarkFile::read(env, &*disk).await.map_err(disk_failed)?.confirmed;
-        let folder = Folder::open(disk).await.map_err(disk_failed)?;
-        let recovered = recover(env, &folder, manifest, Position(0)).await.map_err(disk_failed)?;
+        let marks = MarkFile::read(env, &*disk).await.map_err(unusable)?.confirmed;
+        let durable = MarkFile::read_durable(env, &*disk).await.map_err(unusable)?;
+        let folder = Folder::open(disk).await.map_err(unusable)?;
+        let mut recovered = recover(env, &folder, manifest, durable).await.map_err(unusable)?;
+        recovered.damaged |= recovered.journal.durable() < durable;
         Ok(Some(Self { env: env.clone(), folder, recovered, marks }))
     }
 

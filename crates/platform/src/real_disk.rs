@@ -29,6 +29,7 @@ struct Folder {
     path: PathBuf,
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
+    is_writable: bool,
     /// Each file as it was when it was last opened, and what has been written to it since.
     opened: Mutex<BTreeMap<PathBuf, (Metadata, SharedWrites)>>,
 }
@@ -39,6 +40,26 @@ impl RealDisk {
     /// Takes the folder for this process, creating it if need be. The lock is on the folder, and adds no file.
     pub fn lock(path: &Path) -> io::Result<Self> {
         fs::create_dir_all(path)?;
+        let disk = Self::lock_existing(path, true)?;
+        let Folder { path, handle, .. } = &*disk.0;
+        // An earlier process may have died before its new files, or the new folder itself, were durable.
+        handle.sync_all()?;
+        for parent in path.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
+            // A read-only file system above the folder has nothing to sync, and may say so with an error.
+            parent.sync_all().or_else(|error| match error.kind() {
+                io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+                _ => Err(error),
+            })?;
+        }
+        Ok(disk)
+    }
+
+    /// Nothing can be changed through it, so the folder may be read-only.
+    pub fn lock_to_read(path: &Path) -> io::Result<Self> {
+        Self::lock_existing(path, false)
+    }
+
+    fn lock_existing(path: &Path, is_writable: bool) -> io::Result<Self> {
         let path = path.canonicalize()?;
         let handle = File::open(&path)?;
         handle.try_lock().map_err(|error| match error {
@@ -51,16 +72,11 @@ impl RealDisk {
             ),
             TryLockError::Error(error) => error,
         })?;
-        // An earlier process may have died before its new files, or the new folder itself, were durable.
-        handle.sync_all()?;
-        for parent in path.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
-            // A read-only file system above the folder has nothing to sync, and may say so with an error.
-            parent.sync_all().or_else(|error| match error.kind() {
-                io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
-                _ => Err(error),
-            })?;
-        }
-        Ok(Self(Arc::new(Folder { path, handle, opened: Mutex::default() })))
+        Ok(Self(Arc::new(Folder { path, handle, is_writable, opened: Mutex::default() })))
+    }
+
+    fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
+        self.0.is_writable.then(|| self.0.path.join(name)).ok_or(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
     /// What the folder could grow to: its files, and the file system's free space.
@@ -98,13 +114,13 @@ impl Disk for RealDisk {
     async fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.0.path.join(name);
         on_thread(&self.0, |folder| {
-            RealFile::wrap(folder, File::options().read(true).write(true).open(&path)?, path)
+            RealFile::wrap(folder, File::options().read(true).write(folder.is_writable).open(&path)?, path)
         })
         .await
     }
 
     async fn allocate(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.0.path.join(name);
+        let path = self.path_to_change(name)?;
         on_thread(&self.0, move |folder| {
             let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
             match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes) {
@@ -123,7 +139,7 @@ impl Disk for RealDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.0.path.join(name);
+        let path = self.path_to_change(name)?;
         on_thread(&self.0, |folder| {
             folder.opened.lock().remove(&path);
             fs::remove_file(path).and_then(|()| folder.handle.sync_all())
@@ -189,7 +205,7 @@ struct OpenFile {
     file: File,
     writes: SharedWrites,
     /// The folder stays locked until the last write has returned.
-    _folder: Arc<Folder>,
+    folder: Arc<Folder>,
 }
 
 impl RealFile {
@@ -199,7 +215,7 @@ impl RealFile {
         let (bytes, found) = (file.metadata()?.len(), fs::metadata(&path)?);
         let writes = Arc::new(Mutex::new(OwnWrites::new(found.modified()?)));
         folder.opened.lock().insert(path, (found, writes.clone()));
-        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, writes, _folder: folder.clone() }), bytes }))
+        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, writes, folder: folder.clone() }), bytes }))
     }
 }
 
@@ -243,7 +259,9 @@ impl DiskFile for RealFile {
 
     async fn settle(&self) -> io::Result<()> {
         on_thread(&self.open, |open| {
-            open.file.sync_data()?;
+            if open.folder.is_writable {
+                open.file.sync_data()?;
+            }
             Ok(rustix::fs::fadvise(&open.file, 0, None, Advice::DontNeed)?)
         })
         .await
@@ -256,4 +274,18 @@ async fn on_thread<S: Send + Sync + 'static, T: Send + 'static>(
 ) -> io::Result<T> {
     let subject = subject.clone();
     tokio::task::spawn_blocking(move || work(&subject)).await?
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_folder_that_is_locked_to_read_is_not_opened_for_writing() {
+    let folder = tempfile::TempDir::new().unwrap();
+    fs::write(folder.path().join("file"), "kept").unwrap();
+    let disk = RealDisk::lock_to_read(folder.path()).unwrap();
+    let file = disk.open("file").await.unwrap();
+    assert!(file.write_synced(0, AlignedBuffer::padded(b"other", ALIGNMENT_BYTES)).await.is_err());
+    assert!(disk.allocate("new", 1).await.is_err() && disk.remove("file").await.is_err());
+    assert!(RealDisk::lock(folder.path()).is_err());
+    file.settle().await.unwrap();
+    assert_eq!(file.read(0, 100).await.unwrap(), "kept");
 }

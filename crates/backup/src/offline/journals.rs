@@ -54,7 +54,7 @@ impl Journals {
         for (name, disk) in folders {
             let opened = OfflineJournal::open(env, disk.clone()).await;
             let journal = opened
-                .map_err(|it| Error::Damaged(format!("cannot read {name}: {it}")))?
+                .map_err(|it| Error::Invalid(format!("cannot read {name}: {it}")))?
                 .ok_or_else(|| {
                     Error::Invalid(format!(
                         "{name} has no log server's journal; check the path, or leave it out"

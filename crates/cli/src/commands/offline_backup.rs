@@ -56,7 +56,8 @@ impl Settings {
         for folder in self.folders.iter().chain(storage) {
             ensure!(folder.is_dir(), "there is no folder {}", folder.display());
         }
-        let folders = self.folders.iter().map(|it| Ok((it.display().to_string(), lock(it)?)));
+        let folders =
+            self.folders.iter().map(|it| Ok((it.display().to_string(), lock(it, RealDisk::lock_to_read)?)));
         let backup = OfflineBackup {
             folders: folders.collect::<Result<_>>()?,
             log_servers: self.log_servers,
@@ -81,12 +82,12 @@ impl Settings {
         fs::create_dir(path)
             .with_context(|| format!("cannot make {}; --scratch must be new", path.display()))?;
         Ok(Scratch {
-            disks: [lock(&path.join("log-0"))?, lock(&path.join("log-1"))?],
+            disks: [lock(&path.join("log-0"), RealDisk::lock)?, lock(&path.join("log-1"), RealDisk::lock)?],
             storage: Location::Directory(path.join("objects")).connect(env)?,
         })
     }
 }
 
-fn lock(folder: &Path) -> Result<Arc<dyn Disk>> {
-    Ok(Arc::new(RealDisk::lock(folder).with_context(|| format!("cannot use {}", folder.display()))?))
+fn lock(folder: &Path, how: fn(&Path) -> std::io::Result<RealDisk>) -> Result<Arc<dyn Disk>> {
+    Ok(Arc::new(how(folder).with_context(|| format!("cannot use {}", folder.display()))?))
 }

@@ -162,6 +162,20 @@ impl Deployment {
         Some(Credential::bearer(&token))
     }
 
+    /// Makes the same token from the same draw. It tries again as a client would, since a storm may only just have ended.
+    pub(super) async fn create_token_again(&self, client: &str, rng: &mut Rng) {
+        let (env, hosts, token) = (self.world().env(), self.host_addresses(), draw_secret(rng));
+        let create = async {
+            loop {
+                match create_token(&env, &hosts, &token, client).await {
+                    Err(error) if !error.is_refusal() => self.world().sleep(LOOK_EVERY).await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        self.finish("creating a token again", create).await;
+    }
+
     /// Waits until every instance of the file store has heard.
     pub async fn set_storage(&self, conditions: Conditions) {
         *self.storage_conditions.lock() = conditions;

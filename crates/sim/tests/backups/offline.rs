@@ -2,7 +2,7 @@
 
 use anabranch_backup::{Kind, OfflineBackup, Progress, Run, Saved};
 use anabranch_model::{LogId, Result};
-use anabranch_platform::Disk;
+use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::MemoryBackend;
 use anabranch_world::World;
@@ -196,5 +196,22 @@ fn a_commit_that_full_logs_have_no_room_to_merge_is_saved_from_running_nodes() {
         let saved = world.env().timeout(120 * SECOND, run.back_up()).await.filter(Result::is_ok);
         assert!(saved.is_some() || world.count("cut_awaited_pulls") == 0, "the backup waits for the merge");
         require_the_commit(saved.unwrap());
+    });
+}
+
+#[test]
+fn a_journal_that_has_lost_its_end_counts_as_damaged() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        rig.stream.writer().write("key", "the needle").await.unwrap().await.unwrap();
+        world.sleep(3 * SECOND).await;
+        rig.deployment.stop_for_good();
+        let whole = event_bytes(back_up(&rig, |it| _ = it.folders.pop()).await);
+        let disk = rig.deployment.cluster.log_servers[0].node.disk();
+        let file = disk.open(&disk.find(b"the needle").unwrap().0).await.unwrap();
+        let zeros = AlignedBuffer::padded(&vec![0; file.bytes() as usize], disk.block_bytes());
+        file.write_synced(0, zeros).await.unwrap();
+        assert_eq!(event_bytes(back_up(&rig, |_| {}).await), whole);
+        require_refusal(&rig, "cannot be ruled out", |it| _ = it.folders.pop()).await;
     });
 }

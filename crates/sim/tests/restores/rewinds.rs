@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_client::ScalePlan;
+use anabranch_client::{ScalePlan, SinkOptions};
 use anabranch_model::{KeyHash, Position, Token};
 
 use super::*;
@@ -67,10 +67,10 @@ fn a_sink_whose_rows_are_rewound_skips_and_repeats_nothing() {
         let (site, client) = promote(&site, &backup, 1).await;
         let (stream, mut rows) = (client.stream("payments").await.unwrap(), Vec::new());
         unread.extend(write_round(&stream, "new").await);
-        for row in position.divide(16).unwrap() {
+        for row in position.divide(3).unwrap() {
             rows.push(client.rewind_token(Token::from(row)).await.unwrap().to_string());
         }
-        let mut sink = stream.sink("ledger", Default::default()).await.unwrap();
+        let mut sink = stream.sink("ledger", SinkOptions { slots: 3, ..Default::default() }).await.unwrap();
         while !unread.is_empty() {
             site.finish("a batch", sink.ready()).await;
             let batch = sink.advance(&rows).unwrap();

@@ -103,9 +103,9 @@ async fn run(world: World, is_offline: bool) {
         let (restored, covers);
         is_stormy = if disasters_left == 0 { rng.bool() } else { world.rng_for("first restore").bool() };
         (site, restored, covers) = restore(&world, &vault, is_stormy, &mut rng).await;
-        if is_offline {
+        if is_offline && world.env().is_secure() {
             // The token went with the registry.
-            site.credential_for("bank", &mut for_token.clone()).await;
+            site.create_token_again("bank", &mut for_token.clone()).await;
         }
         judge::restored_site(&site, &books, &restored, covers, &mut rng).await;
         books.rewind_to(covers, &mut rng);
