@@ -14,7 +14,7 @@ If the last owner had acknowledged anything, the log went back to the registry's
 ## Fix
 
 The offline backup had a rule for this. It has moved to `ledger/line`, and both use it. Entries after a hole that is not known to have been acknowledged count only if they hold a whole snapshot.
-Two rules are new for both. An earlier owner's entries end where any of a later owner's begin. And what is left of a roll's first copies is detached, if the roll has earlier entries.
+Two rules are new for both. An earlier owner's entries end where any of a later owner's begin. And what is left of a roll's first copies is detached, if the roll has earlier entries. [Bug 1398](1398-unacknowledged-snapshot-after-a-hole.md) has a case that is left.
 
 The two commands stay apart otherwise. A salvage gives what is left of a cluster whose logs disagree, which an offline backup must refuse.
 

@@ -12,6 +12,7 @@ mod first_start;
 mod flush_timer;
 mod frontend;
 mod health_report;
+mod offline;
 mod ownership;
 mod probes;
 mod pull;
@@ -24,6 +25,7 @@ mod storage_identity;
 mod tuning;
 mod wrong_registry;
 
+pub use offline::oldest_needed_entry;
 pub use server::run;
 pub use settings::Settings;
 

@@ -61,6 +61,7 @@ pub use ownership::{IfMissing, Stopped};
 pub use preload::Preload;
 pub use read::LogReader;
 pub use rediscover::LastSnapshot;
+pub use replay::state_after;
 pub use replicated::{BodyPlace, Replicated, StateMachine};
 pub use reserve_backoff::ReserveBackoff;
 pub use settings::LogSettings;

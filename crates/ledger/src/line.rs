@@ -19,9 +19,9 @@ pub type Stretch = (LedgerNumber, Range<Lsn>);
 /// What the log may be. Ledgers' numbers rise along each line.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Lines {
-    /// Newest first. The first with a whole snapshot is the log.
+    /// Newest first. The first that a truncation can have left is the log.
     pub detached: Vec<Vec<Stretch>>,
-    /// The log, if none has one: its newest entries, as far back as they have no gap.
+    /// The log, if there is none: its newest entries, as far back as they have no gap.
     pub attached: Vec<Stretch>,
 }
 

@@ -80,6 +80,13 @@ impl<M: StateMachine> Replay<M> {
     }
 }
 
+/// The state after consecutive entries, the first of which begins a snapshot.
+pub fn state_after<M: StateMachine>(env: &Env, entries: &[Entry]) -> Result<M, Stopped> {
+    let mut replay = Replay::from_checkpoint(entries[0].info.lsn);
+    entries.iter().try_for_each(|entry| replay.add(env, entry))?;
+    Ok(replay.state)
+}
+
 fn apply_records<M: StateMachine>(
     state: &mut M,
     lsn: Lsn,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anabranch_host::oldest_needed_entry;
 use anabranch_ledger::{Entry, IfMissing, Import, LastSnapshot, Lines, Log, LogClient, Stretch};
 use anabranch_log_server::OfflineJournal;
 use anabranch_model::{ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
@@ -18,6 +19,7 @@ use crate::progress::Progress;
 use crate::tuning::{ENTRIES_READ_AT_ONCE, UNSTORED_MARKS};
 
 pub struct Journals {
+    env: Env,
     pub cluster: ClusterId,
     journals: Vec<OfflineJournal>,
     logs: BTreeMap<LogId, FoundLog>,
@@ -76,7 +78,7 @@ impl Journals {
         if !logs.contains_key(&LogId::Controller) {
             return Err(gap(LogId::Controller, "no folder has any of it"));
         }
-        Ok(Self { cluster: journals[0].cluster(), journals, logs })
+        Ok(Self { env: env.clone(), cluster: journals[0].cluster(), journals, logs })
     }
 
     /// Fails if the folders that are missing or damaged may have had the only copies of an entry.
@@ -179,12 +181,23 @@ impl Journals {
 
     async fn choose_line(&self, log: LogId, Lines { detached, attached }: Lines) -> Result<Vec<Stretch>> {
         for line in detached {
-            let mut snapshot = LastSnapshot::default();
+            let (mut snapshot, mut entries, first) = (LastSnapshot::default(), Vec::new(), line[0].1.start);
             for copies in self.logs[&log].copies(&line) {
                 let damaged = || gap(log, format!("every copy of entry {} is damaged", copies.info.lsn));
-                snapshot.note(copies.info.lsn, &self.read(log, copies).await.ok_or_else(damaged)?.head);
+                let entry = self.read(log, copies).await.ok_or_else(damaged)?;
+                snapshot.note(entry.info.lsn, &entry.head);
+                entries.push(entry);
             }
-            if snapshot.start().is_some() {
+            let Some(checkpoint) = snapshot.start() else { continue };
+            let needed = match log {
+                LogId::Controller => None,
+                LogId::Container(_) => {
+                    oldest_needed_entry(&self.env, &entries[(checkpoint - first) as usize..])
+                        .map_err(|it| Error::Damaged(format!("log {log} cannot be replayed: {it}")))?
+                }
+            };
+            // No truncation takes events that are needed, so otherwise this snapshot was never acknowledged.
+            if needed.is_none_or(|it| it >= first) {
                 return Ok(line);
             }
         }

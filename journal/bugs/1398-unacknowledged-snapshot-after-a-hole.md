@@ -1,0 +1,13 @@
+# Bug 1398: an unacknowledged snapshot after a hole failed an offline backup
+
+Seed 9 of `offline-pipeline` found it, once other changes had given that seed a new course.
+
+**How it showed.** "entry 91 of log container-0 is missing". That entry had never been acknowledged, and no folder had it. One had entry 92, which was a snapshot.
+
+**Cause.** Any detached run with a whole snapshot was taken for what a truncation had left. So the log began at 92, though its state needed the events of earlier entries.
+
+**Fix.** The run is replayed first. No truncation takes an entry whose events are needed, so a run that needs one from before it is dropped, and the log ends at the hole.
+
+**What is left.** A [salvage](1390-salvage-and-holes.md) still takes such a run, since a takeover cannot decode the state. By reading, it then names the log's untiered events as missing, and fails. An offline backup saves them.
+
+**Test.** That seed, which is in `make test`, failed before. There is no directed test, so a change of its course would leave this rule untested.
