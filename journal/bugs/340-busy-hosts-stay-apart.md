@@ -11,7 +11,9 @@ But a host that no probe reaches is late. If it also has a container or a load t
 | --- | --- |
 | Let a host tell a broken link from a full packet queue | With one other host, it has no evidence to go by |
 | Ignore the overload | A flood that stops pulls for 5 s would put two containers on one host |
-| Wait 30 s in place of 5, as for any other outage that an overload may explain | Chosen |
+| Wait 30 s in place of 5, as for any other outage that an overload may explain | Chosen at first |
 
-The cost is that busy hosts stall for 30 s, where release 0.1.0 waited 5 s. While the link stays broken, that can happen again each time a container returns to its preferred host.
-`an_overload_keeps_two_containers_that_cannot_pull_apart_only_for_a_while` is the test.
+Busy hosts then stalled for 30 s, where release 0.1.0 waited 5 s. But the leader has the evidence that the hosts lack: a flood would stall their reports to it too.
+So the wait is now 5 s again if both have reported on time for 10 s, by the rule of [bug 1300](1300-overloaded-host-without-the-registry.md). It stays 30 s only in a flood.
+
+The tests are `an_overload_keeps_two_containers_that_cannot_pull_apart_only_for_a_while` and `busy_hosts_whose_reports_come_steadily_are_not_left_apart`.

@@ -22,6 +22,8 @@ pub const LONGEST_BELIEF: Duration = LONGEST_SHORTAGE_GRACE;
 /// An overloaded node that has served nothing for this long is replaced after all. Its clients have long backed off by
 /// then, so it probably has a fault as well.
 pub const LONGEST_OUTAGE_BY_OVERLOAD: Duration = Duration::from_secs(30);
+/// Once a host's reports have come on time for this long, its other connections have had time to recover from an overload.
+pub const STEADY_REPORTS_SPAN: Duration = Duration::from_secs(10);
 /// An overload keeps a container from returning to its preferred host for no longer than this. Bursts are over by then,
 /// and meanwhile its stand-in has twice the load.
 pub const LONGEST_RETURN_DELAY: Duration = Duration::from_secs(30);

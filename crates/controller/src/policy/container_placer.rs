@@ -21,7 +21,7 @@ use super::SegmentPlacer;
 use super::flap_damping::FlapDamping;
 use crate::Settings;
 use crate::state::{ContainerAssignment, Placement, PlacementChange};
-use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
+use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, STEADY_REPORTS_SPAN};
 
 const WITNESSES: usize = 3;
 const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
@@ -73,6 +73,8 @@ struct Contact {
     record: HostRecord,
     link: Link,
     reported_at: Instant,
+    /// Since when no report has been overdue.
+    steady_since: Instant,
     broke_at: Instant,
     containers: Vec<ContainerReport>,
     ready_for: Vec<ContainerId>,
@@ -157,6 +159,7 @@ impl ContainerPlacer {
                 record,
                 link: Link::Untried,
                 reported_at: self.began,
+                steady_since: self.began,
                 broke_at: self.began,
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
@@ -198,7 +201,9 @@ impl ContainerPlacer {
 
     /// Gives `true` if anything but load has changed.
     pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
+        let steady_for = self.steady_for(host, now);
         let Some(contact) = self.contacts.get_mut(host) else { return false };
+        contact.steady_since = now - steady_for;
         let same = |a: &ContainerReport, b: &ContainerReport| {
             (a.container, a.epoch, &a.phase) == (b.container, b.epoch, &b.phase)
         };
@@ -316,6 +321,23 @@ impl ContainerPlacer {
 
     fn is_overloaded(&self, host: &NodeName) -> bool {
         !self.overloaded.is_empty() && self.overloaded.contains(&Component::Host(host.clone()))
+    }
+
+    /// For how long its reports have been coming on time.
+    fn steady_for(&self, host: &NodeName, now: Instant) -> Duration {
+        let longest_gap = self.settings.report_interval + self.settings.rpc_timeout / 2;
+        let is_steady = |it: &&Contact| self.is_in_touch(host) && now <= it.reported_at + longest_gap;
+        self.contacts.get(host).filter(is_steady).map_or(Duration::ZERO, |it| now - it.steady_since)
+    }
+
+    /// Whether a link of this host that has been failing `since` then may be sound, and only crowded out.
+    ///
+    /// An overload that stalls one connection for seconds stalls the host's reports too. Even then it is an excuse only for
+    /// a while, since a host may have both troubles.
+    fn may_overload_explain(&self, host: &NodeName, since: Instant, now: Instant) -> bool {
+        self.is_overloaded(host)
+            && now < since + LONGEST_OUTAGE_BY_OVERLOAD
+            && self.steady_for(host, now) < STEADY_REPORTS_SPAN
     }
 
     pub fn is_in_touch(&self, host: &NodeName) -> bool {

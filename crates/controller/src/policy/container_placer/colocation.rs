@@ -11,7 +11,6 @@ use anabranch_wire::calls::orders::Phase;
 use super::ContainerPlacer;
 use super::moves::{doubled, is_fit};
 use crate::state::Placement;
-use crate::tuning::LONGEST_OUTAGE_BY_OVERLOAD;
 
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -55,10 +54,8 @@ impl ContainerPlacer {
                 self.contacts.get_mut(&reporter).map(|it| it.failing_pulls.insert(pull, now));
                 continue;
             };
-            // An overload may be why the pull fails. But hosts that no probe reaches also pass for overloaded, for ever.
-            let is_excused = self.is_overloaded(here) || self.is_overloaded(there);
-            let wait = if is_excused { LONGEST_OUTAGE_BY_OVERLOAD } else { self.settings.takeover_timeout };
-            if now - since < wait {
+            let is_excused = [here, there].iter().any(|host| self.may_overload_explain(host, since, now));
+            if is_excused || now - since < self.settings.takeover_timeout {
                 continue;
             }
             let rank = |&(container, host): &(ContainerId, &NodeName)| {

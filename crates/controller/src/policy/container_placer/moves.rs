@@ -338,8 +338,11 @@ impl ContainerPlacer {
 
     /// Hosts notice at different moments that the registry has gone, or is back. That is no difference between them.
     fn has_long_lacked_registry(&self, host: &NodeName, now: Instant) -> bool {
-        self.contacts.get(host).is_some_and(|it| it.lacks_registry && self.is_registry_news_old(it, now))
-            && !self.is_overloaded(host)
+        self.contacts.get(host).is_some_and(|it| {
+            it.lacks_registry
+                && self.is_registry_news_old(it, now)
+                && !self.may_overload_explain(host, it.registry_changed_at, now)
+        })
     }
 
     fn has_long_had_registry(&self, host: &NodeName, now: Instant) -> bool {

@@ -79,6 +79,21 @@ impl Hosts {
         self.placement.apply(PlacementChange::HostDown(name(host)), Uptime::default());
     }
 
+    /// Every host reports so often, and is ready for every container. Gives the seconds that pass before a move.
+    fn until_move(&mut self, report_every_ms: u64) -> Option<u64> {
+        let began = self.now;
+        while self.now < began + Duration::from_secs(120) {
+            self.now += Duration::from_millis(report_every_ms);
+            for (own, host) in (0..).zip(["a", "b", "c"]) {
+                self.report_ready(host, &[(own, 1, Phase::Serving)], &[0, 1, 2]);
+            }
+            if !self.after(0).is_empty() {
+                return Some((self.now - began).as_secs());
+            }
+        }
+        None
+    }
+
     /// The moves that are made when some seconds have passed.
     fn after(&mut self, seconds: u64) -> Vec<(u32, NodeName, u64)> {
         self.now += Duration::from_secs(seconds);
@@ -134,6 +149,30 @@ fn an_overload_keeps_two_containers_that_cannot_pull_apart_only_for_a_while() {
         assert_eq!(hosts.after(wait_s - 1), []);
         assert_eq!(hosts.after(1), [(2, name("b"), 2)], "while {overloaded} is overloaded");
     }
+}
+
+fn assert_overload_excuses_only_a_host_whose_reports_stall(break_link: impl Fn(&mut Hosts)) {
+    for (report_every_ms, wait_s) in [(500, 5), (2000, 30)] {
+        let mut hosts = Hosts::new();
+        hosts.placer.overloaded.insert(Component::Host(name("c")));
+        assert_eq!(hosts.until_move(report_every_ms), None);
+        break_link(&mut hosts);
+        assert_eq!(hosts.until_move(report_every_ms), Some(wait_s));
+    }
+}
+
+#[test]
+fn an_overloaded_host_that_has_lost_the_registry_hands_its_container_over() {
+    assert_overload_excuses_only_a_host_whose_reports_stall(|hosts| {
+        hosts.placer.record_reach(&name("c"), Default::default(), true, hosts.now)
+    });
+}
+
+#[test]
+fn busy_hosts_whose_reports_come_steadily_are_not_left_apart() {
+    assert_overload_excuses_only_a_host_whose_reports_stall(|hosts| {
+        hosts.placer.record_failing_pulls(&name("c"), [(ContainerId(2), ContainerId(1))].into(), hosts.now)
+    });
 }
 
 #[test]
