@@ -241,7 +241,11 @@ impl Host {
             request.controller.map(|it| env.spawn(self.probes.probe(Component::Controller(it.clone()), it)));
         while responder.ready().await {
             let pressure = gauge.pressure();
-            if let Err(error) = responder.push(&Observation { links: links.report(), pressure }, &[]) {
+            let mut reports = links.report();
+            if let Some(storage) = reports.iter_mut().find(|it| it.subject == Component::Storage) {
+                storage.places = self.probes.storage_schedule.report(env.now());
+            }
+            if let Err(error) = responder.push(&Observation { links: reports, pressure }, &[]) {
                 return responder.fail(&error);
             }
             // Under pressure its links are overdue by its own fault, and further reports would only add to the traffic.

@@ -314,6 +314,8 @@ pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A probe asks so many places of the storage, and a listing of so many counts as one request. There may be as many places
 /// as hosts, so asking them all would cost the square of that.
 pub const PLACES_ASKED_FREELY: usize = 2;
+/// A place that has answered one host for this long has had time to answer every other, even if it has only just returned.
+pub const PLACE_PROVEN_AFTER: Duration = STORAGE_PROBE_INTERVAL.saturating_mul(3);
 /// For each further place, the badge is renewed so much less often. Renewals then cost a cluster eight requests a second at most.
 pub const RENEWAL_PAUSE_PER_PLACE: Duration = Duration::from_millis(250);
 /// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.

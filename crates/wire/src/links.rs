@@ -194,6 +194,7 @@ impl Links {
             answers: link.answers,
             unanswered_age: link.unanswered().map(|sent| now - sent),
             answered_age: link.answered.map(|sent| now - sent),
+            places: None,
         };
         links.iter().map(report).collect()
     }

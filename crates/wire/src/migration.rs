@@ -18,6 +18,8 @@ fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-19.schema"))
         .added("StreamDescription", "last_shared_commit")
         .dispensable("StreamDescription", "last_shared_commit")
+        .added("LinkReport", "places")
+        .dispensable("LinkReport", "places")
         .added("FindTime", "skips")
         .dispensable("FindTime", "skips")
         .added("StreamDescription", "head_time")

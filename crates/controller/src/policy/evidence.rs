@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anabranch_wire::calls::health::{Component, LinkKind, Verdict};
+use anabranch_wire::calls::health::{Component, LinkKind, PlacesReport, Verdict};
 use anabranch_wire::links::SAMPLE_INTERVAL;
 
 use super::confirmation::Tally;
@@ -67,8 +67,26 @@ impl<'a> Edge<'a> {
     }
 
     /// One that has lately been stalled itself is no witness, since after an outage they come back one by one.
-    fn is_answered_after(&self, moment: Instant) -> bool {
-        self.link.stalled.is_none() && self.ago(self.link.report.answered_age) >= Some(moment)
+    fn is_answered_after(&self, moment: Instant, waiting: &Self) -> bool {
+        self.link.stalled.is_none() && self.last_answer(waiting) >= Some(moment)
+    }
+
+    /// From whatever keeps the other link `waiting`, which may be one place of the storage.
+    fn last_answer(&self, waiting: &Self) -> Option<Instant> {
+        self.ago(match self.places().zip(waiting.places()) {
+            Some((own, theirs)) => own.reached.iter().find(|it| Some(it.0) == theirs.doubted).map(|it| it.1),
+            None => self.link.report.answered_age,
+        })
+    }
+
+    /// Whether it has tried whatever keeps the other link `waiting`.
+    fn is_witness_for(&self, waiting: &Self) -> bool {
+        self.last_answer(waiting).is_some()
+            || self.places().zip(waiting.places()).is_none_or(|(own, theirs)| own.doubted == theirs.doubted)
+    }
+
+    fn places(&self) -> Option<&'a PlacesReport> {
+        self.link.report.places.as_ref()
     }
 
     fn ago(&self, age: Option<Duration>) -> Option<Instant> {
@@ -262,7 +280,7 @@ impl<'a> Evidence<'a> {
             let Some(since) = edge.ago(age) else { return false };
             // Hosts probe it together after a move. If it is slow for all, the first to be answered is no better off.
             self.inbound(&Component::Storage).iter().any(|it| {
-                let sent = it.ago(it.link.report.answered_age).filter(|_| it.link.stalled.is_none());
+                let sent = it.last_answer(edge).filter(|_| it.link.stalled.is_none());
                 sent.is_some_and(|sent| sent + self.suspicion_timeout() >= since)
             })
         })
@@ -293,7 +311,7 @@ impl<'a> Evidence<'a> {
             let Some(since) = edge.ago(age) else { return false };
             // An answer is proof, whatever else is wrong with the host that got it.
             let mut witnesses = self.inbound.get(&Component::Storage).into_iter().flatten();
-            witnesses.any(|it| it.is_answered_after(since + LONG_STORAGE_TIMEOUT / 2))
+            witnesses.any(|it| it.is_answered_after(since + LONG_STORAGE_TIMEOUT / 2, edge))
         })
     }
 
@@ -323,8 +341,8 @@ impl<'a> Evidence<'a> {
             return false;
         };
         let mut witnesses = self.inbound(edge.subject());
-        witnesses.retain(|it| it.observer != edge.observer);
-        most(&witnesses, 1, |it| it.is_answered_after(since + timeout / 2))
+        witnesses.retain(|it| it.observer != edge.observer && it.is_witness_for(edge));
+        most(&witnesses, 1, |it| it.is_answered_after(since + timeout / 2, edge))
     }
 
     /// A host's own probes count too, since a bad network delays both. Its appends do not: they grow with its load.

@@ -129,7 +129,7 @@ impl Badged {
     async fn read_badge(&self) -> Result<()> {
         let read = async |place: usize| {
             let found = self.read_badge_in(place).await;
-            self.probe_schedule.on_outcome(place, found.is_ok());
+            self.probe_schedule.on_outcome(place, found.is_ok(), self.env.now());
             found
         };
         try_join_all(self.probe_schedule.begin(self.places().len()).into_iter().map(read)).await.map(drop)

@@ -8,14 +8,18 @@
 //!
 //! Storage with many places is probed a few places at a time, in turn. A doubt names its place, which then comes first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Instant;
 
 use anabranch_platform::Env;
+use anabranch_wire::calls::health::PlacesReport;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::tuning::{IDLE_STORAGE_PROBE_INTERVAL, PLACES_ASKED_FREELY, STORAGE_PROBE_INTERVAL};
+use crate::tuning::{
+    IDLE_STORAGE_PROBE_INTERVAL, PLACE_PROVEN_AFTER, PLACES_ASKED_FREELY, STORAGE_PROBE_INTERVAL,
+};
 
 #[derive(Default)]
 pub(crate) struct ProbeSchedule {
@@ -26,7 +30,12 @@ pub(crate) struct ProbeSchedule {
 
 #[derive(Default)]
 struct Places {
+    count: usize,
     next_in_turn: usize,
+    /// Those that the last probe asked out of turn.
+    pressing: BTreeSet<usize>,
+    /// The first and the latest of such a place's answers in a row.
+    reached: BTreeMap<usize, Range<Instant>>,
     /// Those of the last probe that have failed, or have yet to answer.
     unanswered: BTreeSet<usize>,
     /// This host or an observer has met trouble there since the last probe.
@@ -63,6 +72,7 @@ impl ProbeSchedule {
         let mut places = self.places.lock();
         let pressing = places.unanswered.first().copied().into_iter().chain(places.suspect.take());
         let mut asked = BTreeSet::from_iter(pressing.filter(|it| *it < count));
+        (places.count, places.pressing) = (count, asked.clone());
         while asked.len() < count.min(PLACES_ASKED_FREELY) {
             places.next_in_turn = (places.next_in_turn + 1) % count;
             asked.insert(places.next_in_turn);
@@ -81,8 +91,23 @@ impl ProbeSchedule {
     }
 
     /// A probe ends at its first failure.
-    pub fn on_outcome(&self, place: usize, is_answered: bool) {
-        self.places.lock().unanswered.retain(|it| if is_answered { *it != place } else { *it == place });
+    pub fn on_outcome(&self, place: usize, is_answered: bool, now: Instant) {
+        let mut places = self.places.lock();
+        places.unanswered.retain(|it| if is_answered { *it != place } else { *it == place });
+        places.reached.retain(|it, run| now < run.end + PLACE_PROVEN_AFTER && (is_answered || *it != place));
+        if is_answered && places.pressing.contains(&place) {
+            places.reached.entry(place).or_insert(now..now).end = now;
+        }
+    }
+
+    /// `None` if each probe speaks for the whole storage.
+    pub fn report(&self, now: Instant) -> Option<PlacesReport> {
+        let places = self.places.lock();
+        let proven = places.reached.iter().filter(|(_, run)| run.end - run.start >= PLACE_PROVEN_AFTER);
+        (places.count > PLACES_ASKED_FREELY).then(|| PlacesReport {
+            doubted: places.doubted.map(|place| place as u32),
+            reached: proven.map(|(&place, run)| (place as u32, now - run.end)).collect(),
+        })
     }
 
     /// Takes the outcome of a probe, and returns when the next is due.
@@ -108,5 +133,25 @@ impl ProbeSchedule {
             () = self.due.notified() => {}
             _ = env.timeout(IDLE_STORAGE_PROBE_INTERVAL, wanted) => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+
+    use super::*;
+
+    #[test]
+    fn a_place_that_has_only_just_returned_is_not_said_to_be_reached() {
+        let (schedule, mut now) = (ProbeSchedule::default(), World::run(0, async |world| world.env().now()));
+        let probe = |is_answered| {
+            now += STORAGE_PROBE_INTERVAL;
+            schedule.suspect(7);
+            schedule.begin(40);
+            schedule.on_outcome(7, is_answered, now);
+            schedule.report(now).unwrap().reached.len()
+        };
+        assert_eq!([true, true, true, true, false, true].map(probe), [0, 0, 0, 1, 0, 0]);
     }
 }

@@ -1,11 +1,13 @@
 //! What a cluster asks of long-term storage, where every request may be charged for.
 
+use anabranch_model::NodeName;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store;
 use anabranch_wire::calls::health::{TimedProbe, Verdict};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 
+use crate::raw::peer_at;
 use crate::rig::{Rig, SECOND, tiering_soon};
 
 const HOSTS: usize = 8;
@@ -98,6 +100,39 @@ fn no_host_is_blamed_for_being_the_first_to_probe_a_file_store_that_is_down() {
             assert_eq!(hosts.iter().find_map(|it| it.verdict), None);
         }
     });
+}
+
+/// Has the fourth host probe file store 7, and gives the verdicts that stand 16 s later.
+async fn verdicts_after_a_doubt(rig: &Rig) -> Vec<(NodeName, Verdict)> {
+    let probe = TimedProbe { observer: 0, lateness: Default::default(), doubted_storage: Some(7) };
+    peer_at(rig, &rig.deployment.hosts()[3]).call(&probe).await.unwrap();
+    rig.world.sleep(16 * SECOND).await;
+    let hosts = rig.client.status().await.unwrap().hosts;
+    hosts.into_iter().filter_map(|it| Some((it.name, it.verdict?))).collect()
+}
+
+/// Among 80 hosts a doubt takes a minute to go round. Here broken links hold it up.
+#[test]
+fn a_host_is_not_blamed_for_a_lost_file_store_that_the_others_have_yet_to_try() {
+    World::run(0, async |world| {
+        let rig = idle_cluster(&world, 40).await;
+        let hosts = rig.deployment.hosts();
+        hosts[4..7].iter().for_each(|watched| world.cut(&hosts[3].node, &watched.node));
+        world.node("files-7").pause();
+        assert_eq!((verdicts_after_a_doubt(&rig).await, world.count("host_found_sick")), (vec![], 0));
+    });
+}
+
+#[test]
+fn a_host_that_alone_has_lost_one_or_all_of_many_file_stores_is_found_cut_off() {
+    for lost in [7..8, 0..10] {
+        World::run(0, async |world| {
+            let rig = idle_cluster(&world, 10).await;
+            let host = rig.deployment.hosts()[3].clone();
+            lost.for_each(|number| world.cut(&host.node, &world.node(&format!("files-{number}"))));
+            assert_eq!(verdicts_after_a_doubt(&rig).await, [(host.name(), Verdict::CutOffFromStorage)]);
+        });
+    }
 }
 
 /// Each probes every two seconds. Left alone, the whole cluster would make about fifty requests in this time.

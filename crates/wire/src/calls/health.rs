@@ -158,6 +158,16 @@ pub struct LinkReport {
     /// How long ago the oldest call that has no answer was sent, and the latest that has one.
     pub unanswered_age: Option<Duration>,
     pub answered_age: Option<Duration>,
+    /// Only for long-term storage that has more places than one probe asks.
+    pub places: Option<PlacesReport>,
+}
+
+/// An answer from one place of the storage says nothing of another, so hosts are compared place by place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacesReport {
+    pub doubted: Option<u32>,
+    /// The places that have come under suspicion, but keep answering this host. Each has the age of its latest answer.
+    pub reached: Vec<(u32, Duration)>,
 }
 
 /// How many answers there have been, and how many took at least [`TOLERATED_DELAY`], twice that, and so on. They wrap around.

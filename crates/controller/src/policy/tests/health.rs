@@ -74,9 +74,16 @@ impl Ring {
     }
 
     fn step(&mut self, observer: usize, delay_ms: Option<u64>, subject: Component) -> LinkReport {
-        let (samples, waited, answers, unanswered_age, answered_age) = Default::default();
-        let new =
-            LinkReport { subject: subject.clone(), samples, waited, answers, unanswered_age, answered_age };
+        let (samples, waited, answers, unanswered_age, answered_age, places) = Default::default();
+        let new = LinkReport {
+            subject: subject.clone(),
+            samples,
+            waited,
+            answers,
+            unanswered_age,
+            answered_age,
+            places,
+        };
         let link = self.links.entry((observer, subject)).or_insert(new);
         if let Some(delay) = delay_ms.map(Duration::from_millis) {
             (link.samples, link.waited) = (link.samples + 1, link.waited + delay);
@@ -114,6 +121,7 @@ fn verdict_after_waits(waits_ms: [u64; 2]) -> Option<Verdict> {
         answers: Default::default(),
         unanswered_age,
         answered_age: Some(answered_age),
+        places: None,
     };
     for (observer, wait) in waits_ms.map(Duration::from_millis).into_iter().enumerate() {
         let reports =
