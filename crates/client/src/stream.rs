@@ -39,19 +39,18 @@ impl From<bool> for Force {
 }
 
 pub(crate) struct StreamState {
-    name: StreamName,
     pub map_cache: Arc<SegmentMapCache>,
     outlet: Outlet,
 }
 
 impl Stream {
     pub(crate) fn new(hosts: &Arc<Hosts>, buffer: &Buffer, name: StreamName, map: StreamMap) -> Self {
-        let map_cache = Arc::new(SegmentMapCache::new(hosts, map));
-        Self(Arc::new(StreamState { name, outlet: Outlet::anonymous(&map_cache, buffer), map_cache }))
+        let map_cache = Arc::new(SegmentMapCache::new(hosts, name, map));
+        Self(Arc::new(StreamState { outlet: Outlet::anonymous(&map_cache, buffer), map_cache }))
     }
 
     pub fn name(&self) -> &StreamName {
-        &self.0.name
+        &self.0.map_cache.name
     }
 
     pub fn id(&self) -> StreamId {
@@ -65,8 +64,9 @@ impl Stream {
 
     /// A writer that numbers its own events, and so can replay them after a restart.
     pub async fn named_writer(&self, name: &str) -> Result<NamedWriter> {
-        let map = self.map().await?;
-        NamedWriter::open(&self.0.outlet, map, Name::find(&self.0.map_cache, name).await?.open().await?).await
+        let outline = self.0.map_cache.outline(self.map()).await?;
+        NamedWriter::open(&self.0.outlet, outline, Name::find(&self.0.map_cache, name).await?.open().await?)
+            .await
     }
 
     /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten, or was
@@ -79,12 +79,18 @@ impl Stream {
     pub async fn resume_writer_in(&self, name: &str, given: GenerationInStream) -> Result<NamedWriter> {
         let find = || Name::find(&self.0.map_cache, name);
         if given.0 == self.id() {
-            match NamedWriter::open(&self.0.outlet, self.map().await?, find().await?.resume(given.1)).await {
+            let outline = self.0.map_cache.outline(self.map()).await?;
+            match NamedWriter::open(&self.0.outlet, outline, find().await?.resume(given.1)).await {
                 Err(Error::WriterForgotten) => {}
                 opened => return opened,
             }
         }
         Err(find().await?.refusal_of(given).await?)
+    }
+
+    /// For a gateway: after this, named writers can be opened while no controller answers, as they can once any has been.
+    pub async fn prepare_for_named_writers(&self) -> Result<()> {
+        self.0.map_cache.prepare_for_named_writers().await
     }
 
     /// Frees what the store remembers of a named writer, and stops any process that still has it open. The name starts
@@ -158,9 +164,7 @@ impl Stream {
 
     /// Its segments in the latest epoch.
     pub async fn map(&self) -> Result<Arc<StreamMap>> {
-        let map = self.hosts().query(&OpenStream { name: self.name().clone() }).await?;
-        self.require_same(map.stream)?;
-        Ok(self.0.map_cache.learn(map))
+        self.0.map_cache.latest_map(self.hosts().settings.call_deadline).await
     }
 
     /// Its segments in the latest epoch that this client has heard of.
@@ -170,7 +174,7 @@ impl Stream {
 
     pub async fn describe(&self) -> Result<StreamDescription> {
         let description = self.hosts().query(&DescribeStream { name: self.name().clone() }).await?;
-        self.require_same(description.summary.id)?;
+        self.0.map_cache.require_same(description.summary.id)?;
         Ok(description)
     }
 
@@ -313,12 +317,5 @@ impl Stream {
 
     pub(crate) fn hosts(&self) -> &Arc<Hosts> {
         &self.0.map_cache.hosts
-    }
-
-    fn require_same(&self, named: StreamId) -> Result<()> {
-        if named != self.id() {
-            return Err(Error::NotFound(format!("the stream that was opened as {}", self.name())));
-        }
-        Ok(())
     }
 }

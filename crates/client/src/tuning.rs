@@ -321,3 +321,9 @@ pub const MAX_SINK_SLOTS: u32 = 4096;
 
 /// A client can commit by id only so many of its own latest transactions without saying which parts it expects.
 pub const REMEMBERED_TRANSACTIONS: usize = 16_384;
+
+/// A writer waits this long for a controller's map, and up to half as long again, before it asks the containers. That
+/// costs a call to each, so a change of leader must be over sooner.
+pub const TRACE_AFTER: Duration = Duration::from_secs(5);
+/// The wait doubles after each try, up to this. A scale that is half sealed stays so until a controller is back.
+pub const LONGEST_TRACE_PAUSE: Duration = Duration::from_secs(120);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Error, Result, Right};
 use anabranch_wire::calls::events::{
-    ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, ListSegments,
+    ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetSeals,
+    ListSegments,
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
@@ -36,6 +37,14 @@ impl Host {
                     match host.local_or_relay(request.container, request.no_relay)? {
                         Owner::Local(container) => container.marks(&request).await,
                         Owner::Remote(owner) => owner.call(&GetMarks { no_relay: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::GetSeals(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.no_relay)? {
+                        Owner::Local(container) => container.seals(&request.segments).await,
+                        Owner::Remote(owner) => owner.call(&GetSeals { no_relay: true, ..request }).await,
                     }
                 })
             }

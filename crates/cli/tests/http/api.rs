@@ -317,6 +317,32 @@ fn appends_go_on_without_a_controller_even_after_a_read_has_failed() {
     api.succeeds(&format!("POST /s/events?{writer}&sequence=2"), "2");
 }
 
+#[test]
+fn a_named_append_needs_no_controller_at_another_host_or_as_a_repeat() {
+    let mut site = site();
+    let (api, other) = (Api::at(&site, 0), Api::at(&site, 1));
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    let writer = api.open_writer("w");
+    api.succeeds(&format!("POST /s/events?{writer}&sequence=1"), "1");
+    other.succeeds("POST /s/events", "anonymous");
+    let controllers = site.cluster.nodes.iter_mut().filter(|node| node.role == Role::Controller);
+    controllers.for_each(|node| node.process.kill().unwrap());
+    assert_eq!(other.succeeds(&format!("POST /s/events?{writer}&sequence=2"), "2")["stored"], 1);
+    assert_eq!(api.succeeds(&format!("POST /s/events?{writer}&sequence=1"), "1")["skipped"], 1);
+}
+
+#[test]
+#[should_panic(expected = "it needed a controller")] // Known bug 1303
+fn an_append_needs_no_controller_at_a_host_that_has_not_seen_its_stream() {
+    let mut site = site();
+    let (api, other) = (Api::at(&site, 0), Api::at(&site, 1));
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST /s/events", "1");
+    let controllers = site.cluster.nodes.iter_mut().filter(|node| node.role == Role::Controller);
+    controllers.for_each(|node| node.process.kill().unwrap());
+    assert_eq!(other.call("POST /s/events", "2").status, 200, "it needed a controller");
+}
+
 /// The repeats here are what a host that was paused with the first copies in hand would do on waking.
 #[test]
 fn requests_that_come_after_their_writer_was_forgotten_change_nothing() {

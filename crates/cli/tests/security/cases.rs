@@ -8,8 +8,8 @@ use anabranch_wire::calls::backup::{
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
-    GetRoutes, GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe,
-    WatchRoutes, Write, WriterChange,
+    GetRoutes, GetSeals, GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source,
+    Subscribe, WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
@@ -175,6 +175,7 @@ impl Scene {
             (subscribe(false), READERS),
             (subscribe(true), READERS),
             (Request::of(GetMarks { no_relay: false, container, name, segments: vec![id] }), WRITERS),
+            (Request::of(GetSeals { no_relay: false, container, segments: vec![id] }), WRITERS),
             (
                 Request::of(GetFinalMarks {
                     no_relay: false,

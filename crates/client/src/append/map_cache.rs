@@ -5,48 +5,47 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, Result, Segment, SegmentId, StreamId, StreamMap};
-use anabranch_wire::calls::control::{GetMap, GetSegments};
+use anabranch_model::{
+    ContainerId, Epoch, Error, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
+};
+use anabranch_wire::calls::control::{GetMap, GetSegments, OpenStream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::outline::{self, Outline};
 use super::{Named, Stored};
 use crate::transport::{Awaited, Hosts, Wait};
+use crate::tuning::{LONGEST_TRACE_PAUSE, TRACE_AFTER};
 
 /// Where events go in one epoch.
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub map: Arc<StreamMap>,
     pub named: Stored,
+    /// As [`Outline::is_traced`].
+    pub is_traced: bool,
 }
 
 impl Layout {
     pub fn new(map: Arc<StreamMap>) -> Self {
-        Self { map, named: Stored::default() }
+        Self { map, named: Stored::default(), is_traced: false }
     }
 
     /// The same epoch, with one of its segments replaced. `None` unless the successors have just that segment's keys.
     pub fn patched(&self, sealed: SegmentId, successors: &[Segment]) -> Option<Self> {
-        let place = self.map.segments.iter().position(|segment| segment.id == sealed)?;
-        let keys = self.map.segments[place].range;
-        let end = successors
-            .iter()
-            .try_fold(keys.start(), |start, it| (it.range.start() == start).then_some(it.range.end()));
-        (end == Some(keys.end())).then(|| {
-            let mut map = StreamMap::clone(&self.map);
-            map.segments.splice(place..=place, successors.iter().copied());
-            Self::new(Arc::new(map))
-        })
+        let map = outline::succeeded(&self.map, &[(sealed, successors.to_vec())].into());
+        (map != *self.map).then(|| Self { is_traced: true, ..Self::new(Arc::new(map)) })
     }
 
     pub fn has(&self, segment: Segment) -> bool {
-        *self.map.segment_for(anabranch_model::KeyHash(segment.range.start() as u32)) == segment
+        outline::has(&self.map, segment)
     }
 }
 
 pub struct SegmentMapCache {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
+    pub name: StreamName,
     /// A datagram's denial counts as unknown. So writes use connections until one has shown that the token may write.
     pub is_writable: AtomicBool,
     map: Mutex<Arc<StreamMap>>,
@@ -54,19 +53,23 @@ pub struct SegmentMapCache {
     /// Unlike `learned_at`, only the store moves it on.
     fetched_at: Mutex<Instant>,
     first_segments: OnceCell<Vec<Segment>>,
+    /// The latest that has a history.
+    outline: Mutex<Option<Outline>>,
     anchors: Mutex<BTreeMap<ContainerId, SegmentId>>,
 }
 
 impl SegmentMapCache {
-    pub fn new(hosts: &Arc<Hosts>, map: StreamMap) -> Self {
+    pub fn new(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap) -> Self {
         Self {
             hosts: hosts.clone(),
             stream: map.stream,
+            name,
             is_writable: AtomicBool::new(!hosts.env.is_secure()),
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),
             fetched_at: Mutex::new(hosts.env.now()),
             first_segments: OnceCell::new(),
+            outline: Mutex::default(),
             anchors: Mutex::default(),
         }
     }
@@ -100,40 +103,140 @@ impl SegmentMapCache {
         known.clone()
     }
 
-    /// Waits, for as long as it takes, for an epoch later than `after`.
-    pub async fn layout_after(&self, after: Epoch, named: Option<&Named>) -> Result<Layout> {
-        let mut map = self.map();
-        if map.epoch <= after {
-            let request = GetMap { stream: self.stream, after };
-            map = self.learn(self.hosts.query_until(&request, None, Wait::Suspicious).await?);
-        }
+    /// Waits, for as long as it takes, for an epoch later than `after`. If the controller is slow to give one, a writer
+    /// makes do with any segments that are later than its `own`.
+    pub async fn layout_after(
+        &self,
+        after: Epoch,
+        own: Option<Arc<StreamMap>>,
+        named: Option<&Named>,
+    ) -> Result<Layout> {
+        let ask = async {
+            let map = self.map_after(after, None).await?;
+            if named.is_some() { self.outline_of(map, None).await } else { Ok(Outline::new(map)) }
+        };
+        let start =
+            || if named.is_some() { self.outline.lock().clone() } else { own.clone().map(Outline::new) };
+        let outline = self.ask_or_trace(ask, start, own.as_ref()).await?;
         self.hosts.env.count("client_followed_scale");
         match named {
-            Some(writer) => self.layout_of(map, writer, None).await,
-            None => Ok(Layout::new(map)),
+            Some(writer) => Ok(self.with_marks(outline, writer, None).await?.0),
+            None => Ok(Layout { is_traced: outline.is_traced, ..Layout::new(outline.map) }),
         }
     }
 
-    pub async fn layout_of(
+    /// Fails if the name has passed to another stream.
+    pub async fn latest_map(&self, deadline: Option<Duration>) -> Result<Arc<StreamMap>> {
+        let request = OpenStream { name: self.name.clone() };
+        let map = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
+        self.require_same(map.stream)?;
+        Ok(self.learn(map))
+    }
+
+    pub fn require_same(&self, named: StreamId) -> Result<()> {
+        if named != self.stream {
+            return Err(Error::NotFound(format!("the stream that was opened as {}", self.name)));
+        }
+        Ok(())
+    }
+
+    async fn map_after(&self, after: Epoch, deadline: Option<Duration>) -> Result<Arc<StreamMap>> {
+        if self.map().epoch <= after {
+            let request = GetMap { stream: self.stream, after };
+            self.learn(self.hosts.query_until(&request, deadline, Wait::Suspicious).await?);
+        }
+        Ok(self.map())
+    }
+
+    /// For opening a named writer. The controller gives the `map`.
+    pub async fn outline(&self, map: impl Future<Output = Result<Arc<StreamMap>>>) -> Result<Outline> {
+        let ask = async { self.outline_of(map.await?, self.hosts.settings.call_deadline).await };
+        self.ask_or_trace(ask, || self.outline.lock().clone(), None).await
+    }
+
+    /// Learns all that only the controller can tell a named writer, unless that is known.
+    pub async fn prepare_for_named_writers(&self) -> Result<()> {
+        if self.outline.lock().is_none() {
+            self.outline_of(self.map(), self.hosts.settings.call_deadline).await?;
+        }
+        self.first_segments().await.map(drop)
+    }
+
+    async fn outline_of(&self, map: Arc<StreamMap>, deadline: Option<Duration>) -> Result<Outline> {
+        let request = GetSegments { stream: self.stream, through: map.epoch };
+        let history = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
+        Ok(self.keep(Outline { history: Some(Arc::new(history)), ..Outline::new(map) }))
+    }
+
+    fn keep(&self, outline: Outline) -> Outline {
+        let mut kept = self.outline.lock();
+        if outline.history.is_some() && kept.as_ref().is_none_or(|it| it.map.epoch <= outline.map.epoch) {
+            *kept = Some(outline.clone());
+        }
+        outline
+    }
+
+    /// While the controller does not answer, the containers are asked ever more seldom for a map that is not `outdated`.
+    async fn ask_or_trace(
         &self,
-        map: Arc<StreamMap>,
+        ask: impl Future<Output = Result<Outline>>,
+        start: impl Fn() -> Option<Outline>,
+        outdated: Option<&Arc<StreamMap>>,
+    ) -> Result<Outline> {
+        let (env, mut pause) = (&self.hosts.env, TRACE_AFTER);
+        let trace = async {
+            loop {
+                env.sleep(pause).await;
+                env.sleep(pause.mul_f64(env.random_fraction() / 2.0)).await;
+                if let Some(start) = start()
+                    && let Ok(found) = start.traced(&self.hosts).await
+                    && Some(&found.map) != outdated
+                {
+                    return self.keep(found);
+                }
+                pause = (2 * pause).min(LONGEST_TRACE_PAUSE);
+            }
+        };
+        tokio::select! {
+            biased;
+            outline = ask => outline,
+            outline = Box::pin(trace) => Ok(outline),
+        }
+    }
+
+    /// For a named writer that is being opened. It has all that was stored under the name before the outline was asked for.
+    pub async fn first_layout(&self, outline: Outline, writer: &Named) -> Result<Layout> {
+        let deadline = self.hosts.settings.call_deadline;
+        let (layout, has_sealed) = self.with_marks(outline, writer, deadline).await?;
+        if layout.is_traced || !has_sealed {
+            return Ok(layout);
+        }
+        // A writer that had no controller may have gone on to successors that are not published yet.
+        let later = self.outline(self.map_after(layout.map.epoch, deadline)).await?;
+        Ok(self.with_marks(later, writer, deadline).await?.0)
+    }
+
+    /// Also tells whether a segment of the layout is sealed.
+    async fn with_marks(
+        &self,
+        mut outline: Outline,
         writer: &Named,
         deadline: Option<Duration>,
-    ) -> Result<Layout> {
-        let request = GetSegments { stream: self.stream, through: map.epoch };
-        let (ask, current) =
-            (|| self.hosts.query_until(&request, deadline, Wait::Suspicious), Layout::new(map));
-        let mut history = ask().await?;
+    ) -> Result<(Layout, bool)> {
         loop {
-            let marks = writer.marks(&history, &current, deadline);
-            match self.hosts.waits.watch(Awaited::Writes, |_| true, marks).await {
+            let current = Layout { is_traced: outline.is_traced, ..Layout::new(outline.map.clone()) };
+            let marks = writer.marks(outline.history.as_ref().expect("it is named"), &current, deadline);
+            let error = match self.hosts.waits.watch(Awaited::Writes, |_| true, marks).await {
                 // Some of the segments may have been forgotten meanwhile.
-                Err(error @ Error::NotFound(_)) => {
-                    if std::mem::replace(&mut history, ask().await?) == history {
-                        return Err(error);
-                    }
-                }
-                named => return Ok(Layout { named: named?, ..current }),
+                Err(error @ Error::NotFound(_)) => error,
+                found => return found.map(|(named, has_sealed)| (Layout { named, ..current }, has_sealed)),
+            };
+            let map = match outline.is_traced {
+                true => self.latest_map(deadline).await?,
+                false => current.map,
+            };
+            if std::mem::replace(&mut outline, self.outline_of(map, deadline).await?) == outline {
+                return Err(error);
             }
         }
     }

@@ -7,6 +7,7 @@
 mod forgotten;
 mod lookup;
 mod map_cache;
+mod outline;
 mod pauses;
 mod registration;
 mod send_windows;
@@ -14,9 +15,10 @@ mod sender;
 mod stored;
 mod term;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error};
+use anabranch_model::{ContainerId, Epoch, Error, StreamMap};
 use anabranch_wire::calls::events::{Append, Outcome, Term};
 use anabranch_wire::delays::ExpectedDelays;
 use bytes::Bytes;
@@ -24,6 +26,7 @@ use bytes::Bytes;
 use crate::transport::StoreClock;
 pub use lookup::{LookedUp, Lookup, Searched};
 pub use map_cache::{Layout, SegmentMapCache};
+pub use outline::Outline;
 pub use registration::{Name, Named};
 pub use send_windows::{Probing, SendLimit, SendWindows};
 pub use sender::AppendSender;
@@ -50,6 +53,10 @@ pub trait Appender: Send + 'static {
     fn probing(&mut self) -> &mut dyn Probing;
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;
+    /// Its map, if it can adopt a layout that [is traced](Outline::is_traced).
+    fn traceable_map(&self) -> Option<Arc<StreamMap>> {
+        None
+    }
     fn adopt(&mut self, now: Instant, layout: Layout);
     /// For a named writer that can send nothing until it has begun a term.
     fn bid(&self) -> Option<Bid> {

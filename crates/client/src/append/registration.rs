@@ -250,13 +250,14 @@ impl Named {
         (found.generation == Some(self.generation)).then_some(found.inputs).ok_or(Error::WriterForgotten)
     }
 
-    /// What it has stored in these segments. That is final unless the segment is `current`.
+    /// What it has stored in these segments. That is final unless the segment is `current`. Also tells whether one of
+    /// those is sealed.
     pub async fn marks(
         &self,
         history: &History,
         current: &Layout,
         deadline: Option<Duration>,
-    ) -> Result<Stored> {
+    ) -> Result<(Stored, bool)> {
         let (hosts, containers) = (self.name.hosts(), by_container(history.segments.clone()));
         let asks = containers.values().flat_map(|all| all.chunks(MAX_CALL_ITEMS)).map(|segments| {
             let container = segments[0].container;
@@ -264,7 +265,8 @@ impl Named {
                 self.marks_in(container, segments, current)
             })
         });
-        let found = try_join_all(asks.collect::<Vec<_>>()).await?;
+        let (found, sealed): (Vec<_>, Vec<_>) =
+            try_join_all(asks.collect::<Vec<_>>()).await?.into_iter().unzip();
         if found.iter().any(Option::is_none) {
             // It may have no marks there only because they have just been dropped.
             retry_query(hosts.retries(Some(self.name.primary.0)), deadline, || {
@@ -272,7 +274,7 @@ impl Named {
             })
             .await?;
         }
-        Ok(Stored::new(&Vec::from_iter(found.into_iter().flatten()), history))
+        Ok((Stored::new(&Vec::from_iter(found.into_iter().flatten()), history), sealed.contains(&true)))
     }
 
     /// `None` if it is not registered there.
@@ -281,17 +283,18 @@ impl Named {
         container: ContainerId,
         segments: &[Segment],
         current: &Layout,
-    ) -> Result<Option<(ContainerId, Registration)>> {
+    ) -> Result<(Option<(ContainerId, Registration)>, bool)> {
         let (found, marks) = self.name.marks(container, segments.iter().map(|it| it.id).collect()).await?;
         let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
         if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
             return Err(Error::Unavailable("a writer's marks are not final yet".into()));
         }
+        let has_sealed = segments.iter().zip(&marks).any(|(&it, mark)| mark.sealed && current.has(it));
         if found.generation != Some(self.generation) {
-            return Ok(None);
+            return Ok((None, has_sealed));
         }
         self.note_registered(container, &found);
-        Ok(Some((container, found)))
+        Ok((Some((container, found)), has_sealed))
     }
 }
 
@@ -299,7 +302,7 @@ fn raced() -> Error {
     Error::Unavailable("a writer was forgotten while this one was being registered".into())
 }
 
-fn by_container(segments: Vec<Segment>) -> BTreeMap<ContainerId, Vec<Segment>> {
+pub(super) fn by_container(segments: Vec<Segment>) -> BTreeMap<ContainerId, Vec<Segment>> {
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     segments.into_iter().for_each(|segment| groups.entry(segment.container).or_default().push(segment));
     groups

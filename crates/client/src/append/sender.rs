@@ -147,7 +147,8 @@ impl<A: Appender> AppendSender<A> {
             };
             self.send(now, outgoing_appends, &mut flights);
             if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
-                later_layout = self.map_cache.layout_after(epoch, self.named.as_deref()).boxed().fuse();
+                let own = self.look(A::traceable_map);
+                later_layout = self.map_cache.layout_after(epoch, own, self.named.as_deref()).boxed().fuse();
             }
             if let Some(named) = self.named.as_ref().filter(|_| takeover.is_terminated())
                 && let Some(bid) = self.look(A::bid)

@@ -165,6 +165,6 @@ impl AnswerHandler for AppendSender<Writers> {
 /// Other segments were probably sealed too. If this fails, the next write to one of them tries again.
 async fn refresh_layout(sender: Arc<AppendSender<Writers>>, outdated: Epoch) {
     let Hosts { env, settings, .. } = &**sender.hosts();
-    let layout = env.timeout(settings.patience, sender.map_cache.layout_after(outdated, None)).await;
+    let layout = env.timeout(settings.patience, sender.map_cache.layout_after(outdated, None, None)).await;
     sender.change(|writers, now| writers.end_refresh(now, layout.and_then(Result::ok)));
 }

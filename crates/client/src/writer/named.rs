@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anabranch_model::{Error, Event, Result, Sequence, StreamMap, WriterGeneration, WriterId};
+use anabranch_model::{Error, Event, Result, Sequence, WriterGeneration, WriterId};
 use anabranch_wire::input_digest::{EventSample, InputDigest};
 
 use super::queue::Fates;
 use super::writers::Writers;
 use super::{Ack, Outlet, Writer};
-use crate::append::Named;
+use crate::append::{Named, Outline};
 
 /// A [`Writer`] whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
 ///
@@ -46,9 +46,9 @@ pub struct WriteCounts {
 }
 
 impl NamedWriter {
-    pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
+    pub(crate) async fn open(beside: &Outlet, outline: Outline, named: Named) -> Result<Self> {
         let (map_cache, id) = (&beside.append_sender.map_cache, named.id());
-        let layout = map_cache.layout_of(map, &named, map_cache.hosts.settings.call_deadline).await?;
+        let layout = map_cache.first_layout(outline, &named).await?;
         let (named, highest_stored) = (Arc::new(named), layout.named.highest);
         let outlet = Outlet::new(map_cache, &beside.buffer, Some(named.clone()), layout);
         let writer = Writer::with_id(outlet, id);

@@ -3,10 +3,11 @@
 //! A writer with nothing unacknowledged takes no room here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{
-    ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, WriterId,
+    ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, StreamMap, WriterId,
 };
 use anabranch_wire::calls::events::{
     MAX_APPEND_BYTES, Mark, Opening, Outcome, Sequenced, Source, Term, Written,
@@ -215,8 +216,8 @@ impl Writers {
 
     /// Whether the stream has only ever had one segment, as far as is known. Each saved event then stands for a flush.
     pub fn is_undivided(&self) -> bool {
-        let map = &self.writer_segments.layout.map;
-        map.epoch == Epoch(0) && map.segments.len() == 1
+        let Layout { map, is_traced, .. } = &self.writer_segments.layout;
+        map.epoch == Epoch(0) && map.segments.len() == 1 && !is_traced
     }
 
     /// Gives something that resolves when the writer has nothing unacknowledged, unless that is so already.
@@ -380,6 +381,10 @@ impl Appender for Writers {
             .then_some(self.writer_segments.layout.map.epoch)
     }
 
+    fn traceable_map(&self) -> Option<Arc<StreamMap>> {
+        Some(self.writer_segments.layout.map.clone())
+    }
+
     fn adopt(&mut self, now: Instant, layout: Layout) {
         let writer_segments = &mut self.writer_segments;
         // The sender and a refresh each fetch maps, and the later map may come first.
@@ -389,7 +394,7 @@ impl Appender for Writers {
         writer_segments.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
         if writer_segments.term > 0 {
             // No one else has stored anything since the term began, or else an append will be told so.
-            writer_segments.layout.map = layout.map;
+            (writer_segments.layout.map, writer_segments.layout.is_traced) = (layout.map, layout.is_traced);
         } else {
             writer_segments.outbid = writer_segments.outbid.max(layout.named.term_to_outbid);
             writer_segments.layout = layout;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_ledger::SpaceClass;
-use anabranch_model::{Error, Offset, Resource, Result, codec};
+use anabranch_model::{Error, Offset, Resource, Result, Segment, SegmentId, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
     ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome, Registration,
@@ -34,6 +34,16 @@ impl Container {
                 })
             };
             Ok((state.registration(key), segments.iter().map(mark).collect::<Result<_>>()?))
+        })
+        .await
+    }
+
+    pub async fn seals(&self, segments: &[SegmentId]) -> Result<Vec<Option<Vec<Segment>>>> {
+        if segments.is_empty() || !segments.is_sorted_by(|a, b| a < b) {
+            return Err(Error::Invalid("seals are asked for in no segment, or out of order".into()));
+        }
+        self.for_client(|core| {
+            segments.iter().map(|&id| Ok(core.state().segment(id)?.successors.clone())).collect()
         })
         .await
     }

@@ -139,7 +139,14 @@ impl Target {
     }
 
     pub async fn open_to_read(&self) -> Answer<(Stream, LastCut)> {
-        let opened = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::from);
+        let open = async {
+            let stream = self.caller.client.stream(self.name.as_str()).await?;
+            if self.require(Right::Write).is_ok() {
+                stream.prepare_for_named_writers().await?;
+            }
+            Ok::<_, Error>(stream)
+        };
+        let opened = open.await.map_err(Failure::from);
         if opened.as_ref().is_err_and(Failure::is_refusal) {
             self.caller.streams.lock().pop(&self.name);
         }

@@ -25,6 +25,7 @@ mod lost_pieces;
 mod lull;
 mod many_openings;
 mod moving_bytes;
+mod no_controller;
 mod old_cluster;
 mod old_numbers;
 mod opening;

@@ -31,6 +31,7 @@ crate::service! {
         13: FindOldNumbers -> FoundNumbers,
         14: ListSegments -> Vec<Segment>,
         15: CheckLeader -> (),
+        16: GetSeals -> Vec<Option<Vec<Segment>>>,
         30: FindTime -> FoundTime,
         31: FindCommit -> Option<FoundCommit>,
     }
@@ -275,6 +276,15 @@ pub struct GetMarks {
     pub no_relay: bool,
     pub container: ContainerId,
     pub name: WriterName,
+    pub segments: Vec<SegmentId>,
+}
+
+/// For a writer that finds no controller: the successors of each of these segments that is durably sealed, in key order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSeals {
+    pub no_relay: bool,
+    pub container: ContainerId,
+    /// In ascending order. A repeat could make the reply far larger than the stream's map.
     pub segments: Vec<SegmentId>,
 }
 

@@ -171,7 +171,11 @@ impl Store {
             return Layout::new(map);
         }
         let found = self.writers.iter().map(|(&(container, _), memory)| (container, memory.registration()));
-        Layout { map, named: Stored::new(&Vec::from_iter(found), &history(self.segments(epoch))) }
+        Layout {
+            map,
+            is_traced: false,
+            named: Stored::new(&Vec::from_iter(found), &history(self.segments(epoch))),
+        }
     }
 }
 

@@ -21,7 +21,8 @@ use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess, GetKno
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks,
-    GetMarks, GetRoutes, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
+    GetMarks, GetRoutes, GetSeals, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes,
+    Write,
 };
 use anabranch_wire::calls::releases::GetReleases;
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
@@ -223,6 +224,10 @@ impl Gate for Access {
                 self.require(caller, principal, Right::Write, Some(request.container), &request.segments)
                     .await?;
                 call.amend(&GetMarks { name: principal.own_writer_name(request.name), ..request });
+            }
+            GetSeals::METHOD => {
+                let GetSeals { container, segments, .. } = call.peek()?;
+                self.require(caller, principal, Right::Write, Some(container), &segments).await?;
             }
             GetFinalMarks::METHOD => {
                 let mut request: GetFinalMarks = call.peek()?;
