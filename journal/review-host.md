@@ -9,7 +9,7 @@ It covered what has changed in `crates/host` and `crates/storage` since 52adcb5,
 | [120](bugs/120-objects-behind-a-cut-page.md) | A copy that lacked old objects of a stream with a retention was called whole | fixed |
 | [124](bugs/124-half-written-file-passes.md) | A directory's half-written file passed for its object | fixed |
 | [35](bugs/35-slow-s3.md), again | One slow object on S3 was never stored while others were prompt | fixed |
-| [127](bugs/127-relay-overdraft.md) | Appends that wait at many owners make a relay turn away other streams' | fixed only for small appends |
+| [127](bugs/127-relay-overdraft.md) | Appends that wait at many owners make a relay turn away other streams' | fixed |
 
 ## Run, with no finding
 

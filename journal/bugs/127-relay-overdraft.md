@@ -1,6 +1,6 @@
 # Bug 127: appends that wait at many owners make a relay turn away other streams'
 
-This is **open** in part: see [What is open](#what-is-open). Nothing is lost.
+**Fixed,** in three steps. Nothing was lost.
 
 ## How it showed
 
@@ -24,12 +24,12 @@ The server's and the connection's limits on unanswered calls count such a call's
 The first form lacked that last part. With twelve owners the waiting appends then reached the server's limit, which turns away calls of any kind.
 The second form left the connection's limit as it was, and caused a stall: see [below](#attempt-to-break-it).
 
-## What is open
+## The last step
 
-A small append is still turned away once the client's small ones that wait take a 64th of the memory too. A large one still is if its call also has an append for one of the relay's own containers.
-The rule was not widened to those, since either could then reach the server's limit. A small call costs the relay about as much without its events as with them, and a container may keep a part of a body.
+A small append was still turned away once the client's small ones that waited took a 64th of the memory. So was a large one whose call also had an append for one of the relay's own containers.
 
-The relay does not know a segment's stream, so it cannot tell a new append that will be served from one more that will wait. Owners could say which appends must wait, so that the relay can answer those. That changes the protocol, and was not tried.
+The relay does not know a segment's stream, so it cannot tell an append that will be served from one more that will wait. The owner can. So such an append is now passed on in a new call, `WriteAtOnce`, and the owner refuses it if its stream is closed or has appends waiting.
+These calls have a reserve of their own at the relay, which a stuck stream therefore cannot fill. A refusal still has the stream opened.
 
 ## Tests
 
@@ -39,16 +39,16 @@ In `containers shared_relay`:
 - `large_relayed_appends_go_on_while_another_streams_wait_at_a_dozen_owners` failed with the first form of that rule.
 - `a_connection_is_still_read_while_its_large_appends_wait_at_a_dozen_owners` failed with the second form.
 - `a_relay_holds_only_so_much_for_a_frozen_owner_however_many_segments_it_is_for` holds the bound on memory.
-- `small_relayed_appends_go_on_while_another_streams_small_ones_wait_at_many_owners` and `a_large_call_of_local_and_relayed_appends_goes_on_while_another_streams_wait_at_many_owners` are expected to fail.
+- `small_relayed_appends_go_on_while_another_streams_small_ones_wait_at_many_owners` and `a_large_call_of_local_and_relayed_appends_goes_on_while_another_streams_wait_at_many_owners` failed without the last step.
 
 ## Cost
 
-A relay may hold a further 32nd of `--memory`. More of a waiting stream's large appends reach their owners, up to each owner's own limit. Each takes a few kilobytes of the relay's limit on calls.
+A relay may hold a further 16th of `--memory`, half of it for the reserve. More of a waiting stream's large appends reach their owners, up to each owner's own limit. Each takes a few kilobytes of the relay's limit on calls.
 One connection can now have more than 64 MB of them waiting. Its small calls, and those with an append for the relay itself, still count in full: with 64 MB of those unanswered it is not read.
 
 ## Attempt to break it
 
-An independent review only read the allowance for small appends. Each append is taken off the count with the size that it was added with. It found nothing beyond what is open.
+An independent review only read the allowance for small appends. Each append is taken off the count with the size that it was added with. It found nothing beyond what the last step mended.
 
 Another review ran the rule for large calls in the simulator, and found a stall. With 13 hosts of 512 MB and no controller, 150 appends of 750 KB to a new stream came on one connection. The relay now took over 64 MB of them, and so stopped reading that connection.
 A small append to an open stream then had no answer in a minute. Without the rule it was stored, so the rule had caused this. The review made the connection's limit count a body only while it is held.

@@ -30,5 +30,5 @@ Nothing.
 
 An independent review broke it, with security and without. Each segment's first append is within its share, so a waiting stream with 100 segments in one container put over 64 MB into the lane.
 The owner then stopped reading the relay's connection, and another client's append had no answer in 20 s. A relay's appends no longer count towards that limit.
-`relayed_appends_go_on_while_a_hundred_segments_of_another_stream_each_have_a_large_append_waiting` fails without that. A later review found that enough of them, at several owners, still get others turned away: [bug 127](127-relay-overdraft.md).
+`relayed_appends_go_on_while_a_hundred_segments_of_another_stream_each_have_a_large_append_waiting` fails without that. A later review found that enough of them, at several owners, still got others turned away: [bug 127](127-relay-overdraft.md).
 Up to 40,000 empty appends to as many as 341 waiting segments held up no one.

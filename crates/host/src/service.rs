@@ -26,11 +26,12 @@ impl Host {
     }
 
     pub fn take_events_call(self: &Arc<Self>, call: EventsCall) {
-        if !matches!(call, EventsCall::Write(_)) {
+        if !matches!(call, EventsCall::Write(_) | EventsCall::WriteAtOnce(_)) {
             self.probes.gauge.count_request();
         }
         match call {
             EventsCall::Write(write) => self.take_write(write),
+            EventsCall::WriteAtOnce(write) => self.take_write_at_once(write),
             EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),
             EventsCall::GetMarks(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {

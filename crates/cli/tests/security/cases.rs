@@ -9,7 +9,7 @@ use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
     GetRoutes, GetSeals, GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source,
-    Subscribe, WatchRoutes, Write, WriterChange,
+    Subscribe, WatchRoutes, Write, WriteAtOnce, WriterChange,
 };
 use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
@@ -161,6 +161,7 @@ impl Scene {
             ),
             (self.write(detour), &[Writer, Root]),
             (Request::of(Pull { no_relay: false, container, ranges, limit_bytes: 1 }), &[]),
+            (Request::of(WriteAtOnce { appends: Vec::new() }), &[]),
             (Request::of(IdentifySegment { container, segment: id }), &[]),
             (
                 Request::of(ListSegments {

@@ -333,6 +333,11 @@ impl Container {
         }
     }
 
+    /// Whether the append's stream is closed, or has appends waiting. A closed one is opened, though the append is not taken.
+    pub fn would_queue(&self, append: &Append) -> bool {
+        self.core.lock().would_queue(append)
+    }
+
     pub fn has_backpressure_for(&self, append: &Append) -> bool {
         self.core.lock().has_backpressure_for(append)
     }

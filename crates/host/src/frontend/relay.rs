@@ -16,16 +16,16 @@ use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, Written};
+use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, WriteAtOnce, Written};
 use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use self::backlog::{Backlog, Flow};
+use self::backlog::{Backlog, Flow, Room};
 use super::relay_timer::RelayTimer;
 use super::write::Relaying;
 use crate::container::{Pending, Slot};
@@ -53,7 +53,7 @@ struct Way {
 }
 
 struct Lane {
-    gathered: Mutex<(Vec<Pending>, usize)>,
+    gathered: Mutex<(Vec<(Room, Pending)>, usize)>,
     begun: Notify,
     relay_timer: Mutex<RelayTimer>,
 }
@@ -107,14 +107,17 @@ impl Host {
             });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });
-        let unsent_bytes = || (relaying == Relaying::PassingThrough).then(|| self.unsent_bytes(lane, way));
-        if !self.relay.backlog.lock().try_add(way, flow_of(&pending), pending.held_bytes(), unsent_bytes) {
+        let (flow, passes_through) = (flow_of(&pending), relaying == Relaying::PassingThrough);
+        let unsent_bytes = || self.unsent_bytes(lane, way);
+        let room =
+            self.relay.backlog.lock().try_add(way, flow, pending.held_bytes(), passes_through, unsent_bytes);
+        let Some(room) = room else {
             self.env.count("relay_turned_away");
-            return pending.slot.fail(Error::Unavailable(format!("container {container} is not keeping up")));
-        }
+            return pending.slot.fail(not_keeping_up(container));
+        };
         let (appends, bytes) = &mut *lane.gathered.lock();
         *bytes += pending.events.len();
-        appends.push(pending);
+        appends.push((room, pending));
         if *bytes >= STEP_BYTES as usize {
             *bytes = 0;
             self.send(lane, way, std::mem::take(appends), false);
@@ -144,12 +147,14 @@ impl Host {
         }
     }
 
-    fn send(self: &Arc<Self>, lane: &Arc<Lane>, way: Way, appends: Vec<Pending>, is_on_beat: bool) {
+    fn send(self: &Arc<Self>, lane: &Arc<Lane>, way: Way, appends: Vec<(Room, Pending)>, is_on_beat: bool) {
         if appends.is_empty() {
             return;
         }
-        let mut flows = BTreeMap::<Flow, Vec<Pending>>::new();
-        appends.into_iter().for_each(|pending| flows.entry(flow_of(&pending)).or_default().push(pending));
+        let mut flows = BTreeMap::<(Flow, Room), Vec<Pending>>::new();
+        appends
+            .into_iter()
+            .for_each(|(room, pending)| flows.entry((flow_of(&pending), room)).or_default().push(pending));
         let peer = self.peer_for(way);
         let calls: FuturesUnordered<_> =
             flows.into_iter().map(|(flow, appends)| self.call(peer.clone(), way, flow, appends)).collect();
@@ -168,7 +173,7 @@ impl Host {
         self: &Arc<Self>,
         peer: Result<Peer>,
         way: Way,
-        flow: Flow,
+        (flow, room): (Flow, Room),
         appends: Vec<Pending>,
     ) -> impl Future<Output = ()> + use<> {
         let sizes = Vec::from_iter(appends.iter().map(Pending::held_bytes));
@@ -180,7 +185,15 @@ impl Host {
         };
         let (body, slots): (Vec<_>, Vec<_>) =
             appends.into_iter().map(|pending| (pending.events, pending.slot)).unzip();
-        let call = peer.map(|peer| (peer.call_with(&write, &body), peer));
+        let send = |peer: &Peer| match room {
+            Room::Lane => peer.call_with(&write, &body).left_future(),
+            // An owner of the last release refuses the call itself, which must not end the writers.
+            Room::Reserve => peer
+                .call_with(&WriteAtOnce { appends: write.appends }, &body)
+                .map_err(move |error| if error.is_refusal() { not_keeping_up(way.container) } else { error })
+                .right_future(),
+        };
+        let call = peer.map(|peer| (send(&peer), peer));
         let (host, sent) = (self.clone(), self.env.now());
         async move {
             let reply = async {
@@ -188,7 +201,7 @@ impl Host {
                 reply.await.inspect_err(|error| host.note_relay_failure(peer, error, sent))
             };
             let reply = reply.await;
-            host.relay.backlog.lock().remove_each(way, flow, &sizes);
+            host.relay.backlog.lock().remove_each(way, flow, room, &sizes);
             match reply {
                 Ok((written, _)) => pass_back(written, slots),
                 Err(error) => slots.into_iter().for_each(|slot| slot.fail(error.clone())),
@@ -287,6 +300,10 @@ impl Host {
     fn was_silence(&self, peer: &Peer, error: &Error, sent: Instant) -> bool {
         peer.is_lost_by(error) && peer.is_slow(self.env.now() - sent)
     }
+}
+
+pub(super) fn not_keeping_up(container: ContainerId) -> Error {
+    Error::Unavailable(format!("container {container} is not keeping up"))
 }
 
 fn flow_of(Pending { append, .. }: &Pending) -> Flow {

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result};
 use anabranch_platform::{Env, Timing};
-use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
+use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, WriteAtOnce, Written};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 
+use super::relay::not_keeping_up;
 use crate::container::{Answer, Pending, Slot};
 use crate::server::Host;
 use crate::state::unchecked;
@@ -22,6 +23,8 @@ pub(crate) enum Relaying {
     PassingThrough,
     /// Its sender takes this host for the owner, and must find out if that is wrong.
     Forbidden,
+    /// The same, and it came in a [`WriteAtOnce`].
+    AtOnce,
 }
 
 impl Host {
@@ -61,6 +64,17 @@ impl Host {
         }
     }
 
+    pub fn take_write_at_once(
+        self: &Arc<Self>,
+        Inbound { request, body, mut responder }: Inbound<WriteAtOnce>,
+    ) {
+        responder.hold_up_no_others();
+        match with_their_events(request.appends, body) {
+            Ok(appends) => self.write(appends, Relaying::AtOnce, Duration::ZERO, |it| responder.reply(&it)),
+            Err(error) => responder.fail(&error),
+        }
+    }
+
     fn relaying_of(&self, write: &Write, body: &Bytes) -> Relaying {
         let is_for_others = || write.appends.iter().all(|append| self.container(append.container).is_err());
         match write.no_relay {
@@ -85,9 +99,12 @@ impl Host {
             let pending = Pending { append, events, slot: Slot::new(&answer, index) };
             match self.container(append.container) {
                 _ if append.source == Source::Unchecked => pending.slot.fail(unchecked()),
+                Ok(container) if relaying == Relaying::AtOnce && container.would_queue(&append) => {
+                    pending.slot.fail(not_keeping_up(append.container))
+                }
                 Ok(container) => container.submit(pending, max_defer),
                 Err(error) => match self.await_takeover(pending) {
-                    Some(pending) if relaying == Relaying::Forbidden => {
+                    Some(pending) if matches!(relaying, Relaying::Forbidden | Relaying::AtOnce) => {
                         pending.slot.fail(self.routes.unless_disproved(error))
                     }
                     Some(pending) => self.relay_append(pending, relaying),

@@ -32,6 +32,7 @@ crate::service! {
         14: ListSegments -> Vec<Segment>,
         15: CheckLeader -> (),
         16: GetSeals -> Vec<Option<Vec<Segment>>>,
+        17: WriteAtOnce -> Written,
         30: FindTime -> FoundTime,
         31: FindCommit -> Option<FoundCommit>,
     }
@@ -107,6 +108,12 @@ pub enum Source {
 pub struct IdentifySegment {
     pub container: ContainerId,
     pub segment: SegmentId,
+}
+
+/// From a relay that has no room for more appends that wait. Any that would queue behind its stream's others fails.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteAtOnce {
+    pub appends: Vec<Append>,
 }
 
 /// For a salvage: the next [`MAX_CALL_ITEMS`] segments that a container has of a stream, in the order of their ids.

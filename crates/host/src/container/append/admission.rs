@@ -138,6 +138,12 @@ impl Admission {
         self.unopened.iter().copied()
     }
 
+    /// For an append that must not wait. If its stream is closed, that is opened all the same.
+    pub fn would_queue(&mut self, lane: Lane) -> bool {
+        self.unopened.extend(lane.class().is_none().then_some(lane.group.stream));
+        lane.class().is_none() || self.groups.contains_key(&lane.group)
+    }
+
     /// Gives back what was waiting for a stream to be opened.
     pub fn take_unopened(&mut self, stream: StreamId) -> Vec<Pending> {
         self.unopened.remove(&stream);

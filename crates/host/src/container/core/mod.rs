@@ -208,6 +208,11 @@ impl Core {
         self.admission.unopened().collect()
     }
 
+    pub fn would_queue(&mut self, append: &Append) -> bool {
+        let lane = self.state().segment(append.segment).map(|it| Lane::of(it.stream, append, self.state()));
+        lane.is_ok_and(|lane| self.admission.would_queue(lane))
+    }
+
     pub fn appended(&self) -> Appended {
         self.loads.values().fold(self.ended_loads, Load::add_to)
     }

@@ -5,6 +5,9 @@
 //!
 //! An append counts until it is answered, but its events take memory only until they have been sent. So a client's total
 //! is held against its large calls only where appends are backing up here. Those that wait at an owner are the owner's to limit.
+//!
+//! Only an owner knows which appends will wait. So a client that has used up its total still has a *reserve*, for appends
+//! that their owners must take or refuse at once.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +31,15 @@ pub(super) struct Backlog {
     clients: Holdings,
     /// The part of that which is small appends. They have room that a client's large ones cannot use up.
     small: Holdings,
+    /// It counts nowhere else.
+    reserve: Holdings,
+}
+
+/// What an append counts against.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Room {
+    Lane,
+    Reserve,
 }
 
 #[derive(Default)]
@@ -39,28 +51,33 @@ struct LaneBacklog {
 
 impl Backlog {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, lanes: BTreeMap::new(), clients: Holdings::default(), small: Holdings::default() }
+        let (lanes, clients, small, reserve) = Default::default();
+        Self { limit_bytes, lanes, clients, small, reserve }
     }
 
-    /// Counts an append, or gives `false` if it must be turned away. `unsent_bytes` tells how much has yet to leave
-    /// on its way, if the append will take no room once it has left too.
+    /// Counts an append, unless it must be turned away. `unsent_bytes` tells how much has yet to leave on its way. One that
+    /// `passes_through` takes no room once it has left.
     pub fn try_add(
         &mut self,
         way: Way,
         flow: Flow,
         bytes: u64,
-        unsent_bytes: impl Fn() -> Option<u64>,
-    ) -> bool {
+        passes_through: bool,
+        unsent_bytes: impl Fn() -> u64,
+    ) -> Option<Room> {
         // A flow that holds nothing is always within its share, so only this bounds a client that has very many.
         let is_overdrawn = self.clients.has_its_share(flow.client, RELAY_OVERDRAFT * self.limit_bytes)
             && (!is_small(bytes) || self.small.has_its_share(flow.client, self.limit_bytes));
         let share_bytes = (self.limit_bytes / (self.lanes.len() as u64).max(1)).min(MAX_RELAY_LANE_BYTES);
-        let is_backing_up = || unsent_bytes().is_none_or(|unsent| unsent > share_bytes);
+        let is_backing_up = || unsent_bytes() > share_bytes;
         let lane = self.lanes.entry(way).or_default();
-        if lane.clients.total() > share_bytes
-            && (lane.is_over_its_share(flow, share_bytes) || (is_overdrawn && is_backing_up()))
-        {
-            return false;
+        let is_full = lane.clients.total() > share_bytes;
+        if is_full && (lane.is_over_its_share(flow, share_bytes) || (is_overdrawn && is_backing_up())) {
+            return None;
+        }
+        if is_full && is_overdrawn && !passes_through {
+            let has_room = !self.reserve.has_its_share(flow.client, self.limit_bytes);
+            return has_room.then_some(Room::Reserve).inspect(|_| self.reserve.change(flow.client, 0, bytes));
         }
         *lane.flows.entry(flow.client).or_default().entry(flow.segment).or_default() += bytes;
         lane.clients.change(flow.client, 0, bytes);
@@ -68,11 +85,14 @@ impl Backlog {
         if is_small(bytes) {
             self.small.change(flow.client, 0, bytes);
         }
-        true
+        Some(Room::Lane)
     }
 
     /// For a call's appends, each with the size that it was added with.
-    pub fn remove_each(&mut self, way: Way, flow: Flow, sizes: &[u64]) {
+    pub fn remove_each(&mut self, way: Way, flow: Flow, room: Room, sizes: &[u64]) {
+        if room == Room::Reserve {
+            return self.reserve.change(flow.client, sizes.iter().sum(), 0);
+        }
         self.small.change(flow.client, sizes.iter().filter(|it| is_small(**it)).sum(), 0);
         self.remove(way, flow, sizes.iter().sum());
     }
@@ -121,7 +141,8 @@ mod tests {
 
     /// Nothing leaves for the owner.
     fn fill(backlog: &mut Backlog, flow: Flow) -> u64 {
-        1024 * (0..).take_while(|_| backlog.try_add(WAY, flow, 1024, || Some(u64::MAX))).count() as u64
+        1024 * (0..).take_while(|_| backlog.try_add(WAY, flow, 1024, true, || u64::MAX).is_some()).count()
+            as u64
     }
 
     #[test]
