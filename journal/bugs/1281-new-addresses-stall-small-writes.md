@@ -12,12 +12,12 @@ A client kept each host's IP address for datagrams, even once the routes had sai
 
 ## Fix
 
-It forgets the address when the host leaves the routes, joins them or has another boot.
+It forgets the address when the host leaves the routes, joins them or has another boot. An idle client hears none of that, so it also looks the host up when it enquires about a late answer, and repeats the enquiry if the address has changed.
 
-## Test
+## Tests
 
-`a_terminal_that_has_seen_its_owner_leave_sends_nothing_more_to_its_old_ip_address`.
+`a_terminal_that_has_seen_its_owner_leave_sends_nothing_more_to_its_old_ip_address` and `a_terminal_that_was_idle_while_its_hosts_moved_does_not_wait_for_a_timeout`.
 
-## Cost, and what is left
+## Cost
 
-A restart costs one lookup in each client that sends to that host again. A client that was idle throughout still learns of the move only from the silence that follows its next write.
+A restart costs one lookup in each client that sends to that host again. A host that is late costs each waiting client a lookup in 5 s at most, unless its address is numeric.

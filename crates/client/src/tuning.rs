@@ -327,3 +327,5 @@ pub const REMEMBERED_TRANSACTIONS: usize = 16_384;
 pub const TRACE_AFTER: Duration = Duration::from_secs(5);
 /// The wait doubles after each try, up to this. A scale that is half sealed stays so until a controller is back.
 pub const LONGEST_TRACE_PAUSE: Duration = Duration::from_secs(120);
+/// A host whose answer is late is looked up again, but only this often, since an overload makes all its clients do so.
+pub const ADDRESS_TRUSTED_FOR: Duration = Duration::from_secs(5);

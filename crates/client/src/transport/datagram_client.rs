@@ -20,7 +20,7 @@ use super::callbacks::{Callback, Callbacks};
 use super::encryption::Encryption;
 use super::enquiry::Silences;
 use crate::prefetch::prefetch;
-use crate::tuning::MAX_UNANSWERED_DATAGRAMS;
+use crate::tuning::{ADDRESS_TRUSTED_FOR, MAX_UNANSWERED_DATAGRAMS};
 
 type Awaited = Arc<Mutex<Waiters>>;
 
@@ -67,7 +67,8 @@ pub struct DatagramClient {
     /// Of the protocol.
     version: AtomicU8,
     awaited: Awaited,
-    endpoints: Mutex<FxHashMap<Address, SocketAddr>>,
+    /// Each with when it was looked up.
+    endpoints: Mutex<FxHashMap<Address, (SocketAddr, Instant)>>,
     /// Opened for the first datagram, with the task that empties it.
     udp: Mutex<Option<(Arc<dyn DatagramSocket>, Task)>>,
 }
@@ -139,7 +140,7 @@ impl DatagramClient {
     /// Sends a write whose answer needs no future. With `None` nothing was sent, and the callback is never made.
     pub fn send_with_callback(&self, bytes: &[u8], callback: Callback) -> Option<()> {
         let (host, buffer) = (&callback.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
-        let to = *self.endpoints.lock().get(host)?;
+        let (to, _) = *self.endpoints.lock().get(host)?;
         let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
         let packet = self.encryption.encrypt(host, bytes, buffer)?;
         let open = self.udp.lock();
@@ -174,7 +175,7 @@ impl DatagramClient {
 
     /// `None` if it cannot be sent, or not before the host's address has been looked up.
     pub fn send_now(&self, env: &Env, bytes: &[u8], host: &Address) -> Option<()> {
-        let to = *self.endpoints.lock().get(host)?;
+        let (to, _) = *self.endpoints.lock().get(host)?;
         self.send_to(env, bytes, host, to)
     }
 
@@ -185,10 +186,17 @@ impl DatagramClient {
         Some(())
     }
 
-    /// Asks whether the host still holds a write or a watch.
+    /// Asks whether the host still holds a write or a watch. It may be silent because it has moved to another IP address.
     pub async fn enquire(&self, env: &Env, about: &SentDatagram) {
         self.awaited.lock().silences.on_enquiry(&about.host, env.now());
-        self.send(env, &Datagram::Enquiry(about.id).encode(&[]).expect("an enquiry is small"), about).await;
+        let enquiry = Datagram::Enquiry(about.id).encode(&[]).expect("an enquiry is small");
+        self.send(env, &enquiry, about).await;
+        let known = self.endpoints.lock().get(&about.host).copied();
+        if let Some((old, _)) = known.filter(|(_, at)| env.now() >= *at + ADDRESS_TRUSTED_FOR)
+            && self.look_up(env, &about.host).await.is_some_and(|found| found != old)
+        {
+            self.send(env, &enquiry, about).await;
+        }
     }
 
     /// Gives whether the host has said, since this was last asked, that it holds the write or the watch.
@@ -206,10 +214,16 @@ impl DatagramClient {
     }
 
     async fn endpoint(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
-        if let Some(&known) = self.endpoints.lock().get(host) {
+        if let Some(&(known, _)) = self.endpoints.lock().get(host) {
             return Some(known);
         }
-        env.resolve(host).await.ok().inspect(|&found| _ = self.endpoints.lock().insert(host.clone(), found))
+        self.look_up(env, host).await
+    }
+
+    async fn look_up(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
+        let found = env.resolve(host).await.ok()?;
+        self.endpoints.lock().insert(host.clone(), (found, env.now()));
+        Some(found)
     }
 
     /// Stops waiting for those writes whose answers are no longer expected.
