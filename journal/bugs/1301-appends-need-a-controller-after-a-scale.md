@@ -21,7 +21,7 @@ The other option was to have hosts keep every stream's map. The leader would hav
 
 ## Tests
 
-In `pipeline no_controller`: `a_writer_follows_the_scales_that_it_has_missed_without_a_controller`, `a_named_writer_goes_on_and_is_opened_again_without_a_controller` and `no_event_is_lost_or_repeated_when_a_merge_is_left_unpublished`.
+In `pipeline no_controller`: `a_writer_follows_the_scales_that_it_has_missed_without_a_controller`, `a_named_writer_goes_on_and_is_opened_again_without_a_controller`, `an_opening_finds_numbers_that_were_stored_in_segments_not_yet_published` and `no_event_is_lost_or_repeated_when_a_merge_is_left_unpublished`.
 
 ## Cost
 

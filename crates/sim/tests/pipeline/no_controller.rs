@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use anabranch_client::{NamedWriter, ScalePlan, Sequence, Stream};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
+use futures::FutureExt;
 
 use crate::rig::{Rig, SECOND};
 
@@ -106,4 +107,32 @@ fn no_event_is_lost_or_repeated_when_a_merge_is_left_unpublished() {
         })
     });
     assert!(traced.count() > 0, "no writer went on after a merge that was not answered");
+}
+
+/// At each step of a split in turn, the controllers lose the host of the old segment, and so may not hear of its seal.
+#[test]
+fn an_opening_finds_numbers_that_were_stored_in_segments_not_yet_published() {
+    let unpublished = (0..30).filter(|&step| {
+        World::run(0, async |world| {
+            let mut tuning = Tuning::default();
+            tuning.controller.rpc_timeout = 100 * SECOND;
+            let rig = Rig::start(&world, tuning, 1).await;
+            let (env, owner) = (world.env(), rig.owner_of(rig.segments().await[0].container).await);
+            let terminal = rig.deployment.client().await.stream("payments").await.unwrap();
+            let mut writer = terminal.named_writer("till").await.unwrap();
+            write_numbers(&mut writer, 1..=1).await;
+            let timed = rig.client.create_stream("timed", 1, Default::default()).await.unwrap();
+            let began = env.now();
+            timed.scale(ScalePlan::To(3)).await.unwrap();
+            env.timeout((env.now() - began) * step / 25, rig.stream.scale(ScalePlan::To(3))).await;
+            rig.deployment.controllers.iter().for_each(|it| world.cut(&it.node, &owner.node));
+            for number in 2..8 {
+                rig.deployment.finish("a write", write_numbers(&mut writer, number..=number).map(Ok)).await;
+                let opened = rig.deployment.finish("an opening", rig.stream.named_writer("till")).await;
+                assert_eq!(opened.highest_stored(), Some(Sequence(number)));
+            }
+            world.count("client_followed_scale") > 0 && rig.stream.known_map().segments.len() == 1
+        })
+    });
+    assert!(unpublished.count() > 0, "no split was left unpublished");
 }
