@@ -70,10 +70,12 @@ fn a_network_that_begins_to_drop_all_datagrams_delays_few_events() {
 fn datagrams_that_are_lost_or_come_twice_store_each_event_once() {
     run_with(true, 3, 3, async |cluster| {
         let stream = cluster.stream("events", 6).await;
+        // A client sends no write as a datagram until one of its probes has been answered.
+        trickle(&cluster, &stream, 0..1).await;
         cluster.world.set_mishap_chance(0.2);
-        trickle(&cluster, &stream, 0..300).await;
+        trickle(&cluster, &stream, 1..301).await;
         cluster.world.sleep(20 * SECOND).await;
-        require_exactly(&read(&stream).await, 0..300);
+        require_exactly(&read(&stream).await, 0..301);
         assert!(["datagram_unanswered", "datagram_repeated"].iter().all(|it| cluster.world.count(it) > 0));
     });
 }
