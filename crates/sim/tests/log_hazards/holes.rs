@@ -3,11 +3,14 @@
 use anabranch_ledger::{Log, SpaceClass};
 use anabranch_registry::Location;
 use anabranch_registry::records::Salvage;
+use anabranch_sim::Process;
+use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use bytes::Bytes;
 
-use crate::rig::SECOND;
+use crate::rig::{AGES, Rig, SECOND};
 use crate::scene::{Scene, append, contents};
+use crate::truncated_since_backup::salvage;
 use crate::unwitnessed::restore;
 
 /// The owner ends with these entries on one server only.
@@ -55,4 +58,63 @@ fn a_salvage_fills_no_hole_with_an_entry_that_a_takeover_left_out() {
 #[test]
 fn a_salvage_keeps_what_was_acknowledged_before_a_hole() {
     assert_eq!(salvaged_after(&["second"]), ["first", "second"]);
+}
+
+const KEYS: u32 = 10;
+
+/// Stops a site whose events are only in a log. One server has a hole there and then a snapshot, and the registry is stale.
+async fn stop_with_a_detached_snapshot(world: &World) -> Rig {
+    let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+    (tuning.host.tier_after, tuning.host.log.replay_bytes) = (AGES, 1);
+    let rig = Rig::start(world, tuning, 1).await;
+    world.set_conditions(Default::default());
+    let (cluster, host) = (&rig.deployment.cluster, rig.deployment.hosts().remove(0));
+    let backup = cluster.registry_store.copy();
+    host.crash();
+    host.start();
+    rig.deployment.finish("a write", rig.write(KEYS, 10)).await;
+    world.sleep(5 * SECOND).await;
+
+    cluster.log_servers[1..].iter().for_each(|it| world.cut(&host.node, &it.node));
+    let (snapshots, mut writers) = (world.count("snapshot_taken"), Vec::new());
+    for _ in 0..4 {
+        let mut writer = rig.stream.writer();
+        drop(writer.write("key", format!("hole {}.", writers.len())).await.unwrap());
+        writers.push(writer);
+        world.sleep(SECOND / 50).await;
+    }
+    assert!(world.count("snapshot_taken") > snapshots);
+    cluster.processes().iter().for_each(|it| it.crash());
+    world.heal();
+    let disk = cluster.log_servers[0].node.disk();
+    let (file, offset) = disk.find(b"hole 0.").unwrap();
+    disk.flip_bit(&file, offset);
+    cluster.registry_store.restore(&backup);
+    rig
+}
+
+#[test]
+fn an_offline_backup_ends_at_a_hole_though_an_unacknowledged_snapshot_follows() {
+    World::run(0, async |world| {
+        let rig = stop_with_a_detached_snapshot(&world).await;
+        let location = Default::default();
+        let saved = rig.deployment.back_up_offline(&location, |_| {}).await.unwrap();
+        assert!(saved.copied_bytes > 0);
+        assert!(location.objects().values().all(|it| !it.windows(5).any(|it| it == b"hole ")));
+    });
+}
+
+#[test]
+#[should_panic(expected = "of log container-0 is missing")] // Known bug 1398
+fn a_salvage_ends_at_a_hole_though_an_unacknowledged_snapshot_follows() {
+    World::run(0, async |world| {
+        let rig = stop_with_a_detached_snapshot(&world).await;
+        let processes = rig.deployment.cluster.processes();
+        processes[0].start();
+        let declaration = Salvage { evidence: "a test".into(), may_deliver_orders: true };
+        declaration.declare(&rig.deployment.registry()).await.unwrap();
+        processes[1..].iter().for_each(Process::start);
+        world.sleep(20 * SECOND).await;
+        assert_eq!(salvage(&rig.stream).await, Ok(KEYS));
+    });
 }
