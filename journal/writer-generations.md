@@ -20,8 +20,8 @@ The cause is that an append could create its writer's entry. "No entry" meant bo
 An append names a generation, and is stored only under an entry of exactly that generation. Only a registration makes an entry.
 Each name has a *primary* container, which its hash picks among the segments that the stream was created with. A stream never loses those.
 
-- **Generations are ordered.** Each container counts its changes to named writers in a *revision*, and a generation is the primary's revision when the
-  name was opened. A request to forget says "every generation before this number", so a late copy spares the next use. A random generation could not say that.
+- **Generations are ordered.** Each container counts its changes to named writers in a *revision*, and a generation is the primary's revision when it
+  registered the name. A request to forget says "every generation before this number", so a late copy spares the next use. A random generation could not say that.
 - **A registration is conditional** on the revision that the client has just read. It is ignored if the name has been registered or forgotten since. To know that without a
   tombstone, a container keeps the revision of the last forget for each client and each first byte of a name's hash: at most 256 numbers for a client, which are folded into
   one for the whole container every few minutes. With one number for each client, a client that forgot 100 names a second could have starved its own registrations, which take several round trips.

@@ -21,3 +21,8 @@ By [the new rule](../lost-generations.md), these tests can no longer resume a lo
 - `a_lost_generation_stays_forgotten_once_its_stream_is_replaced`, whose name now says `refused`
 
 `a_name_that_one_container_has_forgotten_is_restored_in_none` required an empty result. It now requires that no writer lives, and that the generation is listed as not lost.
+
+`test_a_named_writer_resumes_only_the_current_generation` now requires the exact exception, and that a forget spares a later use.
+`a_generation_is_lost_whether_its_history_counted_higher_or_lower_than_this_one` now checks how a generation is classed, where some cases checked the error.
+
+An independent review, by reading, found that last one slightly narrower, and the others as strict or stricter.

@@ -222,7 +222,15 @@ impl<'a> Scene<'a> {
                 ]);
                 let client = ClientId::default();
                 caller
-                    .call(ChangeWriter { no_relay, container, segment, client, name, change })
+                    .call(ChangeWriter {
+                        no_relay,
+                        container,
+                        segment,
+                        client,
+                        name,
+                        change,
+                        begins_use: false,
+                    })
                     .await
                     .map(drop)
             }

@@ -40,6 +40,8 @@ fn changes() -> Changes {
         .dispensable("PartContents", "intact_from")
         .added("ResetGroup", "is_to_head")
         .dispensable("ResetGroup", "is_to_head")
+        .added("ChangeWriter", "begins_use")
+        .dispensable("ChangeWriter", "begins_use")
         .added("ChangeNode", "seen")
         .dispensable("ChangeNode", "seen")
         .added("events::Registration", "gaps")

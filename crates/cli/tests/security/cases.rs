@@ -188,7 +188,15 @@ impl Scene {
                 WRITERS,
             ),
             (
-                Request::of(ChangeWriter { no_relay: true, container, segment: id, client, name, change }),
+                Request::of(ChangeWriter {
+                    no_relay: true,
+                    container,
+                    segment: id,
+                    client,
+                    name,
+                    change,
+                    begins_use: false,
+                }),
                 WRITERS,
             ),
             (

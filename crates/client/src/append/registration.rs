@@ -67,7 +67,7 @@ impl Name {
             let mut found = self.registration(self.primary).await?;
             if found.generation.is_none() {
                 let (generation, seen) = (found.next_generation(), found.revision);
-                found = self.change(self.primary, WriterChange::Register { generation, seen }).await?;
+                found = self.send(self.primary, WriterChange::Register { generation, seen }, true).await?;
             }
             found.generation.ok_or_else(raced)
         });
@@ -143,10 +143,21 @@ impl Name {
     }
 
     pub(super) async fn change(&self, place: Place, change: WriterChange) -> Result<Registration> {
+        self.send(place, change, false).await
+    }
+
+    async fn send(&self, place: Place, change: WriterChange, begins_use: bool) -> Result<Registration> {
         let ((container, segment), client) = (place, ClientId::default());
         let route = self.hosts().route(Need::Relay(container))?;
-        let request =
-            ChangeWriter { no_relay: route.direct, container, segment, client, name: self.name, change };
+        let request = ChangeWriter {
+            no_relay: route.direct,
+            container,
+            segment,
+            client,
+            name: self.name,
+            change,
+            begins_use,
+        };
         self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 

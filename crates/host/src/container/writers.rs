@@ -112,9 +112,13 @@ impl Container {
     }
 
     pub async fn change_writer(&self, request: &ChangeWriter) -> Result<Registration> {
-        let &ChangeWriter { client, segment, name, change, .. } = request;
+        let &ChangeWriter { client, segment, name, mut change, begins_use, .. } = request;
         self.for_client(|core| {
             let stream = core.state().segment(segment)?.stream;
+            // Since the client chose one, a backup may have been told that all below the next have been issued.
+            if let (WriterChange::Register { generation, .. }, true) = (&mut change, begins_use) {
+                *generation = core.state().marks().named.next_generation();
+            }
             let limit = core.limits().of(client, Resource::NamedWriters);
             if core.state().marks().named.validate(client, (stream, name), change, limit)? {
                 core.propose(Record::ChangeWriter { client, stream, name, change }, SpaceClass::Data);

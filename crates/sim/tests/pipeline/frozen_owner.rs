@@ -245,7 +245,15 @@ fn an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_b
         let host = peer_of(&world, &former);
         let change = WriterChange::Register { generation: WriterGeneration(3), seen: WritersRevision(2) };
         let (client, name) = (Default::default(), WriterName::of("new"));
-        let answer = host.call(&ChangeWriter { no_relay: true, container, segment, client, name, change });
+        let answer = host.call(&ChangeWriter {
+            no_relay: true,
+            container,
+            segment,
+            client,
+            name,
+            change,
+            begins_use: false,
+        });
         world.sleep(SECOND).await;
         former.resume();
         world.sleep(SECOND / 10).await;

@@ -257,3 +257,37 @@ fn a_use_that_was_replayed_without_its_generation_is_not_adopted_again() {
         assert_eq!(days(&stream).await, "mon tue", "the late copy was stored");
     });
 }
+
+#[test]
+fn a_use_that_was_being_opened_during_the_backup_is_not_called_forgotten() {
+    World::run(1, async |world| {
+        let names = Vec::from_iter((0..8).map(|it| format!("till-{it}")));
+        let ((old, client, stream), mut tills) = (start(&world).await, Vec::new());
+        for _ in &names {
+            tills.push(old.client().await.stream("payments").await.unwrap());
+        }
+        let mut opening = Vec::new();
+        // Each stalls after another number of round trips.
+        for (trips, name) in names.iter().enumerate() {
+            let mut open = Box::pin(futures::future::maybe_done(tills[trips].named_writer(name)));
+            for _ in 0..trips {
+                _ = futures::poll!(&mut open);
+                world.sleep(SECOND / 100).await;
+            }
+            opening.push(open);
+        }
+        pay(&stream, "another till").await.unwrap();
+        let (backup, mut generations) = (back_up(&old, &client).await, Vec::new());
+        for mut open in opening {
+            (&mut open).await;
+            generations.push(open.as_mut().take_output().unwrap().unwrap().generation());
+        }
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        for (name, generation) in names.iter().zip(generations) {
+            let refusal = stream.resume_writer(name, generation).await.err();
+            assert!(matches!(refusal, None | Some(Error::WriterLost)), "{name}: {refusal:?}");
+        }
+    });
+}

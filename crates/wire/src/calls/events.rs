@@ -374,6 +374,8 @@ pub struct ChangeWriter {
     pub client: ClientId,
     pub name: WriterName,
     pub change: WriterChange,
+    /// The change is a registration that begins a use, so the container gives it its own next generation.
+    pub begins_use: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -122,7 +122,7 @@ impl NamedWriters {
         }
     }
 
-    fn next_generation(&self) -> WriterGeneration {
+    pub fn next_generation(&self) -> WriterGeneration {
         WriterGeneration(self.revision.0)
     }
 
