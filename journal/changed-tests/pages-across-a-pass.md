@@ -4,3 +4,5 @@
 That is the wrong answer of [bug 632](../bugs/632-half-a-transaction-between-cuts.md).
 
 With the same seed and events, it now demands of all three positions what it demanded of one: every event before the pass, a refusal after it, and `b=2 c=1` from a read up to the present.
+
+An independent review, by reading, found it stricter.

@@ -205,6 +205,10 @@ pub const READ_AHEAD_LASTS: Duration = Duration::from_secs(2);
 pub const BLOCKS_PER_FETCH: usize = 4;
 /// So many requests for blocks are made at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
 pub const BLOCK_FETCHES: usize = 32;
+/// A request that hangs keeps its turn, and one of the storage's. So three objects of which every read hangs leave some.
+pub const FETCHES_PER_OBJECT: usize = BLOCK_FETCHES / 4;
+/// A read that has waited so long for one object gives up its turn. That is fifty times what S3 takes.
+pub const SLOW_OBJECT_WAIT: Duration = Duration::from_secs(5);
 /// A quiet stream has a block for each event. Its reader gets something after two rounds of requests.
 pub const MAX_BLOCKS_PER_READ: u64 = 2 * BLOCK_FETCHES as u64;
 /// Whoever has waited this long gets every other read of the log, so that one backlog does not hold up readers far ahead of it.

@@ -1,5 +1,6 @@
 //! One stream's lasting fault, or its age, costs the others nothing.
 
+use anabranch_client::Stream;
 use anabranch_controller::Limits;
 use anabranch_model::{AbortReason, Autoscale, Epoch, Error, StreamSettings};
 use anabranch_sim::pipeline::Tuning;
@@ -121,6 +122,36 @@ fn tiering_goes_on_though_no_old_objects_metadata_can_be_read() {
         draft.push(&object);
         draft.publish().await.unwrap();
         require_tiering("in replaced storage").await;
+    });
+}
+
+/// Forty readers of it give up one after another, and forty more stay.
+#[test]
+fn another_stream_is_read_from_storage_though_many_readers_have_met_an_object_that_hangs() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..tiering_soon() }, 1).await;
+        rig.write(30, 10).await.unwrap();
+        rig.await_tiering().await;
+        let (_, hung) = rig.deployment.objects().pop_first().unwrap();
+        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+        assert_eq!(other.map().await.unwrap().segments[0].container, rig.segments().await[0].container);
+        other.writer().write("key", "sound").await.unwrap().await.unwrap();
+        world.sleep(30 * SECOND).await;
+        rig.deployment.backend.spoil_reads(move |read| {
+            if hung.starts_with(&read) { pending().boxed() } else { ready(read).boxed() }
+        });
+        let first_of = |stream: &Stream| {
+            let stream = stream.clone();
+            async move { stream.reader(Default::default()).await?.next_event().await }
+        };
+        for _ in 0..40 {
+            assert!(world.env().timeout(15 * SECOND, first_of(&rig.stream)).await.is_none());
+        }
+        let _staying = Vec::from_iter((0..40).map(|_| world.env().spawn(first_of(&rig.stream))));
+        world.sleep(30 * SECOND).await;
+        let read =
+            world.env().timeout(SECOND, first_of(&other)).await.expect("a sound stream cannot be read");
+        assert_eq!(read.unwrap().unwrap().payload()[..], *b"sound");
     });
 }
 

@@ -8,6 +8,7 @@ pub(super) mod failures;
 pub mod fetch;
 mod find_commit;
 mod find_time;
+pub mod object_turns;
 pub mod read_ahead;
 pub mod reader_lines;
 pub mod select;
@@ -15,6 +16,7 @@ pub mod tails;
 pub mod unread;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_ledger::SpaceClass;
@@ -24,14 +26,14 @@ use anabranch_model::{
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
-use tokio::sync::OwnedSemaphorePermit;
+use futures::future::{join_all, maybe_done};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::cache::{Block, BlockId};
 use super::Container;
 use super::tiering::object::{BLOCK_BYTES, ObjectName, blocks_of};
 use crate::state::{DataLocation, Located, ObjectNumber, Page, PageRef, State, locate_in};
-use crate::tuning::BLOCKS_PER_FETCH;
+use crate::tuning::{BLOCKS_PER_FETCH, SLOW_OBJECT_WAIT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Origin {
@@ -226,7 +228,12 @@ impl Container {
                     add(self.entry_body(lsn).await?.slice(at as usize..(at + bytes) as usize))
                 }
                 DataLocation::Object { object, at } => {
-                    self.read_object(*stream, object, at, bytes, add).await?
+                    let mut read = pin!(maybe_done(self.read_object(*stream, object, at, bytes, add)));
+                    if turn.is_some() && self.env.timeout(SLOW_OBJECT_WAIT, &mut read).await.is_none() {
+                        turn = None;
+                    }
+                    read.as_mut().await;
+                    read.take_output().expect("it has ended")?
                 }
                 DataLocation::Lost => {
                     let what = "were lost before the backup from which this cluster was restored";
@@ -315,8 +322,15 @@ impl Container {
         span: Vec<Block>,
         turn: Option<ColdTurn>,
     ) -> impl Future<Output = ()> {
-        let mut filling = Box::pin(futures::future::maybe_done(async move {
-            let fetched = self.fetch_blocks(first, span.len() as u64).shared();
+        let mut filling = Box::pin(maybe_done(async move {
+            let fetch = async {
+                let object_turn = self.object_turns.take((first.stream, first.object));
+                match self.env.timeout(SLOW_OBJECT_WAIT, object_turn).await {
+                    Some(object_turn) => self.fetch_blocks(first, span.len() as u64, object_turn).await,
+                    None => vec![Err(Error::Unavailable("an object's reads are slow".into())); span.len()],
+                }
+            };
+            let fetched = fetch.shared();
             let fills = span.iter().enumerate();
             let fills = fills.map(|(at, block)| {
                 let own = fetched.clone().map(move |mut all| all.swap_remove(at));
@@ -375,21 +389,32 @@ impl Container {
     }
 
     async fn fetch_block(&self, id: BlockId) -> Result<Bytes> {
-        self.fetch_blocks(id, 1).await.swap_remove(0)
+        self.fetch_blocks(id, 1, self.object_turns.take((id.stream, id.object)).await).await.swap_remove(0)
     }
 
     async fn fetch_blocks(
         &self,
         BlockId { stream, object, index: first }: BlockId,
         count: u64,
+        object_turn: OwnedSemaphorePermit,
     ) -> Vec<Result<Bytes>> {
-        let _turn = self.block_fetches.acquire().await;
+        let turns = (object_turn, self.block_fetches.clone().acquire_owned().await);
         let name = match self.inspect(|state| self.object_name(state, stream, object)) {
             Ok(name) => name,
             Err(error) => return vec![Err(error); count as usize],
         };
-        let mut all =
-            self.storage.get(&name.to_string(), first * BLOCK_BYTES..(first + count) * BLOCK_BYTES).await;
+        // The storage goes on with a request whose caller has left, so that keeps its turns.
+        let (storage, (answer, answered)) = (self.storage.clone(), oneshot::channel());
+        let get = async move {
+            let _turns = turns;
+            answer
+                .send(
+                    storage.get(&name.to_string(), first * BLOCK_BYTES..(first + count) * BLOCK_BYTES).await,
+                )
+                .ok();
+        };
+        self.env.spawn(get).detach();
+        let mut all = answered.await.unwrap_or(Err(Error::NotOwner(self.id)));
         if let Err(Error::NotFound(_)) = all {
             self.note_missing(vec![(stream, object)]);
         }
