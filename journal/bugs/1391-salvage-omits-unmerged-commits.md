@@ -14,6 +14,7 @@ It read each segment as far as its container had it. The runbook told the operat
 
 In a read-only cluster, each container reports its last order, and the streams whose merges wait. The leader compares that with its queues, and a stream's description names the containers that lack a commit, have lost orders, or have not reported.
 `salvage` waits up to `--wait` for those. It then names them, prints all else, and fails.
+It first makes sure that the leader refuses a cut. By reading, it used to print a sound cluster's compacted events before a container refused it. The test of that was not run before.
 
 The leader's queues alone would not do. A leader whose log has gone back delivers no orders, so it never hears that a merge has ended, and may have forgotten one.
 

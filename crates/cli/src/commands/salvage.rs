@@ -14,7 +14,7 @@ use anabranch_model::{ContainerId, Error, LOSS_MARKER, Offset, Place, Position, 
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::control::Lack;
 use anabranch_wire::calls::events::Subscribe;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::join_all;
 
@@ -45,6 +45,12 @@ pub struct Settings {
 pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run(async |env, client, output| {
         let stream = client.stream(settings.stream.as_str()).await?;
+        // Only a leader that knows the cluster to be read-only refuses a cut, and says which commits are lacking.
+        match stream.tail().await {
+            Ok(_) => bail!("the cluster is not read-only; use `anabranch read`"),
+            Err(error) if !error.is_refusal() => return Err(error.into()),
+            Err(_) => {}
+        }
         let format = settings.format.format(output.json);
         let show = |events: Vec<StoredEvent>| {
             let mut printed = Vec::new();

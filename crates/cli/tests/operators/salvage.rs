@@ -289,3 +289,15 @@ fn what_compaction_and_retention_have_dropped_is_no_gap_in_a_salvage() -> Result
     ensure!(text(&site, "", "salvage brief")?.is_empty());
     Ok(())
 }
+
+#[test]
+fn a_salvage_of_a_sound_cluster_is_refused_before_it_prints_any_compacted_event() -> Result<()> {
+    let site = start()?;
+    text(&site, "", "stream create table --segments 3 --compact")?;
+    text(&site, &round(0), "write table --json")?;
+    wait_for("a pass", || Ok((text(&site, "", "read table")?.lines().count() as u64 == KEYS).then_some(())))?;
+    let output = run(&site, "", "salvage table")?;
+    ensure!(!output.status.success() && output.stdout.is_empty());
+    ensure!(String::from_utf8_lossy(&output.stderr).contains("not read-only"));
+    Ok(())
+}
