@@ -25,4 +25,4 @@ The time alone would not do, since the server's next write changes it again. Nor
 ## Cost
 
 A busy server reads a few blocks a second. A server also stops if `touch` changes the time of a journal file that it has not written since its start. It loses nothing by that.
-A copy that is both made and put back between two checks, so within a second, can still go unnoticed until the next start.
+This missed a copy that was interrupted, or was both made and put back between two checks: see [bug 1455](1455-interrupted-overwrite.md).

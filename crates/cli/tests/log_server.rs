@@ -250,3 +250,36 @@ async fn a_server_whose_files_get_old_contents_claims_no_copy_and_stops() {
         assert!(!server.process.wait().unwrap().success());
     }
 }
+
+/// A copy begins at the start of a file, so one that is interrupted spares the latest entries.
+#[tokio::test]
+async fn a_server_whose_journal_gets_old_contents_only_in_part_claims_no_copy_and_stops() {
+    let census = GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(LOG) };
+    for writes_again in [false, true] {
+        let cluster = Cluster::start().await;
+        let mut server = cluster.log_server().await;
+        server.store(&[entry(0, 100)]).await;
+        let old = cluster.files();
+        for lsn in 1..4 {
+            server.store(&[entry(lsn, 100)]).await;
+            server.peer.call(&census).await.unwrap();
+        }
+        for (path, old) in old.into_iter().filter(|(path, _)| path.to_string_lossy().contains("journal-")) {
+            let Some(at) = fs::read(&path).unwrap().iter().zip(&old).position(|(a, b)| a != b) else {
+                continue;
+            };
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            let modified = || file.metadata().unwrap().modified().unwrap();
+            // The file system's clock may not have ticked since the server's last write.
+            let before = modified();
+            while modified() == before {
+                file.write_all_at(&old[..=at], 0).unwrap();
+            }
+        }
+        if writes_again {
+            server.try_append(&entry(4, 100)).await.ok();
+        }
+        assert!(server.peer.call(&census).await.is_err(), "it still claims its copy");
+        assert!(!server.process.wait().unwrap().success());
+    }
+}

@@ -246,6 +246,14 @@ impl LogClient {
         BTreeSet::from_iter(servers.into_iter().filter_map(|server| roster.get(server)?.zone.as_ref())).len()
     }
 
+    /// Over how many zones copies on these servers may be spread. As when they are chosen, a machine that names no zone is as
+    /// good as one in a zone of its own.
+    pub(crate) fn spread_of<'a>(&self, servers: impl IntoIterator<Item = &'a NodeName>) -> usize {
+        let roster = self.roster();
+        let records = servers.into_iter().filter_map(|server| roster.get(server));
+        BTreeSet::from_iter(records.map(|it| it.zone.as_ref().ok_or(&it.machine))).len()
+    }
+
     /// Only the boot in the registry takes its calls. Another might belong to a cluster of which this one is a copy, and
     /// a fence or a truncation would do it harm.
     fn peer(&self, peers: &Peers, server: &NodeName) -> Result<Peer> {

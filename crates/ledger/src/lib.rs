@@ -63,6 +63,7 @@ pub use read::LogReader;
 pub use rediscover::LastSnapshot;
 pub use replay::state_after;
 pub use replicated::{BodyPlace, Replicated, StateMachine};
+pub use replication_check::Lack;
 pub use reserve_backoff::ReserveBackoff;
 pub use settings::LogSettings;
 pub use shared::Progress;

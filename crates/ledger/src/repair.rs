@@ -52,7 +52,7 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
             };
             let holders = || ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole);
             let whole = log.client.machines_of(holders());
-            let is_spread = log.client.zones_of(holders()) >= zones.min(ledger.copies);
+            let is_spread = log.client.spread_of(holders()) >= zones.min(ledger.copies);
             let is_at_risk = !quorum_stays(&log.client.roster(), ledger.copies, holders());
             if whole >= ledger.copies && is_spread && !is_at_risk {
                 short_since.remove(&ledger.number);

@@ -2,7 +2,7 @@
 //!
 //! It takes no owner's word, so it holds even for a log whose owner is stuck or gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,9 +21,12 @@ use crate::{FailureDomains, LogClient};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
-/// An operator may wipe the next disk on the strength of the answers.
-fn checked_status(log: LogId) -> GetReplicaStatus {
-    GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(log) }
+/// Why a log would not go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    Copies,
+    /// No server could show a takeover that the registry has lost nothing.
+    Witness,
 }
 
 impl LogClient {
@@ -56,36 +59,45 @@ impl LogClient {
         servers.into_iter().filter(|it| !is_there(&answers) && !answers.contains_key(it)).collect()
     }
 
-    /// Those of `zones` without which the log could not be taken over, or read whole, from the servers that are `up`.
+    /// What the log would lack without each of `zones`, by what the servers that are `up` say now. A zone that it can do
+    /// without is left out. `members_needed` is how many of the registry's members a witness needs, so that most would be left.
     pub async fn zones_needed_by(
         &self,
         log: LogId,
         record: &LogRecord,
         zones: &BTreeSet<Zone>,
         up: &BTreeSet<NodeName>,
-    ) -> BTreeSet<Zone> {
-        let Some(open) = record.ledgers.last() else { return BTreeSet::new() };
-        let holders = record.closed_ledgers().flat_map(|(ledger, _)| ledger.servers());
-        let holders = BTreeSet::from_iter(holders.filter(|it| up.contains(it)).cloned());
-        let answers = self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX).await;
+        members_needed: impl Fn(&Zone) -> usize,
+    ) -> BTreeMap<Zone, Lack> {
+        let Some(open) = record.ledgers.last() else { return BTreeMap::new() };
+        let holders = BTreeSet::from_iter(record.servers().filter(|it| up.contains(it)).cloned());
+        let answers = self.survey(GetReplicaStatus::checked(log), Vec::from_iter(holders), usize::MAX).await;
         // What a server has let go of since the record was read is truncated, and no loss.
-        let latest =
-            if answers.is_empty() { None } else { self.registry.get::<LogRecord>(&log).await.ok().flatten() };
+        let latest = match record.closed_ledgers().next() {
+            Some(_) => self.registry.get::<LogRecord>(&log).await.ok().flatten(),
+            None => None,
+        };
         let (roster, start) = (self.roster(), latest.map_or(record.start, |it| it.value.start));
-        let survives_without = |zone: &Zone| {
-            let is_left = |server: &&NodeName| {
-                up.contains(server)
-                    && roster.get(server).is_some_and(|it| it.zone.as_ref().is_some_and(|it| it != zone))
+        let lack_without = |zone: &Zone| {
+            let answer_of = |server: &NodeName| {
+                roster.get(server)?.zone.as_ref().filter(|it| *it != zone).and(answers.get(server))
             };
             let has_a_copy_left = |(ledger, entries): (&Ledger, Range<Lsn>)| {
-                let mut left = ledger.servers().filter(is_left).filter_map(|server| answers.get(server));
                 let entries = entries.start.max(start)..entries.end;
+                let mut left = ledger.servers().filter_map(answer_of);
                 entries.is_empty() || left.any(|held| holds_all(held, ledger.number, entries.clone()))
             };
-            open.servers().filter(is_left).count() >= quorum(open.copies)
-                && record.closed_ledgers().all(has_a_copy_left)
+            let sound = Vec::from_iter(open.members.iter().filter_map(|Member { server, identity }| {
+                answer_of(server).filter(|it| it.identity == *identity && self.is_staying(server))
+            }));
+            if sound.len() < quorum(open.copies) || !record.closed_ledgers().all(has_a_copy_left) {
+                return Some(Lack::Copies);
+            }
+            let is_witness =
+                |it: &&ReplicaStatus| it.recency.lasting_since_open(open.number) >= members_needed(zone);
+            (!sound.iter().any(is_witness)).then_some(Lack::Witness)
         };
-        zones.iter().filter(|zone| !survives_without(zone)).cloned().collect()
+        zones.iter().filter_map(|zone| Some((zone.clone(), lack_without(zone)?))).collect()
     }
 
     async fn count_copies(
@@ -98,7 +110,8 @@ impl LogClient {
     ) -> Option<String> {
         let holders = BTreeSet::from_iter(record.servers().cloned());
         let (answers, excused) =
-            join(self.survey(checked_status(log), Vec::from_iter(holders), usize::MAX), excused).await;
+            join(self.survey(GetReplicaStatus::checked(log), Vec::from_iter(holders), usize::MAX), excused)
+                .await;
         let stays =
             |server: &NodeName| Some(server) != leaving && roster.get(server).is_some_and(|it| !it.draining);
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);
@@ -121,7 +134,9 @@ impl LogClient {
         let usable = roster.values().filter(|it| is_awaited(&it.name) && !may_be_down(&it.zone));
         let members = domains.count(usable.map(|it| (&it.machine, &it.zone)));
         if open.members.len() < members || !open.members.iter().all(is_sound) {
-            return Some(format!("log {log} to roll to {members} sound servers"));
+            let silent = open.servers().find(|it| stays(it) && !answers.contains_key(*it));
+            let why = silent.map_or(String::new(), |it| format!(", since {it} or its disk does not answer"));
+            return Some(format!("log {log} to roll to {members} sound servers{why}"));
         }
         let undrained = domains.count(roster.values().map(|it| (&it.machine, &it.zone)));
         if leaving.is_none() && members < wanted(open).min(undrained) {
@@ -131,7 +146,7 @@ impl LogClient {
                 open.copies
             ));
         }
-        if self.zones_of(open.servers()) < zones.min(wanted(open)) {
+        if self.spread_of(open.servers()) < zones.min(wanted(open)) {
             return Some(format!("log {log} to roll to servers in {} zones", zones.min(wanted(open))));
         }
         if !quorum_stays(roster, open.copies, open.servers()) {
@@ -149,7 +164,7 @@ impl LogClient {
             };
             let whole = || ledger.servers().filter(|server| stays(server)).filter(is_whole);
             if self.machines_of(whole()) < wanted(ledger)
-                || self.zones_of(whole()) < zones.min(wanted(ledger))
+                || self.spread_of(whole()) < zones.min(wanted(ledger))
             {
                 short += entries.end - entries.start;
             } else if !quorum_stays(roster, ledger.copies, whole()) {

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use anabranch_model::{Lsn, NodeName};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord};
+use anabranch_wire::calls::log_server::GetReplicaStatus;
+use futures::FutureExt;
 use futures::future::try_join_all;
 
 use crate::ensemble::{Candidate, choose, is_better, is_cramped};
@@ -100,14 +102,16 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         env.count("ledger_member_left_behind");
         shunned.add(follower.member.server.clone(), env.now(), client.settings.upkeep_interval);
     }
+    shunned.check_disks(log, &answers);
     let mut answering = client.candidates_with(&answers, &followers);
     let record = log.record();
     let is_unproven = |server: &NodeName| {
         shunned.has_ever_failed(server)
             && shunned.failed_within(server, probation(client, &record, &answers, server), env.now())
     };
-    let mut candidates =
-        shunning(answering.clone(), |server| shunned.contains(server, env.now()) || is_unproven(server));
+    let mut candidates = shunning(answering.clone(), |server| {
+        shunned.contains(server, env.now()) || shunned.awaits_write(server) || is_unproven(server)
+    });
     // Without a third copy, trouble at either of the others stalls the log. So a doubtful one is soon tried again.
     let fit = candidates.iter().filter(|candidate| !candidate.shunned);
     let domains = client.failure_domains();
@@ -251,17 +255,39 @@ struct Shunned(BTreeMap<NodeName, Lapse>);
 struct Lapse {
     at: Instant,
     span: Duration,
+    /// Whether its disk has passed a check since.
+    has_written: bool,
+    check: Option<Task<bool>>,
 }
 
 impl Shunned {
     fn add(&mut self, server: NodeName, now: Instant, interval: Duration) {
         let longest = interval * MAX_SHUN_INTERVALS;
         let span = match self.0.get(&server) {
-            Some(&Lapse { at, span }) if now < at + span => span,
-            Some(&Lapse { at, span }) if now < at + span + longest => (span * 2).min(longest),
+            Some(&Lapse { at, span, .. }) if now < at + span => span,
+            Some(&Lapse { at, span, .. }) if now < at + span + longest => (span * 2).min(longest),
             _ => interval * 2,
         };
-        self.0.insert(server, Lapse { at: now, span });
+        self.0.insert(server, Lapse { at: now, span, has_written: false, check: None });
+    }
+
+    /// An idle log would never notice that it had gone back to a disk that hangs. No roll waits for these checks.
+    fn check_disks(&mut self, log: &Shared, answers: &Answers) {
+        for (server, lapse) in &mut self.0 {
+            if let Some(has_passed) = lapse.check.as_mut().and_then(FutureExt::now_or_never) {
+                (lapse.has_written, lapse.check) = (has_passed, None);
+            }
+            if !lapse.has_written && lapse.check.is_none() && answers.contains_key(server) {
+                let (client, request) = (log.client.clone(), GetReplicaStatus::checked(log.id));
+                let servers = vec![server.clone()];
+                let check = async move { !client.survey(request, servers, usize::MAX).await.is_empty() };
+                lapse.check = Some(log.client.env.spawn(check));
+            }
+        }
+    }
+
+    fn awaits_write(&self, server: &NodeName) -> bool {
+        self.0.get(server).is_some_and(|lapse| !lapse.has_written)
     }
 
     /// Otherwise two sets of stuck servers could take turns for ever, each forgiven while the other was waited for.

@@ -6,6 +6,7 @@
 //!
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 //! So it is if the disk is from another history of the cluster, since the registry may be the copy's and the disk the original's.
+//! Nor does it start while another of its name is running (`twin`).
 //! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
 //! If it is new or was declared lost, it waits until other servers have noted its coming (`join`), or `anabranch init` has
 //! named it (`first_start`).
@@ -14,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
-use anabranch_platform::{Disk, Env};
+use anabranch_platform::{Disk, Env, Listener};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, Salvage, stale_registry};
 use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
@@ -25,12 +26,13 @@ use crate::first_start::{await_cluster_or_roll_call, enrol};
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::join::await_witnesses;
-use crate::journal::{Geometry, Journal, Manifest, Position, Turn};
+use crate::journal::{Geometry, Journal, Manifest, Position};
 use crate::mark::{MarkFile, Noted, StoredMark, is_about};
 use crate::recency::AtBoot;
 use crate::recovery::{Recovered, recover};
-use crate::rejoin::{await_clearance, require_no_twin};
+use crate::rejoin::await_clearance;
 use crate::store::Store;
+use crate::twin::require_no_twin;
 
 /// Far more than an owner makes while a disk keeps one of its ledgers, and far fewer than lie between two random starts.
 const MAX_ROLLS_APART: u64 = 1 << 20;
@@ -52,6 +54,7 @@ pub async fn boot(
     env: &Env,
     disk: Arc<dyn Disk>,
     registry: &Registry,
+    listener: &mut dyn Listener,
     settings: &Settings,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<Booted> {
@@ -68,9 +71,12 @@ pub async fn boot(
     let cluster = await_cluster_or_roll_call(registry, &settings.name, &manifest, waiting).await?;
     cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
     manifest.require_server(&settings.name)?;
+    if let Some(cluster) = cluster {
+        require_no_twin(env, registry, cluster, settings, &manifest, listener).await?;
+    }
     if env.is_secure() {
         // In a secure cluster it calls hosts, to hear of revoked tokens.
-        registry.register_boot(&settings.name, &settings.address, BootId(env.secret())).await?;
+        registry.register_own_boot(&settings.name, &settings.address).await?;
     }
 
     let (mark, incarnations) =
@@ -87,10 +93,9 @@ pub async fn boot(
     if let Some(cluster) = cluster
         && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
     {
-        if manifest.next_turn > Turn(1) {
-            require_no_twin(env, registry, cluster, &settings.name).await?;
-        }
         await_clearance(env, registry, cluster, settings, waiting).await?;
+        // It may have returned together with the servers that have vouched for the logs.
+        require_no_twin(env, registry, cluster, settings, &manifest, listener).await?;
     }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;

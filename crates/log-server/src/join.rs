@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{BootId, ClusterId, NodeName, Result};
+use anabranch_model::{ClusterId, NodeName, Result};
 use anabranch_platform::{Env, HealthReport};
 use anabranch_registry::records::{LEAST_QUORUM, LogServerRecord, LostDisk};
 use anabranch_registry::{Marks, Registry};
@@ -47,7 +47,7 @@ pub async fn await_witnesses(
     }
     let (needed, news) =
         if is_named { (1, "has returned after being declared lost") } else { (LEAST_QUORUM, "is new") };
-    let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
+    let own = Arc::new(registry.register_own_boot(name, address).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());
     let makes_mark = async |it: &LogServerRecord| {

@@ -12,6 +12,7 @@ mod boot;
 mod budget;
 mod compaction;
 mod continuity;
+mod disk_check;
 mod failed_reads;
 #[cfg(test)]
 mod fingerprint;
@@ -36,6 +37,7 @@ mod settings;
 mod store;
 mod sync_group;
 mod tuning;
+mod twin;
 mod writer;
 
 pub use offline::OfflineJournal;

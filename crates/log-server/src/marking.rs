@@ -192,8 +192,14 @@ pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infa
         let total = marks.borrow_and_update().total;
         let (own, boot) = shared.state.lock().lasting_mark;
         let durable = shared.state.lock().store.journal.durable();
+        shared.mark_writes.begin();
         file.write(StoredMark { confirmed: ConfirmedMarks { own, total }, boot }, durable).await?;
         shared.state.lock().stored_mark = own;
-        marks.changed().await.expect("the server outlives its tasks");
+        shared.mark_writes.finish();
+        tokio::select! {
+            biased;
+            changed = marks.changed() => changed.expect("the server outlives its tasks"),
+            () = shared.mark_write_wanted.notified() => {}
+        }
     }
 }

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{BootId, ClusterId, Error, LogId, NodeName, Result};
+use anabranch_model::{ClusterId, LogId, NodeName, Result};
 use anabranch_platform::{Env, HealthReport};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, LostDisk, Member};
-use anabranch_wire::calls::log_server::{GetAcknowledged, GetReplicaStatus, ReplicaStatus};
-use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
+use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
+use anabranch_wire::rpc::{PeerSettings, Peers};
 use futures::future::join_all;
 use rangemap::RangeSet;
 
@@ -32,7 +32,7 @@ pub async fn await_clearance(
     waiting: &(dyn Fn() + Sync),
 ) -> Result<()> {
     // Or the servers of the cluster that this one was copied from could vouch for the logs.
-    let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
+    let own = Arc::new(registry.register_own_boot(name, address).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT }, &own);
     let mut last_needed_by = None;
     while !is_declared_lost(registry, name).await? {
@@ -54,28 +54,6 @@ pub async fn await_clearance(
         env.sleep(RETRY_AFTER).await;
     }
     Ok(())
-}
-
-/// For a disk that has entries. If another of its name is serving, this one may be the original's and the registry a copy's,
-/// whose logs would truncate what only this disk has.
-pub async fn require_no_twin(
-    env: &Env,
-    registry: &Registry,
-    cluster: ClusterId,
-    name: &NodeName,
-) -> Result<()> {
-    let Some(listed) = registry.get_patiently::<LogServerRecord>(name).await? else { return Ok(()) };
-    let LogServerRecord { address, identity, .. } = listed.value;
-    let twin =
-        Peer::new(env, address.clone(), PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT });
-    let question = GetAcknowledged { log: LogId::Controller, ledger: Default::default() };
-    if twin.expect_boot(identity.boot).call_as_any_node().call(&question).await.is_err() {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!(
-        "log server {name} is running at {address} on another disk, so this registry may be a copy's; nothing has been \
-         changed. Check where --registry leads, or stop that server first"
-    )))
 }
 
 pub async fn is_declared_lost(registry: &Registry, name: &NodeName) -> Result<bool> {

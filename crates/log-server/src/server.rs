@@ -20,6 +20,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::boot::{Booted, boot};
 use crate::compaction::compact_files;
 use crate::continuity::ContinuityMemory;
+use crate::disk_check::{WriteCount, require_sound_disk};
 use crate::failed_reads::FailedReads;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
@@ -44,10 +45,10 @@ pub async fn run(
     env: &Env,
     disk: Arc<dyn Disk>,
     registry: Registry,
-    listener: Box<dyn Listener>,
+    mut listener: Box<dyn Listener>,
     settings: Settings,
 ) -> Error {
-    match LogServer::start(env, disk, registry, settings, &|| {}).await {
+    match LogServer::start(env, disk, registry, &mut *listener, settings, &|| {}).await {
         Ok(server) => server.serve(listener).await,
         Err(error) => error,
     }
@@ -71,11 +72,12 @@ impl LogServer {
         env: &Env,
         disk: Arc<dyn Disk>,
         registry: Registry,
+        listener: &mut dyn Listener,
         settings: Settings,
         waiting: &(dyn Fn() + Sync),
     ) -> Result<Self> {
         let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot } =
-            boot(env, disk, &registry, &settings, waiting).await?;
+            boot(env, disk, &registry, listener, &settings, waiting).await?;
         let (name, confirmed) = (settings.name.clone(), watch::Sender::new(confirmed));
         let latest = confirmed.subscribe();
         let require = Box::new(move |marks: &Marks| marks.require(&name, *latest.borrow()));
@@ -98,6 +100,9 @@ impl LogServer {
             compaction_wanted: Notify::new(),
             batch_written: Notify::new(),
             mark_wanted: Notify::new(),
+            mark_write_wanted: Notify::new(),
+            mark_writes: WriteCount::default(),
+            journal_writes: WriteCount::default(),
             write_limit: watch::Sender::new(None),
             confirmed,
             fork_guard,
@@ -163,6 +168,9 @@ pub(crate) struct Shared {
     pub compaction_wanted: Notify,
     pub batch_written: Notify,
     pub mark_wanted: Notify,
+    pub mark_write_wanted: Notify,
+    pub mark_writes: WriteCount,
+    pub journal_writes: WriteCount,
     pub write_limit: watch::Sender<Option<u64>>,
     pub confirmed: watch::Sender<ConfirmedMarks>,
     reads: Semaphore,
@@ -219,7 +227,7 @@ impl Shared {
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
             LogServerCall::GetReplicaStatus(call) if call.request.checks_files => {
-                self.env.spawn(self.clone().survey_if_in_place(call)).detach()
+                self.env.spawn(self.clone().survey_if_sound(call)).detach()
             }
             LogServerCall::GetReplicaStatus(call) => {
                 self.update(|state| call.responder.reply(&state.survey(&call.request)))
@@ -271,8 +279,10 @@ impl Shared {
         }
     }
 
-    async fn survey_if_in_place(self: Arc<Self>, call: Inbound<GetReplicaStatus>) {
-        let checked = self.folder.require_files_in_place().await.map_err(disk_failed);
+    async fn survey_if_sound(self: Arc<Self>, call: Inbound<GetReplicaStatus>) {
+        let checked = require_sound_disk(&self).await;
+        let checked =
+            checked.map_err(|error| Error::Unavailable(format!("the disk fails its check: {error}")));
         call.responder.finish(checked.map(|()| self.update(|state| state.survey(&call.request))));
     }
 

@@ -21,6 +21,9 @@ pub const PUBLISHER_SPACING: Duration = Duration::from_millis(20);
 /// For so long a server whose files have been deleted may go on acknowledging entries. Each check is one `stat` for each file.
 pub const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A disk that takes longer over a check is not counted on. Owners give up a copy after as long.
+pub const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Between a start's tries to read the same bytes. Whatever restarts the server rides out a longer fault.
 pub const READ_RETRY_PAUSES: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(4)];

@@ -22,6 +22,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
         }
         wait_for_sync_group(shared).await;
         let job = shared.state.lock().store.journal.next_job().expect("only this task takes jobs");
+        shared.journal_writes.begin();
         match job {
             Job::Batch { slot, offset, mut batch } => {
                 let (taken, bytes) = (shared.env.now(), batch.buffer.len());
@@ -51,6 +52,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 shared.update(|_| {});
             }
         }
+        shared.journal_writes.finish();
     }
 }
 

@@ -7,7 +7,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -164,7 +164,7 @@ fn require_in_place(path: &Path, was: &Metadata, writes: &Mutex<OwnWrites>) -> i
     let fault = match fs::metadata(path) {
         Ok(now) if (now.dev(), now.ino()) != (was.dev(), was.ino()) => "it has been replaced".into(),
         Ok(now) if now.len() < was.len() => "it has been cut short".into(),
-        Ok(now) if is_overwritten(path, now.modified()?, writes) => "it has been written over".into(),
+        Ok(_) if is_overwritten(path, writes)? => "it has been written over".into(),
         Ok(_) => return Ok(()),
         Err(error) => error.to_string(),
     };
@@ -172,20 +172,21 @@ fn require_in_place(path: &Path, was: &Metadata, writes: &Mutex<OwnWrites>) -> i
 }
 
 /// A read that fails shows nothing, and is tried again at the next check.
-fn is_overwritten(path: &Path, modified: SystemTime, writes: &Mutex<OwnWrites>) -> bool {
-    let Some(samples) = writes.lock().to_check(modified) else { return true };
+fn is_overwritten(path: &Path, writes: &Mutex<OwnWrites>) -> io::Result<bool> {
+    // Here and in a write, the time is read under the lock, so that it is not from before another write.
+    let Some(samples) = writes.lock().due_samples(fs::metadata(path)?.modified()?) else { return Ok(true) };
     for &sample in &samples {
         let mut block = AlignedBuffer::padded(&[0], ALIGNMENT_BYTES);
         match File::open(path).and_then(uncached).and_then(|file| file.read_at(&mut block, sample.offset)) {
             Ok(_) if block[..SAMPLE_BYTES] != sample.bytes && writes.lock().still_expects(sample) => {
-                return true;
+                return Ok(true);
             }
             Ok(_) => {}
-            Err(_) => return false,
+            Err(_) => return Ok(false),
         }
     }
-    writes.lock().note_checked(modified, &samples);
-    false
+    writes.lock().note_checked(&samples);
+    Ok(false)
 }
 
 fn uncached(file: File) -> io::Result<File> {
@@ -248,10 +249,12 @@ impl DiskFile for RealFile {
     async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer> {
         let (open, is_brief) = (self.open.clone(), buffer.len() <= MAX_BRIEF_WRITE_BYTES);
         let write = move || {
-            open.writes.lock().begin_write(offset, buffer.len());
+            let modified = || open.file.metadata()?.modified();
+            open.writes.lock().begin_write(offset, buffer.len(), modified()?);
             open.file.write_all_at(&buffer, offset)?;
-            open.writes.lock().end_write(offset, &buffer);
             open.file.sync_data()?;
+            // Some file systems set the time only as they sync.
+            open.writes.lock().end_write(offset, &buffer, modified()?);
             Ok(buffer)
         };
         if is_brief { block_briefly(write).await? } else { tokio::task::spawn_blocking(write).await? }

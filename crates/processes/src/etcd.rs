@@ -17,6 +17,8 @@ const ASK_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Etcd {
     members: Vec<Member>,
+    /// Clients go on dialling these, so nothing else may get them.
+    former_ports: Vec<Port>,
 }
 
 struct Member {
@@ -51,7 +53,7 @@ impl Etcd {
             .into_iter()
             .enumerate()
             .map(|(index, ports)| Member::start(folder, index, ports, &peers, certs));
-        let mut etcd = Self { members: members.collect::<Result<_>>()? };
+        let mut etcd = Self { members: members.collect::<Result<_>>()?, former_ports: Vec::new() };
         etcd.wait_until_healthy()?;
         Ok(etcd)
     }
@@ -130,6 +132,13 @@ impl Etcd {
         command.arg("--initial-cluster-state=existing");
         *process = Process::start(command)?;
         self.wait_until_healthy()
+    }
+
+    /// For a member's [successor](Self::start_successor).
+    pub fn change_client_port(&mut self, index: usize) -> Result<()> {
+        let former = std::mem::replace(&mut self.members[index].ports.clients, Port::reserve()?);
+        self.former_ports.push(former);
+        Ok(())
     }
 
     pub fn peer_addresses(&self) -> Vec<Address> {

@@ -110,7 +110,7 @@ pub trait Backend: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Incarnations that are known to have begun, without asking. They may have ended too.
+    /// One incarnation for each member, if they are known without asking. Any other has ended, and these may have too.
     fn begun_incarnations(&self) -> Vec<Incarnation> {
         Vec::new()
     }

@@ -62,6 +62,12 @@ impl Registry {
         Ok(registration)
     }
 
+    /// For a process that may need this at several steps of its start. It is listed only once.
+    pub async fn register_own_boot(&self, name: &NodeName, at: &Address) -> Result<Registration> {
+        let boot = self.own.get().map_or_else(|| BootId(self.env.secret()), |own| own.boot);
+        self.register_boot(name, at, boot).await
+    }
+
     /// For a process that refuses to start, so that the next one finds the same [boot before it](Self::boot_before).
     pub async fn withdraw_boot(&self, name: &NodeName, at: &Address, boot: BootId) -> Result<()> {
         let key = key_of(name, at);

@@ -78,9 +78,9 @@ impl Registry {
         self.keep_incarnations_known();
         let known = self.incarnations.known.lock();
         let Some(surplus) = known.surplus else { return Vec::new() };
-        let mut all = [&known.unrestarted[..], &self.backend.begun_incarnations()].concat();
+        let begun = self.backend.begun_incarnations();
+        let mut all = if begun.is_empty() { known.unrestarted.clone() } else { begun };
         all.sort();
-        all.dedup();
         all.into_iter().map(|it| name(it, surplus)).collect()
     }
 }

@@ -57,10 +57,12 @@ impl PrivateCluster {
         self.registry().create_cluster(self.id, None).await?;
         for (number, disk) in disks.iter().enumerate() {
             let Node { name, machine, address, .. } = node(&format!("offline-log-{number}"));
-            let listener = self.listen(&address).await;
+            let mut listener = self.listen(&address).await;
             let mut settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
             settings.file_bytes = Some((budget_bytes / SCRATCH_FILES).next_power_of_two());
-            let server = LogServer::start(&self.env, disk.clone(), self.registry(), settings, &|| {}).await?;
+            let server =
+                LogServer::start(&self.env, disk.clone(), self.registry(), &mut *listener, settings, &|| {})
+                    .await?;
             self.spawn(server.serve(listener));
         }
         LogClient::registered(&self.env, &self.registry(), self.id, node("offline-import"), log_settings())

@@ -59,7 +59,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let disk = RealDisk::lock(&settings.data_dir).with_context(context)?;
     let default_budget_bytes = anabranch_log_server::Settings::default_budget_bytes(disk.available_bytes()?);
     settings.node.run_with_standby(async |env| -> Result<Infallible> {
-        let listener = settings.node.listen(&env).await?;
+        let mut listener = settings.node.listen(&env).await?;
         let chosen = anabranch_log_server::Settings {
             name: settings.name.clone(),
             machine: settings.machine.clone().map_or_else(|| settings.name.as_str().parse(), Ok)?,
@@ -76,9 +76,10 @@ pub fn run(settings: &Settings) -> Result<()> {
         // Whoever starts servers one after another must get on to those that this one waits for.
         let (announced, address) = (Once::new(), listener.address());
         let announce = || announced.call_once(|| announce(&address));
-        let server = LogServer::start(&env, Arc::new(disk), registry.clone(), chosen, &announce)
-            .await
-            .with_context(context)?;
+        let server =
+            LogServer::start(&env, Arc::new(disk), registry.clone(), &mut *listener, chosen, &announce)
+                .await
+                .with_context(context)?;
         announce();
         while_current(&registry, async { Err(env.spawn(server.serve(listener)).await.into()) }).await
     })

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_platform::Backoff;
 use anabranch_processes::{Process, wait_for};
-use anabranch_registry::{Incarnation, Registry};
+use anabranch_registry::{Incarnation, Location, Registry};
 use serde_json::json;
 
 use crate::deployment::Deployment;
@@ -66,9 +66,18 @@ async fn an_incarnation_of_etcd_outlasts_its_leader() {
     Deployment::etcd().within_reason(test).await;
 }
 
-/// No election follows the replacement.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_has_replaced_another_vouches_for_etcd_with_the_leader() {
+    replace_a_follower_and_lose_the_other(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_replaced_another_at_a_new_address_vouches_for_etcd_with_the_leader() {
+    replace_a_follower_and_lose_the_other(true).await;
+}
+
+/// No election follows the replacement.
+async fn replace_a_follower_and_lose_the_other(has_new_address: bool) {
     let test = async |deployment: &mut Deployment| {
         let registry = Registry::new(&deployment.env, deployment.connect());
         learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
@@ -87,9 +96,25 @@ async fn a_member_that_has_replaced_another_vouches_for_etcd_with_the_leader() {
             // It refuses until its members have been in touch for some seconds.
             wait_for(call, || Ok(try_to_administer(&addresses[leader], call, &request).ok())).unwrap();
         }
+        if has_new_address {
+            etcd.change_client_port(replaced).unwrap();
+        }
         etcd.start_successor(replaced).unwrap();
         let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
         deployment.cluster().member(other).kill().unwrap();
+        await_still_in(deployment, &registry, &before).await;
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+/// As after members have been replaced at new addresses, which no running node has been told.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_a_process_was_not_told_of_serve_it_and_vouch_for_etcd() {
+    let test = async |deployment: &mut Deployment| {
+        let location = format!("etcd://{}", deployment.cluster().addresses()[0]);
+        let registry = location.parse::<Location>().unwrap().connect(&deployment.env);
+        let before = learn(deployment, &registry, anabranch_processes::Etcd::MEMBERS).await;
+        deployment.cluster().member(0).kill().unwrap();
         await_still_in(deployment, &registry, &before).await;
     };
     Deployment::etcd().within_reason(test).await;

@@ -83,7 +83,7 @@ async fn only_members_that_answer_a_probe_count_towards_the_quorum_that_etcd_its
     let backend = location(&etcd.addresses()[..2]).backend(env);
     set(env, &*backend, "key", Some("value")).await;
     let mut members = backend.probe_members().await;
-    while members.serving.len() < 2 {
+    while members.serving.len() < 3 {
         env.sleep(std::time::Duration::from_millis(50)).await;
         members = backend.probe_members().await;
     }
@@ -92,5 +92,5 @@ async fn only_members_that_answer_a_probe_count_towards_the_quorum_that_etcd_its
     // The first still takes connections, and lists the members.
     (1..3).for_each(|index| etcd.member(index).freeze().unwrap());
     let members = backend.probe_members().await;
-    assert_eq!((members.serving.len(), members.faults.len()), (0, 2));
+    assert_eq!((members.serving.len(), members.faults.len()), (0, 3));
 }

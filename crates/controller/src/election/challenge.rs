@@ -4,6 +4,7 @@
 
 use anabranch_model::LogId;
 use anabranch_wire::calls::health::Reach;
+use anabranch_wire::calls::log_server::GetReplicaStatus;
 use anabranch_wire::calls::standby::LeaderStatus;
 use futures::StreamExt;
 use tokio::sync::watch;
@@ -115,7 +116,9 @@ async fn keep_reaching_registry(context: &ControllerContext) {
 }
 
 pub async fn reaches_log_servers(context: &ControllerContext) -> bool {
-    let Ok(servers) = survey_log_servers(context).await else { return false };
+    let Ok(servers) = survey_log_servers(context, GetReplicaStatus::of(LogId::Controller)).await else {
+        return false;
+    };
     let quorum = context.settings.log.copies / 2 + 1;
     servers.filter(|server| std::future::ready(server.room.is_some())).take(quorum).count().await == quorum
 }

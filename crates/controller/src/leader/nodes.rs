@@ -11,13 +11,14 @@
 //! A log server can also be undrained without the controller, so its drain needs the record as its sender saw it.
 
 use anabranch_ledger::FailureDomains;
-use anabranch_model::{Error, NodeName, Result};
+use anabranch_model::{Error, LogId, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 use anabranch_wire::calls::control::{
     Cause, ChangeNode, GetDrain, GetLogServerRevision, GetPending, NodeChange, NodeRole, Pending, Problem,
     RequestId, RotateKey,
 };
+use anabranch_wire::calls::log_server::GetReplicaStatus;
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::VoucherKey;
 use futures::{FutureExt, StreamExt};
@@ -256,7 +257,8 @@ async fn require_another_host(registry: &Registry, leaving: &NodeName, up: &[Nod
 }
 
 async fn require_quorum(context: &ControllerContext, leaving: &NodeName) -> Result<()> {
-    let servers: Vec<_> = survey_log_servers(context).await?.collect().await;
+    let servers: Vec<_> =
+        survey_log_servers(context, GetReplicaStatus::checked(LogId::Controller)).await?.collect().await;
     let others = servers.iter().filter(|it| it.name != *leaving && !it.draining && it.room.is_some());
     // Hosts may have been given more copies than this controller.
     let logs = context.registry.list::<LogRecord>().await?.entries;
@@ -269,7 +271,7 @@ async fn require_quorum(context: &ControllerContext, leaving: &NodeName) -> Resu
         return Ok(());
     }
     Err(Error::Invalid(format!(
-        "a quorum needs log servers on {quorum} machines{zones}, and without {leaving} there would be {machines}; \
-         start or undrain another first"
+        "a quorum needs log servers on {quorum} machines{zones}, and without {leaving} there would be {machines} \
+         whose disks take writes; start or undrain another first"
     )))
 }

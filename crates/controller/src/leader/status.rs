@@ -85,7 +85,7 @@ impl Leader {
         let read_only = self.salvage.as_ref().map(|salvage| salvage.evidence.clone());
         async move {
             let listings = try_join3(
-                survey_log_servers(&context),
+                survey_log_servers(&context, GetReplicaStatus::of(LogId::Controller)),
                 list_hosts(&context, observations),
                 list_logs(&context),
             );
@@ -170,11 +170,12 @@ async fn list_hosts(
 /// Every log server in the registry, as each answers or fails to.
 pub async fn survey_log_servers(
     context: &ControllerContext,
+    request: GetReplicaStatus,
 ) -> Result<impl Stream<Item = LogServerStatus> + use<>> {
     let servers = context.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
         let LogServerRecord { name, machine, zone, address, identity, draining, .. } = stored.value;
-        let survey = context.peers.get(&address).call(&GetReplicaStatus::of(LogId::Controller));
+        let survey = context.peers.get(&address).call(&request);
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);

@@ -2,10 +2,13 @@
 //!
 //! Outside that zone it needs a quorum of every log, most of the registry's members, a controller and a host. A node that
 //! is down already does not count, and nor does one that names no zone, since it may be in any.
+//! A log server counts only if its disk has just taken a write. A takeover also needs a log server whose own connections to
+//! most of the registry's members have lasted, and the leader's say nothing of those.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use anabranch_ledger::Lack;
 use anabranch_model::{Address, LogId, Zone};
 use anabranch_registry::Membership;
 use anabranch_registry::records::{ControllerRecord, LogRecord};
@@ -40,21 +43,27 @@ pub async fn zone_statuses(
     }
 
     let up = log_servers.iter().filter(|it| it.room.is_some()).map(|it| it.name.clone()).collect();
-    let needs =
-        join_all(logs.iter().map(|(log, record)| context.logs.zones_needed_by(*log, record, &zones, &up)))
-            .await;
     let working = Vec::from_iter(members.serving.iter().map(|member| zone_at(member, &nodes)));
+    let members_in = |zone: &Zone| working.iter().filter(|it| **it == Some(zone)).count();
+    // A log server does not say which members it has.
+    let members_needed = |zone: &Zone| members.size / 2 + 1 + members_in(zone);
+    let needs =
+        logs.iter().map(|(log, it)| context.logs.zones_needed_by(*log, it, &zones, &up, members_needed));
+    let needs = join_all(needs).await;
 
     let status = |zone: &Zone| {
         let is_elsewhere = |other: &Option<Zone>| other.as_ref().is_some_and(|it| it != zone);
-        let short = needs.iter().filter(|needed| needed.contains(zone)).count();
-        let members_left = working.iter().filter(|it| **it != Some(zone)).count();
+        let [short, unwitnessed] = [Lack::Copies, Lack::Witness]
+            .map(|lack| needs.iter().filter(|it| it.get(zone) == Some(&lack)).count());
+        let members_left = working.len() - members_in(zone);
+        let loses_registry = members.size > 0 && 2 * members_left <= members.size;
         let mut controllers = controllers.iter().filter(|it| it.name == *name || ready.contains(&it.address));
         let risks = [
             (short > 0, format!("{short} of {} logs would have too few copies", logs.len())),
+            (loses_registry, "the registry would have no quorum".into()),
             (
-                members.size > 0 && 2 * members_left <= members.size,
-                "the registry would have no quorum".into(),
+                unwitnessed > 0 && !loses_registry,
+                format!("the servers of {unwitnessed} logs have yet to reach all the registry's members"),
             ),
             (!controllers.any(|it| is_elsewhere(&it.zone)), "no controller would be left".into()),
             (!hosts.iter().any(|it| it.up && is_elsewhere(&it.zone)), "no host would be left".into()),

@@ -123,6 +123,7 @@ fn it_stops_when_another_process_takes_its_name() {
     with_server(6, async |rig| {
         let mut usurper = Rig::new(&rig.world, "usurper", "registry");
         usurper.settings.name = rig.settings.name.clone();
+        rig.world.cut(&usurper.node, &rig.node);
         usurper.start().await;
         assert!(rig.stopped().await.to_string().contains("another process has started"));
         assert_ne!(usurper.identity.lineage, rig.identity.lineage);

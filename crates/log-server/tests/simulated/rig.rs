@@ -128,8 +128,9 @@ impl Rig {
             (Arc::new(self.disk.clone()), self.settings.clone(), self.stopped.clone());
         let location = Location::Embedded(self.registry_node.address(PORT));
         self.node.start(|env| async move {
-            let listener = env.listen(&settings.address).await.unwrap();
-            match LogServer::start(&env, disk, location.connect(&env), settings, &|| {}).await {
+            let mut listener = env.listen(&settings.address).await.unwrap();
+            match LogServer::start(&env, disk, location.connect(&env), &mut *listener, settings, &|| {}).await
+            {
                 Ok(server) => {
                     started.send(Ok(())).ok();
                     let error = server.serve(listener).await;

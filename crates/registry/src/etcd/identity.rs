@@ -4,7 +4,7 @@
 //! for a process that has just started, whichever member answers first. A stray's contents would prove nothing, since it
 //! may have been made from a snapshot. Nor is its cluster id enough, since `--force-new-cluster` keeps that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::Address;
 
@@ -18,18 +18,18 @@ pub struct Identity {
     pub member: u64,
     pub members: BTreeSet<u64>,
     /// Where those serve clients, as `host:port`.
-    advertised: BTreeSet<String>,
+    advertised: BTreeMap<String, u64>,
 }
 
 impl From<MemberListReply> for Identity {
     fn from(MemberListReply { header, members }: MemberListReply) -> Self {
-        let urls = members.iter().flat_map(|member| &member.client_urls);
+        let urls = members.iter().flat_map(|member| member.client_urls.iter().map(|url| (url, member.id)));
         let authority = |url: &String| Some(url.parse::<http::Uri>().ok()?.authority()?.to_string());
         Self {
             cluster: header.cluster_id,
             member: header.member_id,
             members: members.iter().map(|member| member.id).collect(),
-            advertised: urls.filter_map(authority).collect(),
+            advertised: urls.filter_map(|(url, id)| Some((authority(url)?, id))).collect(),
         }
     }
 }
@@ -67,9 +67,25 @@ impl Identity {
             && these.into_iter().all(|it| 2 * it.members.intersection(&ids).count() > it.members.len())
     }
 
+    pub fn advertises(&self, address: &Address) -> bool {
+        self.advertised.contains_key(address.as_str())
+    }
+
+    /// Where the members serve that are not among the `named` ones, which are as in [`Self::require_registry`].
+    pub fn unnamed_members<'a>(
+        &self,
+        named: impl Iterator<Item = (&'a Address, Option<&'a Identity>)>,
+    ) -> Vec<Address> {
+        let named = BTreeSet::from_iter(named.filter_map(|(address, answer)| {
+            self.advertised.get(address.as_str()).copied().or(answer.map(|it| it.member))
+        }));
+        let unnamed = self.advertised.iter().filter(|(_, id)| !named.contains(id));
+        unnamed.filter_map(|(address, _)| address.parse().ok()).collect()
+    }
+
     /// An address that does not answer still counts if the cluster advertises it, so one member is enough to start on.
     fn includes(&self, address: &Address, answer: Option<&Identity>) -> bool {
-        self.advertised.contains(address.as_str())
+        self.advertises(address)
             || answer.is_some_and(|other| {
                 other.cluster == self.cluster
                     && (other.member == self.member || self.members.contains(&other.member))
@@ -83,7 +99,7 @@ mod tests {
 
     /// Member 1 is advertised as `m1:1`, and so on.
     fn member(cluster: u64, member: u64, members: &[u64]) -> Option<Identity> {
-        let advertised = members.iter().map(|id| format!("m{id}:1")).collect();
+        let advertised = members.iter().map(|id| (format!("m{id}:1"), *id)).collect();
         Some(Identity { cluster, member, members: members.iter().copied().collect(), advertised })
     }
 

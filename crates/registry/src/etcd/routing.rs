@@ -3,6 +3,9 @@
 //! No request looks for a member by itself. One that is late or has failed raises a suspicion, and one task then asks
 //! all the members at once, while new requests wait. So trouble costs etcd a few small reads for each process, however
 //! many requests that has waiting. The member in use is kept unless another is clearly quicker.
+//!
+//! A process that names members as they advertise themselves also connects to those that it was not told of. So a member
+//! that is replaced at a new address counts without a restart of every node.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -12,8 +15,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::Address;
 use anabranch_platform::{Backoff, Env};
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -47,7 +49,11 @@ pub struct Route {
 }
 
 struct State {
+    /// First those that the process was told of, and then any others that etcd has listed.
     members: Vec<Member>,
+    named: usize,
+    /// The others in the latest list.
+    discovered: Vec<Address>,
     /// The id of the first etcd cluster that has served this process.
     pinned: Option<u64>,
     route: Option<Route>,
@@ -64,6 +70,12 @@ struct Member {
     fault: Option<RegistryFault>,
 }
 
+impl Member {
+    fn at(address: Address) -> Self {
+        Self { address, connection: None, identity: None, fault: None }
+    }
+}
+
 struct Pace {
     last_answer: Instant,
     /// What a read and a write have been taking.
@@ -72,8 +84,45 @@ struct Pace {
 
 impl State {
     fn require_registry(&self, index: usize) -> Result<(), RegistryFault> {
-        let named = self.members.iter().map(|member| (&member.address, member.identity.as_ref()));
-        self.members[index].identity.as_ref().map_or(Ok(()), |it| it.require_registry(named, self.pinned))
+        self.members[index]
+            .identity
+            .as_ref()
+            .map_or(Ok(()), |it| it.require_registry(self.named(), self.pinned))
+    }
+
+    fn named(&self) -> impl ExactSizeIterator<Item = (&Address, Option<&Identity>)> {
+        self.members[..self.named].iter().map(|member| (&member.address, member.identity.as_ref()))
+    }
+
+    fn is_wanted(&self, index: usize) -> bool {
+        index < self.named || self.discovered.contains(&self.members[index].address)
+    }
+
+    /// If the member has another name for itself than this process has, its names for the others may not work here either.
+    fn discover_members(&mut self, index: usize) {
+        let Member { address, identity, .. } = &self.members[index];
+        let trusted = identity.as_ref().filter(|it| it.advertises(address) && self.usable(index).is_some());
+        let Some(identity) = trusted else { return };
+        self.discovered = identity.unnamed_members(self.named());
+        for address in &self.discovered {
+            if self.members.iter().all(|it| it.address != *address) {
+                self.members.push(Member::at(address.clone()));
+            }
+        }
+    }
+
+    /// One for each member, though it may answer at several addresses.
+    fn connections(&self) -> impl Iterator<Item = (&Connection, &Identity)> {
+        let mut seen = BTreeSet::new();
+        let usable =
+            (0..self.members.len()).filter_map(|it| self.usable(it).zip(self.members[it].identity.as_ref()));
+        usable.filter(move |(_, identity)| seen.insert(identity.member))
+    }
+
+    /// Nothing else would tell of a missing member's successor.
+    fn lacks_a_member(&self) -> bool {
+        let listed = self.connections().map(|(_, identity)| identity.members.len());
+        self.connections().count() < listed.fold(self.named, usize::max)
     }
 
     /// The connection to a member, if there is one and the member is the registry's.
@@ -92,7 +141,8 @@ impl State {
     }
 
     fn faults(&self) -> Vec<(Address, RegistryFault)> {
-        let faults = self.members.iter().enumerate().filter_map(|(index, member)| {
+        let wanted = self.members.iter().enumerate().filter(|(index, _)| self.is_wanted(*index));
+        let faults = wanted.filter_map(|(index, member)| {
             let foreign = member.connection.as_ref().and_then(|_| self.require_registry(index).err());
             Some((member.address.clone(), foreign.or_else(|| member.fault.clone())?))
         });
@@ -103,14 +153,15 @@ impl State {
 impl Router {
     pub fn new(env: &Env, addresses: &[Address], absent_key: Range) -> Self {
         assert!(!addresses.is_empty(), "etcd has members");
-        let member = |address| Member { address, connection: None, identity: None, fault: None };
-        let members = addresses.iter().cloned().map(member).collect();
+        let members = addresses.iter().cloned().map(Member::at).collect();
         Self {
             env: env.clone(),
             probe: Txn::reading([absent_key.clone()]),
             absent_key,
             state: watch::Sender::new(State {
                 members,
+                named: addresses.len(),
+                discovered: Vec::new(),
                 pinned: None,
                 route: None,
                 searching_since: None,
@@ -122,8 +173,13 @@ impl Router {
     }
 
     pub async fn run(&self) {
-        let members = self.state.borrow().members.len();
-        futures::join!(join_all((0..members).map(|index| self.keep_connected(index))), self.keep_routed());
+        futures::join!(self.for_each_member(|index| self.keep_connected(index)).count(), self.keep_routed());
+    }
+
+    /// Runs `work` for all members at once, including those that are yet to be discovered.
+    fn for_each_member<F: Future>(&self, work: impl Fn(usize) -> F) -> impl Stream<Item = F::Output> {
+        let known = |index| self.wait_for(move |state| (index < state.members.len()).then_some(index));
+        stream::iter(0..).then(known).map(work).buffer_unordered(usize::MAX)
     }
 
     /// The first route belongs to the session that a process has before it has any.
@@ -170,8 +226,7 @@ impl Router {
     }
 
     pub fn connections(&self) -> Vec<Connection> {
-        let state = self.state.borrow();
-        (0..state.members.len()).filter_map(|index| state.usable(index).cloned()).collect()
+        self.state.borrow().connections().map(|(connection, _)| connection.clone()).collect()
     }
 
     pub fn member_faults(&self) -> Vec<(Address, RegistryFault)> {
@@ -190,8 +245,17 @@ impl Router {
             let silent = || Err(unreachable(format!("silent for {MEMBER_PROBE_WAIT:?}")));
             self.env.timeout(MEMBER_PROBE_WAIT, ask).await.unwrap_or_else(silent)
         };
-        let addresses = Vec::from_iter(self.state.borrow().members.iter().map(|it| it.address.clone()));
-        let answers = join_all((0..addresses.len()).map(probe)).await;
+        let (indexes, addresses): (Vec<_>, Vec<_>) = {
+            let state = self.state.borrow();
+            state
+                .members
+                .iter()
+                .map(|it| it.address.clone())
+                .enumerate()
+                .filter(|it| state.is_wanted(it.0))
+                .unzip()
+        };
+        let answers = join_all(indexes.into_iter().map(probe)).await;
         let (mut found, mut ids, mut size) = (Membership::default(), BTreeSet::new(), None);
         for (address, answer) in addresses.iter().cloned().zip(answers) {
             match answer {
@@ -262,6 +326,7 @@ impl Router {
         let (address, mut failing_since) =
             (self.state.borrow().members[index].address.clone(), self.env.now());
         loop {
+            self.wait_for(|state| state.is_wanted(index).then_some(())).await;
             let open = async {
                 let connection = Connection::open(&self.env, &address).await?;
                 self.identify(index, &connection).await.map(|()| connection)
@@ -295,6 +360,7 @@ impl Router {
         self.state.send_modify(|state| {
             let member = &mut state.members[index];
             (member.connection, member.identity) = (Some(connection.clone()), Some(identity));
+            state.discover_members(index);
         });
         Ok(())
     }
@@ -314,13 +380,17 @@ impl Router {
     }
 
     /// Members may be added, removed or replaced, which changes which are most. The signs of that are an election, the end
-    /// of a connection, and a member that gives another list.
+    /// of a connection, and a member that gives another list. While one is missing, the member in use is asked too.
     async fn recount_after_changes(&self, index: usize, connection: &Connection) -> Infallible {
         let signs = |state: &State| Some((state.route.as_ref()?.term, state.connections_ended));
+        let is_in_doubt = |state: &State| {
+            state.do_lists_differ()
+                || (state.route.as_ref().is_some_and(|it| it.member == index) && state.lacks_a_member())
+        };
         let mut counted_at = self.wait_for(signs).await;
         loop {
             let now = self
-                .wait_for(|state| signs(state).filter(|it| *it != counted_at || state.do_lists_differ()))
+                .wait_for(|state| signs(state).filter(|it| *it != counted_at || is_in_doubt(state)))
                 .await;
             if self.within_timeout(self.identify(index, connection)).await.is_ok() {
                 counted_at = now;
@@ -339,7 +409,7 @@ impl Router {
     }
 
     async fn keep_routed(&self) -> Infallible {
-        let members = self.state.borrow().members.len();
+        let members = self.state.borrow().named;
         // Processes spread over the members.
         let mut route = self.search(self.env.random() as usize % members).await;
         let (mut pauses, mut pause) = (Backoff::new(SEARCH_PAUSE.0, SEARCH_PAUSE.1), Duration::ZERO);
@@ -383,9 +453,9 @@ impl Router {
 
     /// Routes requests to the first member that answers, or to the `preferred` one if that is not far behind.
     async fn search(&self, preferred: usize) -> Route {
-        let (began, members) = (self.env.now(), self.state.borrow().members.len());
+        let began = self.env.now();
         self.state.send_modify(|state| state.searching_since = Some(began));
-        let mut answers = FuturesUnordered::from_iter((0..members).map(|index| self.await_answer(index)));
+        let mut answers = Box::pin(self.for_each_member(|index| self.await_answer(index)).fuse());
         let mut answer = answers.select_next_some().await;
         if answer.member != preferred && self.state.borrow().members[preferred].fault.is_none() {
             let mut own = pin!(answers.filter(|other| std::future::ready(other.member == preferred)));

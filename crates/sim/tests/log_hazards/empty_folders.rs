@@ -1,7 +1,10 @@
 //! Log servers start on empty folders, while their disks are intact elsewhere.
 
+use std::sync::Arc;
+
 use anabranch_ledger::SpaceClass;
-use anabranch_world::World;
+use anabranch_log_server::Settings;
+use anabranch_world::{Node, World};
 use bytes::Bytes;
 
 use crate::rig::SECOND;
@@ -100,5 +103,63 @@ fn two_wiped_servers_of_three_join_once_they_are_declared_lost() {
         let log = scene.own(&client, 4).await;
         assert_eq!(contents(&log).await, ["one"]);
         assert_eq!(scene.await_all_copies(&client, 60 * SECOND).await, Ok(()));
+    });
+}
+
+/// Starts a server under the name of each, on a new machine. `prepare` is given the old machine and the new one, and says
+/// which of them the new server advertises.
+fn start_namesakes(scene: &Scene, prepare: impl Fn(&Node, &Node) -> Node) {
+    for old in &scene.cluster.log_servers {
+        let machine = format!("new-{}", old.name());
+        let node = scene.world.node(&machine);
+        let (advertised, budget_bytes) =
+            (prepare(&old.node, &node).address(7400), scene.cluster.budget_bytes());
+        let settings = Settings::new(old.name(), machine.parse().unwrap(), advertised, budget_bytes);
+        scene.cluster.add(&machine, move |env, registry| {
+            let (disk, address, settings) = (Arc::new(node.disk()), node.address(7400), settings.clone());
+            async move {
+                let listener = env.listen(&address).await.unwrap();
+                let error = anabranch_log_server::run(&env, disk, registry, listener, settings).await;
+                assert!(error.to_string().contains("is running at log-"), "{error}");
+                env.count("namesake_refused");
+            }
+        });
+    }
+}
+
+#[test]
+fn neither_an_empty_folder_nor_a_snapshot_takes_the_name_of_a_running_server() {
+    for (is_snapshot, keeps_address) in [(false, false), (false, true), (true, false), (true, true)] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            let client = scene.client("owner").await;
+            let log = scene.own(&client, 1).await;
+            for old in scene.cluster.log_servers.iter().filter(|_| is_snapshot) {
+                world.node(&format!("new-{}", old.name())).disk().restore(&old.node.disk().copy());
+            }
+            append(&log, "before").await;
+            start_namesakes(&scene, |old, new| if keeps_address { old.clone() } else { new.clone() });
+            world.sleep(30 * SECOND).await;
+            assert!(world.count("namesake_refused") > 3, "a supervisor's later tries are refused too");
+            assert_eq!(world.count("log_server_lineage_broken"), 0);
+            assert_eq!(contents(&scene.own(&client, 2).await).await, ["before"]);
+        });
+    }
+}
+
+#[test]
+fn an_empty_folder_that_has_waited_does_not_take_the_name_of_a_server_that_has_returned() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (client, servers) = (scene.client("owner").await, &scene.cluster.log_servers);
+        append(&scene.own(&client, 1).await, "before").await;
+        servers.iter().for_each(|server| server.node.pause());
+        start_namesakes(&scene, |_, new| new.clone());
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("log_server_waited_for_its_disk"), 3);
+        servers.iter().for_each(|server| server.node.resume());
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("log_server_lineage_broken"), 0);
+        assert_eq!(contents(&scene.own(&client, 2).await).await, ["before"]);
     });
 }

@@ -290,6 +290,23 @@ fn one_zone_stops_acknowledging_alone_once_a_third_is_named() {
 }
 
 #[test]
+fn logs_become_whole_after_each_step_of_giving_the_servers_zones() {
+    for order in [[0, 1, 2, 3, 4, 5], [5, 4, 3, 2, 1, 0], [0, 3, 1, 4, 2, 5]] {
+        World::run(0, async |world| {
+            let site = Site::start(world, 6, 1).await;
+            let log = take_over(&site.owner, LOG, 1).await;
+            for server in order {
+                append(&log, 10).await;
+                site.edit_records(&[server], |it| it.zone = format!("zone-{}", server % 3).parse().ok())
+                    .await;
+                assert_eq!(site.other.census(None).await.unwrap(), [""; 0], "after server {server}");
+            }
+            site.require_whole_without(log, &[0, 3]).await;
+        });
+    }
+}
+
+#[test]
 fn logs_are_not_whole_while_a_drained_zone_costs_them_a_copy() {
     World::run(0, async |world| {
         let site = Site::start(world, 6, 3).await;

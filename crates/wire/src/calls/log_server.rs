@@ -334,7 +334,8 @@ pub struct GetReplicaStatus {
     pub later_ledgers: Vec<LogStart>,
     /// If the caller is the owner, and has a quorum.
     pub still_open: Option<StillOpen>,
-    /// The server first makes sure that its files are still in its folder. That waits for the disk, so owners do not ask it.
+    /// The server first makes sure that its disk takes writes, and still has its files. That waits for the disk, so owners
+    /// seldom ask it.
     pub checks_files: bool,
 }
 
@@ -364,10 +365,19 @@ impl FromIterator<BootId> for BootsDigest {
 pub struct Recency {
     /// The latest that the server has had.
     pub still_open: Option<StillOpen>,
-    /// The registry's, as the server last read them.
+    /// The registry's, as the server last read them. With etcd, there is one for each member that it is connected to.
     pub incarnations: Vec<Incarnation>,
     /// The registry's, as the server began to start.
     pub incarnations_at_boot: Vec<Incarnation>,
+}
+
+impl Recency {
+    /// How many of the present incarnations had begun when `ledger`, which is bound to this boot, was last known to be open.
+    pub fn lasting_since_open(&self, ledger: LedgerNumber) -> usize {
+        let word = self.still_open.iter().filter(|it| it.ledger == ledger).flat_map(|it| &it.incarnations);
+        let begun = Vec::from_iter(word.chain(&self.incarnations_at_boot));
+        self.incarnations.iter().filter(|it| begun.contains(it)).count()
+    }
 }
 
 impl GetReplicaStatus {
@@ -382,6 +392,11 @@ impl GetReplicaStatus {
             still_open: None,
             checks_files: false,
         }
+    }
+
+    /// For a caller who may give up another copy on the strength of the answer.
+    pub fn checked(log: LogId) -> Self {
+        Self { checks_files: true, ..Self::of(log) }
     }
 }
 
