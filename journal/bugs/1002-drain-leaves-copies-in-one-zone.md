@@ -33,4 +33,5 @@ The storm, `every_acknowledged_entry_is_in_two_zones_through_storms_of_breaks_an
 
 A drain or removal can wait for a break between zones to end, even that of a server which does not answer. After a change from five copies to three, a drain that leaves two machines waits until the older ledgers are truncated.
 Each census lists the log servers once. An owner whose closed ledger has had no quorum for ten seconds asks every server in each round of repair, as it does when a copy is missing.
-In a cluster of two zones, `FailureDomains` counts only machines, so a drain can still leave all copies in one.
+In a cluster of two zones, `FailureDomains` counts only machines, so a drain can still leave all copies in one. So can any acknowledgement there, since a log cannot both go on with one zone of two and have each entry in both.
+`status` then says that the zone cannot be spared.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{LogId, Lsn, NodeName, Result, Zone};
+use anabranch_registry::Incarnation;
 use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord, Member};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::FutureExt;
@@ -60,14 +61,14 @@ impl LogClient {
     }
 
     /// What the log would lack without each of `zones`, by what the servers that are `up` say now. A zone that it can do
-    /// without is left out. `members_needed` is how many of the registry's members a witness needs, so that most would be left.
+    /// without is left out. `would_vouch` says whether a server with these incarnations would be a witness without the zone.
     pub async fn zones_needed_by(
         &self,
         log: LogId,
         record: &LogRecord,
         zones: &BTreeSet<Zone>,
         up: &BTreeSet<NodeName>,
-        members_needed: impl Fn(&Zone) -> usize,
+        would_vouch: impl Fn(&[Incarnation], &Zone) -> bool,
     ) -> BTreeMap<Zone, Lack> {
         let Some(open) = record.ledgers.last() else { return BTreeMap::new() };
         let holders = BTreeSet::from_iter(record.servers().filter(|it| up.contains(it)).cloned());
@@ -94,7 +95,7 @@ impl LogClient {
                 return Some(Lack::Copies);
             }
             let is_witness =
-                |it: &&ReplicaStatus| it.recency.lasting_since_open(open.number) >= members_needed(zone);
+                |it: &&ReplicaStatus| would_vouch(&it.recency.lasting_since_open(open.number), zone);
             (!sound.iter().any(is_witness)).then_some(Lack::Witness)
         };
         zones.iter().filter_map(|zone| Some((zone.clone(), lack_without(zone)?))).collect()

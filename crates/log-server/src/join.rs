@@ -18,7 +18,7 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, NodeName, Result};
 use anabranch_platform::{Env, HealthReport};
 use anabranch_registry::records::{LEAST_QUORUM, LogServerRecord, LostDisk};
-use anabranch_registry::{Marks, Registry};
+use anabranch_registry::{MarkHistory, Marks, Registry};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -92,7 +92,9 @@ pub async fn await_witnesses(
 async fn is_declared_since_its_start(registry: &Registry, name: &NodeName) -> Result<bool> {
     let Some(declaration) = registry.get_patiently::<LostDisk>(name).await? else { return Ok(false) };
     let record = registry.get_patiently::<LogServerRecord>(name).await?;
-    Ok(record.is_none_or(|it| it.revision < declaration.revision))
+    // The record's revision would not do, since a drain writes it too.
+    let history = MarkHistory::read(registry, name).await?;
+    Ok(record.is_none_or(|it| history.last_before(it.value.identity.boot) < declaration.value.mark))
 }
 
 /// The founders are read first, so that one which registers meanwhile is not missed.

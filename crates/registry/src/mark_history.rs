@@ -41,6 +41,12 @@ impl MarkHistory {
         self.0.extend(oldest.into_iter().filter(|(boot, _)| Some(*boot) == names));
     }
 
+    /// The last mark from before `boot` began. A boot that is not here is taken for the latest.
+    pub fn last_before(&self, boot: BootId) -> MarkNumber {
+        let place = self.0.iter().position(|(it, _)| *it == boot).map_or(0, |it| it + 1);
+        self.0.get(place).map_or(MarkNumber(0), |(_, last)| *last)
+    }
+
     /// The first of `boots` that got as far as this mark, in this history.
     pub fn first_to_reach(&self, mark: MarkNumber, boots: &[BootId]) -> Option<BootId> {
         self.0.iter().rev().find(|(boot, last)| *last >= mark && boots.contains(boot)).map(|(boot, _)| *boot)

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use anabranch_ledger::Lack;
 use anabranch_model::{Address, LogId, Zone};
-use anabranch_registry::Membership;
 use anabranch_registry::records::{ControllerRecord, LogRecord};
+use anabranch_registry::{Incarnation, Membership};
 use anabranch_wire::calls::control::{HostStatus, LogServerStatus, ZoneStatus};
 use futures::future::join_all;
 
@@ -45,10 +45,14 @@ pub async fn zone_statuses(
     let up = log_servers.iter().filter(|it| it.room.is_some()).map(|it| it.name.clone()).collect();
     let working = Vec::from_iter(members.serving.iter().map(|member| zone_at(member, &nodes)));
     let members_in = |zone: &Zone| working.iter().filter(|it| **it == Some(zone)).count();
-    // A log server does not say which members it has.
-    let members_needed = |zone: &Zone| members.size / 2 + 1 + members_in(zone);
-    let needs =
-        logs.iter().map(|(log, it)| context.logs.zones_needed_by(*log, it, &zones, &up, members_needed));
+    // The embedded registry has no members, and gives every process the same incarnation.
+    let common = if members.size == 0 { Some(registry.incarnations().await) } else { None };
+    let would_vouch = |lasting: &[Incarnation], zone: &Zone| match &common {
+        Some(present) => lasting.iter().any(|it| present.contains(it)),
+        // A log server does not say which members it has.
+        None => lasting.len() > members.size / 2 + members_in(zone),
+    };
+    let needs = logs.iter().map(|(log, it)| context.logs.zones_needed_by(*log, it, &zones, &up, would_vouch));
     let needs = join_all(needs).await;
 
     let status = |zone: &Zone| {

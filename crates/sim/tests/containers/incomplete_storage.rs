@@ -702,3 +702,40 @@ fn a_replaced_owner_that_is_cut_off_raises_no_alarm_over_what_its_successor_dele
         assert_eq!(world.count("objects_missing"), 0, "a false alarm");
     });
 }
+
+/// The object lands in the original, and its owner's log stands still for a moment. Another host starts on the copy then.
+#[test]
+fn a_host_that_starts_puts_nothing_into_a_copy_that_lacks_an_object_which_is_just_about_to_be_listed() {
+    for restarts in [false, true] {
+        World::run(0, async |world| {
+            let mut tuning = tiering_soon();
+            (tuning.controller.takeover_timeout, tuning.controller.max_sick_hosts) = (AGES, 0);
+            let (rig, owner, _, key) = start_three(&world, tuning).await;
+            let (deployment, segments, mut writer) =
+                (&rig.deployment, rig.segments().await, rig.stream.writer());
+            let own_key =
+                (0..KEYS).find(|key| segments[0].range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
+            let other = rig.owner_of(segments[1].container).await;
+            world.sleep(20 * SECOND).await;
+            let (copy, before) = (deployment.backend.objects(), deployment.objects());
+            deployment.finish("a write", rig.send(&mut writer, own_key..own_key + 1, 10).await).await;
+            world.cut(&owner.node, &world.node("registry"));
+            world.sleep(SECOND * 9 / 10).await;
+            deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
+            deployment.cluster.log_servers.iter().for_each(|it| world.cut(&owner.node, &it.node));
+            while deployment.objects() == before {
+                world.sleep(SECOND / 100).await;
+            }
+            deployment.backend.swap_for(copy);
+            if restarts {
+                other.crash();
+                other.start();
+            }
+            world.sleep(SECOND * 7 / 2).await;
+            let folder = format!("/container-{}/", segments[1].container);
+            let new =
+                deployment.objects().into_keys().find(|it| it.contains(&folder) && !before.contains_key(it));
+            assert_eq!(new, None, "it was put before the other could be listed; restarted: {restarts}");
+        });
+    }
+}

@@ -184,15 +184,3 @@ fn nothing_is_lost_or_stopped_in_storms_that_take_whatever_the_cluster_can_spare
         "it took {zones} zones, {disks} disks and {servers} servers"
     );
 }
-
-#[test]
-fn tmp_seeds() {
-    let from: u64 = std::env::var("FROM").map_or(0, |it| it.parse().unwrap());
-    let to: u64 = std::env::var("TO").map_or(0, |it| it.parse().unwrap());
-    for seed in from..to {
-        println!(
-            "SEED {seed} {:?}",
-            std::panic::catch_unwind(|| World::run(seed, take_the_cluster_at_its_word)).ok()
-        );
-    }
-}

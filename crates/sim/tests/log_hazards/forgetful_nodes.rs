@@ -185,9 +185,18 @@ async fn goes_on(world: &World, log: Log) -> bool {
     is_acknowledged
 }
 
-/// The three others keep running, out of touch. No disk fails.
 #[test]
 fn two_declared_servers_do_not_return_unseen() {
+    bring_back_two_declared_servers(false);
+}
+
+#[test]
+fn two_declared_servers_do_not_return_unseen_after_an_undrain() {
+    bring_back_two_declared_servers(true);
+}
+
+/// The three others keep running, out of touch. No disk fails.
+fn bring_back_two_declared_servers(are_undrained: bool) {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 5).await;
         let (cluster, (declared, others)) = (&scene.cluster, scene.cluster.log_servers.split_at(2));
@@ -196,6 +205,9 @@ fn two_declared_servers_do_not_return_unseen() {
         append(&log, "first").await;
         for server in declared {
             cluster.declare_lost(server).await.unwrap();
+            if are_undrained {
+                cluster.undrain_directly(&server.name()).await.unwrap();
+            }
         }
         world.sleep(3 * SECOND).await;
         let backup = cluster.registry_store.copy();

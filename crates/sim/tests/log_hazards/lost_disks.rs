@@ -217,3 +217,32 @@ fn declaring_a_minority_lost_that_is_only_cut_off_with_the_old_owner_loses_nothi
         assert!(!matches!(acknowledged, Some(Ok(_))), "the old owner has acknowledged an entry");
     });
 }
+
+#[test]
+fn a_declaration_that_has_lapsed_loses_nothing_when_the_disk_is_lost_after_all() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (owner, successor) = (scene.client("owner").await, scene.client("successor").await);
+        let log = scene.own(&owner, 1).await;
+        world.sleep(3 * SECOND).await;
+        assert_eq!(declare_from_behind_a_firewall(&scene).await.unwrap(), [LOG]);
+        append(&log, "one").await;
+        world.sleep(60 * SECOND).await;
+
+        world.cut(&world.node("owner"), &scene.server(2).node);
+        append(&log, "two").await;
+        drop(log);
+        let (declared, sleeper) = (scene.server(1), &scene.server(0).node);
+        declared.lose_power();
+        declared.node.disk().wipe();
+        declared.start();
+        world.sleep(3 * SECOND).await;
+        sleeper.pause();
+        let resume = async {
+            world.sleep(40 * SECOND).await;
+            sleeper.resume();
+        };
+        let log = futures::join!(scene.own(&successor, 2), resume).0;
+        assert_eq!(contents(&log).await, ["one", "two"]);
+    });
+}

@@ -422,7 +422,7 @@ fn a_drain_waits_while_an_open_ledger_is_in_one_zone() {
 }
 
 /// Zones are far apart and briefly cut off, and servers are drained and then wiped. In the end a zone goes with its disks.
-async fn storm_among_zones(world: World) {
+async fn storm_among_zones(world: World, removes: bool) {
     let (mut rng, site) = (world.rng_for("zone storm"), Site::start(world, 9, 3).await);
     let zones = [0, 1, 2].map(|zone| FIRST_ZONE.map(|it| it + zone));
     let names = zones.map(|zone| zone.map(|it| format!("log-{it}")).join(" "));
@@ -449,6 +449,11 @@ async fn storm_among_zones(world: World) {
     let drain = async |(server, after): (usize, Duration)| {
         site.world.sleep(after).await;
         site.await_drain(server).await;
+        if removes {
+            let name = site.cluster.log_servers[server].name();
+            let revision = site.registry.get::<LogServerRecord>(&name).await.unwrap().unwrap().revision;
+            assert!(site.registry.delete::<LogServerRecord>(&name, revision).await.unwrap());
+        }
         site.cluster.log_servers[server].lose_for_good();
         site.cluster.log_servers[server].node.disk().wipe();
     };
@@ -473,6 +478,13 @@ async fn storm_among_zones(world: World) {
 #[test]
 fn every_acknowledged_entry_is_in_two_zones_through_storms_of_breaks_and_drains() {
     for seed in 0..30 {
-        World::run(seed, storm_among_zones);
+        World::run(seed, |world| storm_among_zones(world, false));
+    }
+}
+
+#[test]
+fn every_acknowledged_entry_is_in_two_zones_through_storms_of_breaks_and_removals() {
+    for seed in 30..50 {
+        World::run(seed, |world| storm_among_zones(world, true));
     }
 }

@@ -372,11 +372,11 @@ pub struct Recency {
 }
 
 impl Recency {
-    /// How many of the present incarnations had begun when `ledger`, which is bound to this boot, was last known to be open.
-    pub fn lasting_since_open(&self, ledger: LedgerNumber) -> usize {
+    /// Those of the present incarnations that had begun when `ledger`, which is bound to this boot, was last known to be open.
+    pub fn lasting_since_open(&self, ledger: LedgerNumber) -> Vec<Incarnation> {
         let word = self.still_open.iter().filter(|it| it.ledger == ledger).flat_map(|it| &it.incarnations);
         let begun = Vec::from_iter(word.chain(&self.incarnations_at_boot));
-        self.incarnations.iter().filter(|it| begun.contains(it)).count()
+        self.incarnations.iter().filter(|it| begun.contains(it)).copied().collect()
     }
 }
 
