@@ -120,3 +120,4 @@ It ran the headers and the manifests on S3 that failed and gave bad reads, and n
 
 A later review only read the wait of 4 s and the marker in S3. Its runs for [bug 74](74-copy-of-a-running-cluster.md#attempt-to-break-it) had slow puts, but no swap.
 It noted two things, and ran neither. A host that *starts* on a copy within those 4 s does not wait. And an object that is found missing when it is listed late is not put again, so tiering waits until it is copied over or its owner restarts.
+A first attempt to simulate the former showed nothing, since the host put no object even without a restart. Both are among the known issues.
