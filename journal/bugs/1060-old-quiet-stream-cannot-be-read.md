@@ -17,3 +17,7 @@ A read that has to fetch stops after 64 blocks, or fewer if the cache is small. 
 ## Test
 
 `an_old_quiet_stream_gives_its_first_event_at_once_and_can_be_compacted`
+
+## Cost
+
+By reading, a quiet stream takes a delivery for each 64 blocks or fewer, so at least 63 for those 4,000 events. A read from the cache costs no more, and no format changes.

@@ -13,7 +13,7 @@ Only resets checked the time against the head.
 ## Fix
 
 A new group gets the same check. That alone would refuse even the present in a quiet stream whose events have all expired. So a stream's description says by when all before its head was stored, and a later time is let through.
-An expired event that was dated ahead of that is not noticed, since the times of expired events are not kept.
+An expired event that was dated ahead of that went unnoticed until [bug 1183](1183-slow-transaction-hides-a-lost-time.md) was fixed.
 
 ## Two suspicions that did not hold
 
@@ -22,3 +22,7 @@ A stream that has lost events to retention cannot be compacted, so compaction hi
 ## Test
 
 `a_new_group_is_refused_a_time_whose_events_have_expired_and_no_later_one`. `a_sinks_empty_rows_stand_for_every_key_once_the_first_segments_are_forgotten` covers the other two, and passed before the fix.
+
+## Cost
+
+By reading, a new group at a time asks the controller for each source's description, which has a new field, and may read from the head. A program that relied on such a start is now refused, and must start at the head.

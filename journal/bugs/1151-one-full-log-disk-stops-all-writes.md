@@ -20,6 +20,10 @@ Allocating eight files at every start was considered. Each idle server would the
 
 `a_server_stops_if_its_disk_is_too_full_for_a_file_ever_to_be_finished` failed before.
 
+## Cost
+
+By reading, one comparison when a file cannot be allocated. The server's copies cannot be read until an operator clears its disk and starts it. Among three servers, one more failure then stops writes.
+
 ## What is left
 
 A full disk with three files or more is still a smaller budget, which slows its logs unless there is a spare server. By reading, an event of over half of that room waits until the disk is cleared.

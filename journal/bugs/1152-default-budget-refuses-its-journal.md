@@ -17,3 +17,7 @@ A budget that nobody chose is raised to the least that the journal needs.
 ## Test
 
 `a_default_budget_that_has_shrunk_still_fits_the_journal` failed before.
+
+## Cost
+
+By reading, none in speed or formats. On a nearly full disk, a default budget can be more than a quarter of the free space, or more than all of it.

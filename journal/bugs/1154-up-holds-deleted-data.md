@@ -17,3 +17,7 @@ Stopping every node is a break, after which a cluster might be a copy. It holds 
 ## Tests
 
 `a_stream_that_is_deleted_after_a_restart_leaves_the_storage` and `storage_behind_a_link_or_a_mount_may_be_another_clusters`.
+
+## Cost
+
+By reading, `up` keeps one more watch of the registry, and writes two claims there whenever a log server's record changes. It makes no challenge, so a cluster that was pointed at that storage from outside cannot object.

@@ -17,3 +17,7 @@ The first two page, and the others raise tickets. Operators must load the new ru
 ## Test
 
 `every_cause_of_a_problem_has_an_alert`, which also covers any cause that is added later.
+
+## Cost
+
+By reading, Prometheus evaluates four more rules, over a metric that it had already. An object that cannot be read for 30 s now pages someone.

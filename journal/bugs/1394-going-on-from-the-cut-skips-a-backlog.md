@@ -19,3 +19,7 @@ It refuses a compacted stream. A pass after the backup may have hidden an event 
 
 `sim/tests/restores/rewinds.rs` has readers and a sink, scales on both sides of the cut, and two restores. `cli/tests/backups/rewinds.rs` has the command and HTTP, and `test_rewinds.py` has Python. They use the new call, so none was run before.
 The test that found it follows the old advice, and so still skips events.
+
+## Cost
+
+By reading, a rewind makes two or three calls to the controller, of which one may list the streams. Other reads cost no more, and no format changes.

@@ -9,3 +9,5 @@ An independent test of the tools for disasters found it, on real processes.
 **Fix.** `RealDisk::lock_to_read` opens files only to read, syncs nothing, and refuses changes. A folder that cannot be opened is named with the system's own words.
 
 **Test.** `a_folder_that_is_locked_to_read_is_not_opened_for_writing`. It uses the new call, so it was not run before. The test that found the bug now passes. It needs root, so it is not in `make test`.
+
+**Cost.** None, by reading.

@@ -11,3 +11,5 @@
 **What is left.** A [salvage](1390-salvage-and-holes.md) still takes such a run, since a takeover cannot decode the state. It then names the log's untiered events as missing, and fails. An offline backup saves them.
 
 **Test.** That seed, which is in `make test`, failed before. `an_offline_backup_ends_at_a_hole_though_an_unacknowledged_snapshot_follows` was written afterwards. Its twin for a salvage is expected to fail.
+
+**Cost.** By reading, an offline backup replays each such run once more. Running nodes do no more work.

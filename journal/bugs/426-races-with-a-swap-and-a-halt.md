@@ -10,4 +10,6 @@ These are **fixed**. A review of the design found them by reading. None was seen
 
 Making `inspect` itself fail after a halt was rejected, since most of its fifty callers pass on what they see only through the log.
 
-An upload is now repeated if any objection to puts arises while it is under way.
+## Cost
+
+By reading, each upload, manifest and verdict takes one more check in memory, and no further request. An upload is now repeated if any objection to puts arises while it is under way.

@@ -17,3 +17,7 @@ Keys that are to stop in the base are read from the base. A reader that stopped 
 ## Test
 
 `a_read_up_to_a_position_in_a_new_base_reports_no_damage`
+
+## Cost
+
+By reading, a reader looks through the places of its end once more when it seeks. A read that is to stop in a base now looks that base up, even while the stream's own segments still have the events.

@@ -23,4 +23,4 @@ That left a file whose metadata cannot be read either, which also failed every l
 
 ## Cost
 
-A look that fails costs one more request. A file whose metadata hangs is a hung mount, since no listing of its folder ends.
+By reading, a look no longer shows whether an object can be read, and one that fails costs one more request. A file whose metadata hangs is a hung mount, since no listing of its folder ends.

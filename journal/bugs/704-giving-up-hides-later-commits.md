@@ -18,3 +18,8 @@ For all other readers, an operator [accepts the loss](../accepting-losses.md). B
 ## Test
 
 `a_commit_that_waited_behind_a_piece_can_be_read_once_that_is_given_up` and `readers_and_groups_get_every_sound_event_once_the_loss_of_a_piece_is_accepted`
+
+## Cost
+
+By reading, a search by time asks the controller for the accepted losses, once or twice, and so does a subscription that meets damage. The protocol and the controller's log have new fields.
+Accepting a loss reads the whole stream. A stream may have 65,536 accepted gaps, which count against `metadata-bytes`.

@@ -17,3 +17,7 @@ Once an operator has [accepted the loss](../accepting-losses.md), readers pass t
 ## Test
 
 `a_compacted_stream_that_has_lost_a_piece_is_mended_by_writing_every_key_again`, which [now accepts the loss](../changed-tests/accepted-losses.md)
+
+## Cost
+
+By reading, it is that of [704](704-giving-up-hides-later-commits.md#cost), and one more pass for each acceptance. The stream stays unreadable until an operator acts. After that, a key whose latest event was lost has an earlier value or none, until it is written again.

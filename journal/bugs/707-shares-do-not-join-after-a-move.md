@@ -17,3 +17,7 @@ After a move to a new cluster, shares' positions could not be joined if only som
 ## Test
 
 `shares_positions_can_be_joined_after_a_move_though_only_one_was_saved_again`, which [now asks the cluster](../changed-tests/joining-after-a-move.md)
+
+## Cost
+
+By reading, one call to the controller for each position from an earlier cluster. Such a join needs a running cluster. Positions of one cluster are joined as before.

@@ -17,3 +17,7 @@ It is that of [714](714-a-stall-stops-named-writers.md): an append that finds no
 ## Test
 
 `a_name_takes_batches_after_openings_that_wrote_bursts_of_irregular_numbers_without_a_flush`, which also requires a replay to skip just the used numbers.
+
+## Cost
+
+By reading, it is that of [714](714-a-stall-stops-named-writers.md#cost): a replay after such a burst may need long-term storage, and the fix begins when an upgrade is finalised.

@@ -15,4 +15,6 @@ It does not check each key's order, as the old one did. The simulator's `offline
 ## The `offline` storm repeats the creation of its token
 
 After a restore it made one call to each host, of one second each. At seed 44 those began 0.2 s after a storm had ended, and both timed out, with an error that says to try again. A log server also took until 1.7 s after that storm to finish its start.
-It now tries until the scenario's usual limit for a step. A refusal still fails it, and no seed or draw has changed. It is **weaker** only in that a token need not be made within 2 s of a storm, which nothing promises. No one but its author has checked this yet.
+It now tries until the scenario's usual limit for a step. A refusal still fails it, and no seed or draw has changed. It is **weaker** only in that a token need not be made within 2 s of a storm, which nothing promises.
+
+An independent review, by reading, agrees. The limit is 150 s, and the call only sets up the restored site. What the storm requires of events, positions and state is the same.
