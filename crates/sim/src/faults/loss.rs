@@ -31,20 +31,24 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(5);
 /// The first may have been on its way, and a copy of a running disk may be a batch ahead of the third.
 const MARKS_TO_BE_PAST_A_COPY: usize = 4;
 
+/// The log servers whose losses have not been seen to be made good. Clones share the list.
+#[derive(Clone, Default)]
+pub struct Victims(Arc<Mutex<Vec<Arc<Process>>>>);
+
 pub struct Losses {
     auditor: Auditor,
-    victims: Mutex<Vec<Arc<Process>>>,
+    victims: Victims,
     may_go_unnoticed: bool,
     /// Held by the one fault at a time that the storm's end must not cut short.
     pub must_finish: tokio::sync::Mutex<()>,
 }
 
 impl Losses {
-    pub fn new(cluster: &Arc<Cluster>, storm: Duration) -> Self {
+    pub fn new(cluster: &Arc<Cluster>, storm: Duration, victims: Victims) -> Self {
         let believe_after = cluster.shape.believe_after;
         Self {
             auditor: Auditor::new(cluster),
-            victims: Mutex::default(),
+            victims,
             must_finish: Default::default(),
             may_go_unnoticed: believe_after.is_none_or(|wait| wait > storm + AFTERMATH),
         }
@@ -55,7 +59,7 @@ impl Strike {
     /// A log server that may lose its data now, if there is one.
     fn claim_victim(&mut self) -> Option<Arc<Process>> {
         let victim = self.log_server();
-        let mut victims = self.losses.victims.lock();
+        let mut victims = self.losses.victims.0.lock();
         let is_taken = victim.is_lost() || victims.iter().any(|other| other.node == victim.node);
         if is_taken || victims.len() == self.cluster.shape.copies / 2 {
             return None;
@@ -66,7 +70,7 @@ impl Strike {
 
     async fn release_once_made_good(&self, victim: &Process) {
         self.losses.auditor.wait_until_made_good(&victim.name()).await;
-        self.losses.victims.lock().retain(|other| other.node != victim.node);
+        self.losses.victims.0.lock().retain(|other| other.node != victim.node);
         self.count("loss_made_good");
     }
 

@@ -18,6 +18,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use self::loss::Losses;
+pub(crate) use self::loss::Victims;
 pub(crate) use self::passing::put_right;
 use crate::{Chance, Cluster, Process};
 
@@ -100,7 +101,12 @@ impl Storm {
     }
 
     pub async fn run(&self, cluster: &Arc<Cluster>) {
-        let (mut under_way, losses) = (Vec::new(), Arc::new(Losses::new(cluster, self.length)));
+        self.run_with(cluster, Victims::default()).await;
+    }
+
+    /// Storms that share their `victims` together destroy no more than one may.
+    pub(crate) async fn run_with(&self, cluster: &Arc<Cluster>, victims: Victims) {
+        let (mut under_way, losses) = (Vec::new(), Arc::new(Losses::new(cluster, self.length, victims)));
         let strikes = self.strike_again_and_again(cluster, &losses, &mut under_way);
         cluster.world.env().timeout(self.length, strikes).await;
         let _finished = losses.must_finish.lock().await;

@@ -180,15 +180,26 @@ impl Clerk {
     }
 
     async fn scribble(&mut self) -> Result<()> {
-        let Self { client, env, rng, .. } = self;
+        let Self { books, client, env, rng, .. } = self;
         let scribble = async {
             client.create_stream(SCRATCH, 2, Default::default()).await.map(drop).or_else(unless_raced)?;
             let stream = client.stream(SCRATCH).await?;
             for _ in 0..rng.u8(..3) {
-                match stream.named_writer("temp").await?.write(Sequence(1), [rng.u8(..)], "note").await {
-                    // Each note has its own key, so a use of the name that a restore brought back must be forgotten first.
-                    Err(Error::Invalid(why)) if why.contains("has an earlier use of the name") => {}
-                    written => written?.await?,
+                let (mut writer, key) = (stream.named_writer("temp").await?, rng.u8(..));
+                let note = format!("{:?}", writer.generation());
+                // Each note has its own key, so a use of the name that a restore brought back must be forgotten first.
+                let restored = books.restored_notes.lock().get(&(stream.id(), note.clone().into())).copied();
+                let contradicts_backup = restored.is_some_and(|it| it != key);
+                match writer.write(Sequence(1), [key], &note).await {
+                    Err(Error::Invalid(why))
+                        if contradicts_backup && why.contains("has an earlier use of the name") =>
+                    {
+                        env.count("earlier_use_refused")
+                    }
+                    written => {
+                        written?.await?;
+                        assert!(!contradicts_backup, "a new note of {note} was taken for the backup's");
+                    }
                 }
                 env.sleep(rng.span(Duration::from_millis(500))).await;
                 stream.forget_writer("temp").await?;

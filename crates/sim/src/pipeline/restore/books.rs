@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_client::{Client, Settings};
-use anabranch_model::{Address, EventId, Place, Position, Sequence};
+use anabranch_model::{Address, EventId, Place, Position, Sequence, StreamId};
 use anabranch_platform::Env;
 use anabranch_world::World;
 use fastrand::Rng;
@@ -30,6 +30,8 @@ pub struct Books {
     pub sighted: Mutex<Sighted>,
     /// Where the receipts ended in the last backup that was restored, and what had been acknowledged before it.
     pub last_restore: Mutex<(Vec<Place>, BTreeSet<Deposit>)>,
+    /// The key of each of the scribblers' notes that this site was restored with, by its stream and its text.
+    pub restored_notes: Mutex<BTreeMap<(StreamId, Vec<u8>), u8>>,
     credential: Option<Credential>,
     is_closed: AtomicBool,
 }
@@ -91,6 +93,7 @@ impl Books {
             ids,
             sighted,
             last_restore,
+            restored_notes: Mutex::default(),
             credential,
             is_closed,
         })

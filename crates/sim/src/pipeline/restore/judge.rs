@@ -9,7 +9,7 @@ use anabranch_client::{Client, ReadOptions, Start, StoredEvent, Stream};
 use anabranch_model::{Error, Position, Result};
 use fastrand::Rng;
 
-use super::bank::{BALANCES, DEPOSITS, RECEIPTS, SIDES, stream_of};
+use super::bank::{BALANCES, DEPOSITS, RECEIPTS, SCRATCH, SIDES, stream_of};
 use super::books::{Books, Deposit, balance_in};
 use crate::pipeline::Deployment;
 
@@ -55,6 +55,19 @@ async fn read_all(site: &Deployment, client: &Client, name: &str) -> Vec<StoredE
     site.finish("reading", read).await
 }
 
+async fn record_restored_notes(site: &Deployment, client: &Client, books: &Books) {
+    let mut notes = BTreeMap::new();
+    if let Some(stream) =
+        site.finish("opening a stream", async { Ok(client.stream(SCRATCH).await.ok()) }).await
+    {
+        for note in read_all(site, client, SCRATCH).await {
+            let other = notes.insert((stream.id(), note.payload().to_vec()), note.key()[0]);
+            assert_eq!(other, None, "one generation has stored two notes under one number");
+        }
+    }
+    *books.restored_notes.lock() = notes;
+}
+
 /// `covers` is a time before the backup began.
 pub async fn restored_site(
     site: &Deployment,
@@ -76,6 +89,7 @@ pub async fn restored_site(
     }
     require_right_balances(site, &client, books, &deposits).await;
     require_whole_transfers(site, &client, books, covers).await;
+    record_restored_notes(site, &client, books).await;
     require_once_in_order(books, &read_all(site, &client, RECEIPTS).await);
 
     let stream = site.finish("opening a stream", client.stream(DEPOSITS)).await;

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use self::books::Books;
 use self::vault::Vault;
 use super::{Deployment, Trial, Truth, Tuning, add_host, storage_faults, trouble_storage};
+use crate::faults::Victims;
 use crate::{Chance, Cluster, Credential, Process, Scenario, Storm};
 
 pub const RESTORE: Scenario = Scenario {
@@ -37,7 +38,7 @@ pub const RESTORE: Scenario = Scenario {
         "restored_in_place",
         "state_restored",
     ],
-    must_reach_in_a_soak: &["backup_overtaken"],
+    must_reach_in_a_soak: &["backup_overtaken", "earlier_use_refused"],
 };
 
 /// The same, but the site has no backup, and keeps its log servers' disks and its storage. Nothing acknowledged may be lost.
@@ -62,9 +63,9 @@ async fn cut_pipeline_short(world: World) {
     world.env().timeout(rng.span(Duration::from_secs(20)), trial.weather_storm(&mut rng)).await;
     storage_faults::put_right(&trial.deployment);
     vault.confirm(&trial.deployment.stop_and_back_up(&vault.backend, &mut rng).await);
-    destroy(&trial.deployment).await;
+    destroy(trial.deployment, &mut rng).await;
 
-    (trial.deployment, ..) = restore(&world, &vault, false, &mut rng).await;
+    (trial.deployment, ..) = restore(&world, &vault, None, &mut rng).await;
     trial.client = trial.deployment.client().await;
     for stream in &mut trial.streams {
         *stream =
@@ -87,22 +88,22 @@ async fn run(world: World, is_offline: bool) {
     let books = Books::new(&world, site.credential_for("bank", &mut rng).await, &mut rng);
     bank::create_streams(&site, &mut rng).await;
 
-    // Each site has one storm at most. Two together could destroy more of its disks than it promises to survive.
-    let mut is_stormy = false;
-    for disasters_left in (0..rng.pick(&[1, 1, 2])).rev() {
+    let mut victims = Victims::default();
+    for _ in 0..rng.pick(&[1, 1, 2]) {
         bank::open(&site, &books, &mut rng).await;
         add_compactors(&site);
         let vault = if is_offline { Vault::empty(&world) } else { Vault::open(&site, &books, &mut rng) };
         let witness = world.env().spawn(judge::witness(site.client().await, books.clone()));
         match is_offline {
-            true => stop_and_back_up(&site, &vault, !is_stormy, &mut rng).await,
-            false => await_disaster(&site, &vault, !is_stormy, &mut rng).await,
+            true => stop_and_back_up(&site, &vault, victims, &mut rng).await,
+            false => await_disaster(&site, &vault, victims, &mut rng).await,
         }
         drop(witness);
-        destroy(&site).await;
+        destroy(site, &mut rng).await;
         let (restored, covers);
-        is_stormy = if disasters_left == 0 { rng.bool() } else { world.rng_for("first restore").bool() };
-        (site, restored, covers) = restore(&world, &vault, is_stormy, &mut rng).await;
+        victims = Victims::default();
+        (site, restored, covers) =
+            restore(&world, &vault, rng.bool().then(|| victims.clone()), &mut rng).await;
         if is_offline && world.env().is_secure() {
             // The token went with the registry.
             site.create_token_again("bank", &mut for_token.clone()).await;
@@ -137,12 +138,12 @@ fn add_compactors(site: &Deployment) {
     }
 }
 
-async fn weather(storm: &Storm, site: &Deployment, mut rng: Rng) {
+async fn weather(storm: &Storm, site: &Deployment, victims: Victims, mut rng: Rng) {
     tracing::info!(?storm);
     site.world().set_mishap_chance(rng.pick(&[0.0, 0.02, 0.3]));
     tokio::select! {
         biased;
-        () = storm.run(&site.cluster) => {}
+        () = storm.run_with(&site.cluster, victims) => {}
         () = trouble_storage(site, rng.fork()) => {}
         () = add_host(site, storm.length, rng.fork()) => {}
     }
@@ -153,14 +154,12 @@ async fn weather(storm: &Storm, site: &Deployment, mut rng: Rng) {
 }
 
 /// Usually the site is lost in the storm. Otherwise the backups must first get going again.
-async fn await_disaster(site: &Deployment, vault: &Vault, is_stormy: bool, rng: &mut Rng) {
+async fn await_disaster(site: &Deployment, vault: &Vault, victims: Victims, rng: &mut Rng) {
     let (world, storm) = (site.world(), Storm::draw(rng));
     world.sleep(rng.span(Duration::from_secs(8))).await;
     let (moment, chance) = ((!rng.one_in(4)).then(|| rng.span(storm.length)), rng.fork());
     let calm = async {
-        if is_stormy {
-            weather(&storm, site, chance).await;
-        }
+        weather(&storm, site, victims, chance).await;
         let since = vault.calm_down();
         site.require("a backup", async || {
             vault.covers(None).filter(|it| *it >= since).ok_or("none is new".into())
@@ -181,33 +180,33 @@ async fn await_disaster(site: &Deployment, vault: &Vault, is_stormy: bool, rng: 
     }
 }
 
-async fn stop_and_back_up(site: &Deployment, vault: &Vault, is_stormy: bool, rng: &mut Rng) {
+async fn stop_and_back_up(site: &Deployment, vault: &Vault, victims: Victims, rng: &mut Rng) {
     let (world, storm) = (site.world(), Storm::draw(rng));
     world.sleep(rng.span(Duration::from_secs(8))).await;
-    if is_stormy {
-        world.env().timeout(rng.span(storm.length), weather(&storm, site, rng.fork())).await;
-    }
+    world.env().timeout(rng.span(storm.length), weather(&storm, site, victims, rng.fork())).await;
     vault.confirm(&site.stop_and_back_up(&vault.backend, rng).await);
 }
 
 /// The next site has machines of the same names, with nothing on them.
-async fn destroy(site: &Deployment) {
-    let world = site.world();
+async fn destroy(site: Arc<Deployment>, rng: &mut Rng) {
+    let world = site.world().clone();
     site.cluster.processes().iter().for_each(|it| it.lose_for_good());
     crate::faults::put_right(&site.cluster);
     for Process { node, .. } in site.cluster.processes().iter().map(Arc::as_ref) {
         node.disk().wipe();
     }
     world.env().count("site_lost");
-    // A fault that is on its way to the old file store must not reach the new one.
-    world.sleep(Duration::from_secs(30)).await;
+    // This closes its connections, so that a fault on its way to the old file store cannot reach the new one.
+    drop(Arc::into_inner(site).expect("nothing else holds the site"));
+    let longest_pause = Duration::from_secs(rng.pick(&[0, 1, 30]));
+    world.sleep(longest_pause.mul_f64(rng.f64())).await;
 }
 
-/// Also gives a time before which all that was acknowledged must be in the backup.
+/// It runs in a storm if it is given `victims`. Also gives a time before which all that was acknowledged must be in the backup.
 async fn restore(
     world: &World,
     vault: &Arc<Vault>,
-    is_stormy: bool,
+    victims: Option<Victims>,
     rng: &mut Rng,
 ) -> (Arc<Deployment>, Restored, Duration) {
     let (is_in_place, tuning, target) = (rng.bool(), draw_tuning(rng), vault.sound_target());
@@ -245,8 +244,8 @@ async fn restore(
         victim.start();
     }
     site.finish("creating the cluster", site.registry().cluster()).await;
-    if is_stormy {
-        weather(&Storm::draw(rng), &site, rng.fork()).await;
+    if let Some(victims) = victims {
+        weather(&Storm::draw(rng), &site, victims, rng.fork()).await;
     }
     let restored =
         site.require("the end of the restore", async || outcome.lock().clone().ok_or("it runs".into())).await;
