@@ -27,6 +27,7 @@ pub use runner::{Run, Scenario, Summary};
 
 pub const SCENARIOS: &[Scenario] = &[
     ledger::SCENARIO,
+    ledger::INIT,
     pipeline::SCENARIO,
     pipeline::REDELIVERY,
     pipeline::COPIES,

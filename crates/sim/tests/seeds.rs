@@ -20,6 +20,11 @@ fn ledgers_keep_their_promises_and_every_rare_path_is_reached() {
 }
 
 #[test]
+fn a_cluster_that_is_created_in_a_storm_keeps_its_promises() {
+    assert!(simulate("init", 300, None).contains("300 seeds passed"));
+}
+
+#[test]
 fn the_whole_store_keeps_its_promises_and_every_uncommon_path_is_reached() {
     assert!(simulate("pipeline", 300, None).contains("300 seeds passed"));
 }

@@ -13,11 +13,13 @@ mod successor;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_ledger::{LogClient, LogSettings, Node};
+use anabranch_ledger::{Init, Initialised, LogClient, LogSettings, Node};
 use anabranch_model::{ContainerId, LogId};
 use anabranch_platform::Env;
+use anabranch_registry::Registry;
 use anabranch_world::World;
 use fastrand::Rng;
 use futures::FutureExt;
@@ -30,7 +32,7 @@ use crate::{Auditor, Chance, Cluster, Scenario, Shape, Storm};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "ledger",
-    run: |world| run(world).boxed_local(),
+    run: |world| run(world, false).boxed_local(),
     must_reach_in_a_soak: &[],
     must_reach: &[
         "journal_batch_torn",
@@ -67,6 +69,14 @@ pub const SCENARIO: Scenario = Scenario {
     ],
 };
 
+/// The same, but the storm begins before the cluster exists, and strikes `init` too.
+pub const INIT: Scenario = Scenario {
+    name: "init",
+    run: |world| run(world, true).boxed_local(),
+    must_reach_in_a_soak: &["init_waited"],
+    must_reach: &["init_interrupted", "init_without_a_server"],
+};
+
 /// For each step after the storm. The longest honest wait is `believe_after`.
 const PROGRESS_WITHIN: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -87,25 +97,71 @@ struct Trial {
     rng: Rng,
 }
 
-async fn run(world: World) {
+async fn run(world: World, is_init_in_storm: bool) {
     let mut rng = world.rng();
-    let cluster = Cluster::start(&world, Shape::draw(&mut rng).with_drawn_zones(&world)).await;
+    let cluster = Cluster::start_without_init(&world, Shape::draw(&mut rng).with_drawn_zones(&world));
+    if !is_init_in_storm {
+        cluster.init().await;
+    }
     let (settings, storm) = (draw_settings(&cluster.shape, &mut rng), Storm::draw(&mut rng));
     tracing::info!(?settings, ?storm);
     let hosts = (0..rng.usize(2..=3)).map(|number| add_host(&cluster, number, &settings, &mut rng)).collect();
-    // The controller's log exists from the start, so it always needs an owner.
+    // The controller's log exists from the start, so it always needs an owner. A container's begins in the storm.
     let logs = [LogId::Controller, LogId::Container(ContainerId(0)), LogId::Container(ContainerId(1))];
-    let contests = logs[..rng.pick(&[1, 1, 2, 3])]
+    let contests = logs[..rng.pick(&[2, 2, 2, 3])]
         .iter()
         .map(|&log| Contest::draw(&cluster, log, &settings, &mut rng))
         .collect();
     let mut trial = Trial { cluster: cluster.clone(), hosts, contests, rng };
+    let contend = async {
+        if is_init_in_storm {
+            world.sleep(trial.rng.span(storm.length / 2)).await;
+            add_operator(&cluster);
+            await_init(&cluster).await;
+        }
+        trial.contend_for(storm.length).await;
+    };
     tokio::select! {
         biased;
         () = storm.run(&cluster) => {}
-        () = trial.contend_for(storm.length) => {}
+        () = contend => {}
+    }
+    if is_init_in_storm {
+        world.env().timeout(PROGRESS_WITHIN, await_init(&cluster)).await.expect("no progress with init");
     }
     trial.require_recovery().await;
+}
+
+/// Runs `init` until it succeeds, and again after each crash.
+fn add_operator(cluster: &Cluster) {
+    let Shape { copies, log_servers, .. } = cluster.shape;
+    let (init, is_under_way) =
+        (Init { id: cluster.id, copies, shares_storage: true }, Arc::new(AtomicBool::new(false)));
+    cluster.add("operator", move |env, registry| {
+        let is_under_way = is_under_way.clone();
+        async move {
+            if is_under_way.swap(true, Relaxed) {
+                env.count("init_interrupted");
+            }
+            // Faults are aimed at what is counted.
+            env.count("init_begun");
+            match init.run(&env, &registry, |_| env.count("init_waited")).await {
+                Ok(Initialised::Created(with)) if with.len() < log_servers => {
+                    env.count("init_without_a_server")
+                }
+                Ok(Initialised::Created(_)) => {}
+                Ok(Initialised::Already(id)) => assert_eq!(id, init.id),
+                Err(error) => return assert!(!error.is_refusal(), "init was refused: {error}"),
+            }
+            is_under_way.store(false, Relaxed);
+            std::future::pending().await
+        }
+    });
+}
+
+async fn await_init(cluster: &Cluster) {
+    let registry = Registry::new(&cluster.world.env(), cluster.registry.sound_path());
+    assert_eq!(registry.cluster().await, Ok(cluster.id));
 }
 
 pub(crate) fn draw_settings(shape: &Shape, rng: &mut Rng) -> LogSettings {
