@@ -189,6 +189,18 @@ impl Expected {
         }
     }
 
+    /// Commits one more event for each of the stream's keys.
+    pub async fn commit_to_every_key(&mut self, hosts: &[Address], name: &str, payload: &str) {
+        let shop = self.connect(hosts, "shop").await.unwrap();
+        let stream = shop.stream(name).await.unwrap();
+        let mut transaction = shop.begin(Duration::from_secs(600)).await.unwrap();
+        for key in Vec::from_iter(self.events[name].keys().cloned()) {
+            transaction.write(&stream, &key, payload).await.unwrap();
+            self.record(name, &key, payload);
+        }
+        transaction.commit().await.unwrap();
+    }
+
     /// Takes the place of the member that died in each group. Its output then has each event of the source once.
     async fn finish_groups(&mut self, shop: &Client) {
         for Group { name, source, output } in &self.groups {

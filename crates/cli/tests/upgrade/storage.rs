@@ -3,7 +3,7 @@
 use std::fs;
 
 use anabranch_client::Client;
-use anabranch_processes::wait_for;
+use anabranch_processes::{Role, wait_for};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
 use crate::checks::Expected;
@@ -40,6 +40,31 @@ fn an_index_that_the_release_paged_out_to_its_log_is_read_and_tiered() {
     let mut deployment = Deployment::of("paged-log");
     deployment.upgrade().unwrap();
     let (hosts, expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+    deployment.runtime.block_on(expected.check(&hosts));
+    deployment.run(&["node", "claim-storage"]).unwrap();
+    let admin = deployment.runtime.block_on(expected.connect(&hosts, "admin")).unwrap();
+    check_once_tiered(deployment, admin, &expected);
+}
+
+/// Nothing is tiered before the claim, so each takeover until then finds the pages in the log.
+#[test]
+fn an_index_that_the_release_paged_out_outlasts_merges_takeovers_and_kills_of_everything() {
+    let mut deployment = Deployment::of("paged-log");
+    deployment.upgrade().unwrap();
+    let (hosts, mut expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+    deployment.runtime.block_on(expected.commit_to_every_key(&hosts, "shop-crowded", "before a takeover"));
+    deployment.nodes.retain(|node| node.role != Role::Host);
+    let hosts = deployment.start(Role::Host, 2);
+    deployment.runtime.block_on(expected.commit_to_every_key(&hosts, "shop-crowded", "before a kill"));
+    deployment.restart_stores();
+    let hosts = deployment.start_nodes();
+    deployment.runtime.block_on(expected.check(&hosts));
+
+    let before = deployment.objects("+stream-").len();
+    deployment.run(&["node", "claim-storage"]).unwrap();
+    wait_for("a first object", || Ok((deployment.objects("+stream-").len() > before).then_some(()))).unwrap();
+    deployment.restart_stores();
+    let hosts = deployment.start_nodes();
     deployment.runtime.block_on(expected.check(&hosts));
     deployment.run(&["node", "claim-storage"]).unwrap();
     let admin = deployment.runtime.block_on(expected.connect(&hosts, "admin")).unwrap();
