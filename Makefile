@@ -64,7 +64,7 @@ lint-python:
 test-upgrade: build
 	@scripts/require etcd curl jq ip nft
 	scripts/build-next-release --release
-	target/release/anabranch-audit scenarios rolling-upgrade --clusters 1 --next-build target/next-release/anabranch
+	target/release/anabranch-audit scenarios rolling-upgrade rough-upgrade --clusters 1 --next-build target/next-release/anabranch
 
 # Breaks real clusters under load, and judges what their clients saw: first at random, and then by script, whatever came of
 # that. AUDIT may give flags for the first, such as --seed 7, and SCENARIOS may name some of the second.
@@ -88,6 +88,7 @@ soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- restore $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- offline $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- offline-pipeline $(FROM_SEED) --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- init $(FROM_SEED) --seeds $(SEEDS)
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60
 	target/release/anabranch-audit run --light $(FROM_SEED) --clusters 5 --faults 60 --progress-every 3

@@ -98,6 +98,7 @@ enum Scenario {
     LateLogServer,
     OtherBuild,
     RollingUpgrade,
+    RoughUpgrade,
     ExposedNodes,
     LostZones,
 }
@@ -142,7 +143,7 @@ impl Scenario {
             // Enough for the largest event. Its journal's files are still small enough for the usual budget.
             LoweredBudget => (3, 3, Setup::Budget(64)),
             WideCommits | ManyWriters => (3, 3, Setup::Budget(256)),
-            RollingUpgrade => (4, 4, Setup::Budget(256)),
+            RollingUpgrade | RoughUpgrade => (4, 4, Setup::Budget(256)),
             SmallAppends => (1, 3, Setup::Budget(256)),
             LateLogServer => (3, 3, Setup::LateLogServer),
             LostZones => (6, 6, Setup::Zones),
@@ -239,7 +240,11 @@ impl Scenario {
             LargeEvent => crowds::large_event(rig),
             LateLogServer => lasting::late_log_server(rig),
             OtherBuild => builds::other(rig, flags.other_build.as_ref().context("give --other-build")?),
-            RollingUpgrade => upgrade::rolling(rig, flags.next_build.as_ref().context("give --next-build")?),
+            RollingUpgrade | RoughUpgrade => upgrade::rolling(
+                rig,
+                flags.next_build.as_ref().context("give --next-build")?,
+                self == RoughUpgrade,
+            ),
             ExposedNodes => builds::exposed(rig),
             LostZones => zones::lost(rig),
         }
@@ -277,7 +282,7 @@ pub struct Scenarios {
     /// An `anabranch` program whose protocol and formats all differ, for the scenario `other-build`
     #[arg(long)]
     other_build: Option<PathBuf>,
-    /// The program that `scripts/build-next-release` makes, for the scenario `rolling-upgrade`
+    /// The program that `scripts/build-next-release` makes, for `rolling-upgrade` and `rough-upgrade`
     #[arg(long)]
     next_build: Option<PathBuf>,
     /// Set on the process that runs one scenario, in namespaces of its own.
@@ -325,9 +330,10 @@ impl Scenarios {
             println!("NOT TESTED: builds that do not match. It needs --other-build.");
             waiting.retain(|&(scenario, _)| scenario != OtherBuild);
         }
-        if self.next_build.is_none() && chosen.contains(&RollingUpgrade) {
+        let upgrades = [RollingUpgrade, RoughUpgrade];
+        if self.next_build.is_none() && chosen.iter().any(|it| upgrades.contains(it)) {
             println!("NOT TESTED: a rolling upgrade. `make test-upgrade` runs it.");
-            waiting.retain(|&(scenario, _)| scenario != RollingUpgrade);
+            waiting.retain(|(scenario, _)| !upgrades.contains(scenario));
         }
         let (total, program) = (waiting.len(), env::current_exe()?);
         let (mut running, mut failed) = (Vec::<(Scenario, String, Process)>::new(), Vec::new());

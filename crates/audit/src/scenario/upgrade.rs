@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anabranch_processes::{runbook, wait_for};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
 use super::rig::Rig;
@@ -29,10 +29,18 @@ struct Operator<'a, 'b> {
     steps: Vec<(&'static str, Time)>,
 }
 
-pub fn rolling(rig: &mut Rig, next_build: &Path) -> Result<()> {
-    let [define, upgrade, roll_back, finalise] = runbook::blocks("A rolling upgrade")?;
+/// If it `is_rough`, hosts restart undrained, and late copies of calls meet the other build. Writes may then wait.
+pub fn rolling(rig: &mut Rig, next_build: &Path, is_rough: bool) -> Result<()> {
+    let [mut define, upgrade, roll_back, finalise] = runbook::blocks("A rolling upgrade")?;
     let (old, new) = (rig.storm.cluster.binary.clone(), next_build.canonicalize()?);
-    rig.storm.load.stop_late_copies();
+    if is_rough {
+        let (drains, rest): (Vec<_>, Vec<_>) =
+            define.split_inclusive('\n').partition(|it| it.contains("drain host"));
+        ensure!(drains.len() == 2, "the runbook no longer has one line that drains, and one that undrains");
+        define = rest.concat();
+    } else {
+        rig.storm.load.stop_late_copies();
+    }
     rig.progress()?;
     rig.create(&rig.client()?, "from-new-clients", 4)?;
     rig.operate(&[crate::chore::Step::Wait])?;
@@ -63,7 +71,9 @@ pub fn rolling(rig: &mut Rig, next_build: &Path) -> Result<()> {
     operator.rig.note("a rolling restart");
     operator.run(&old, &format!("{define}{upgrade}"))?;
     operator.end_step("a rolling restart in the new formats")?;
-    operator.check_waits()?;
+    if !is_rough {
+        operator.check_waits()?;
+    }
 
     operator.start_old_nodes()?;
     operator.rig.recover()?;
