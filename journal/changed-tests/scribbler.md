@@ -6,11 +6,14 @@
 
 Any other refusal of the scribbler still fails the storm, as does this refusal of any other clerk. No seed, draw or limit has changed.
 
-The scribbler cannot tell whether this refusal is deserved, so only a unit test shows [bug 1050](../bugs/1050-unused-number-refused-after-a-restore.md).
+The scribbler could not tell whether this refusal was deserved, so only a unit test showed [bug 1050](../bugs/1050-unused-number-refused-after-a-restore.md).
 
 ## An independent review
 
 By reading, the storm is **weaker**. The old one was wrong at seed 20, but right at seed 13, where it found bug 1050. The exception excuses both, so undoing that bug's fix would no longer fail at the scribbler.
 It also excuses the refusal at a site that was never restored, in a stream that was made since the restore, and just after the name was forgotten.
 
-To put back: keep each note's generation and key in the books. Accept the refusal only at a restored site, and only if the backup had that generation's number 1 as used, with another key.
+## Put back
+
+Each note now names its generation, and the notes are read from each restored site before anything is written there. The refusal is accepted only if that stream was restored with a note of that generation, under another key. It is then required too.
+`restore` and `offline` pass. The refusal comes at about one seed in 50, so only a soak must reach it. They were not run with bug 1050's fix undone.

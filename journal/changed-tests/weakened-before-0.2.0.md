@@ -23,15 +23,15 @@ One that fails needs a fix, or else a mark and a place among the open bugs. Rows
 | Bug 67's `load_soon_settles_on_one_of_two_controllers_…` lost its mark | **weaker**, and not "stricter". It runs one seed, and 6 of 40 missed, so no test shows an open bug | The same test at 40 seeds, expected to fail |
 | The tests of bugs 177 and 236 pass since their draws shifted | **weaker**. Neither cause was traced, and no test shows either | For each, a seed that fails today under the same limits, expected to fail |
 | Bug 178's seed may no longer reach it | as strict for the rule, since the cause was fixed, and `badge::tests::copies` tests it. The seed shows little | Nothing. The paused host never had a test |
-| A site of the `restore` storm has at most one storm (f5abb15d) | **weaker**. Only the sum of lost disks was beyond the promise, but every fault of the second storm went | Both storms on one site, with one count of its lost disks |
-| It waits 30 s after a site is lost (f5abb15d) | slightly **weaker**. It hides a flaw of the rig, and no restore now follows a backup at once | End the old file store's faults with their site, and draw the pause from 0 to 30 s |
+| A site of the `restore` storm has at most one storm (f5abb15d) | **weaker**. Only the sum of lost disks was beyond the promise, but every fault of the second storm went | Put back, and it passes, as does `offline`. A loss that the first storm did not see made good counts throughout the second |
+| It waits 30 s after a site is lost (f5abb15d) | slightly **weaker**. It hides a flaw of the rig, and no restore now follows a backup at once | Put back, and it passes. The lost site's connections close with it. The pause is up to 30 s, and a third of the time there is none |
 | Its first token is tried twice (9a3008e6) | as strict. It does so only if no time has passed since the hosts were started | Nothing |
 | Its operator ends with its site (6c94269d) | as strict. But that this explains seed 71011711 was never shown | Run 71011711 and 93000076 at the commits where they failed, with only this change. Add both outcomes to [the failures](../fresh-seeds.md), which lack the second |
 | [Two tests of an unfinished copy](listings.md) finish it before their audit | **weaker**, as the price of bug 113's fix. Those objects now count, and no promise covers the loss of one | Nothing |
 | Pages that 0.1.0 left in a log go through no power cut | **weaker**, since they are still read | Merges, a takeover and power cuts on the `paged-log` fixture, and then its audit |
 | `await_empty_store` claims the storage | **weaker**. It claims after restarts that never overlapped too, so it would hide objects that are held for no reason | Claim only if those nodes were down at the same time |
-| No storm strikes a server before its first mark | **weaker**. The directed test has only power cuts | Seeds in which the storm runs beside `init` |
-| Half of the `ledger` seeds begin no log in the storm | **weaker** | A container's log that begins in the storm, in every seed |
+| No storm strikes a server before its first mark | **weaker**. The directed test has only power cuts | Put back as the `init` scenario, which passes 300 seeds. It is `ledger` with `init` inside the storm, so it has no real hosts or controllers |
+| Half of the `ledger` seeds begin no log in the storm | **weaker** | Put back, and it passes with every rare path reached. The controller's log always exists, so no seed now has only one log |
 | `old_copy` waits while servers are on empty folders | as strict within the promise, since that case replaced every copy | Nothing |
 | A surge excuses a delay on most of a node's links | **weaker** on purpose, since that is how a full queue of packets looks. A node with one slow link is still not excused | Nothing |
 | The worker's trial waited once for a fast store, and [slow start](slow-start.md) waits ever more seldom | **weaker** on purpose, in speed only | Nothing |
