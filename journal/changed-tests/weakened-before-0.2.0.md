@@ -17,8 +17,8 @@ One that fails needs a fix, or else a mark and a place among the open bugs. Rows
 | `a_client_that_has_never_heard_from_a_throttled_container_makes_no_detour` fills for 40 s, and then writes events of 6,000 bytes (9cb0873b) | **weaker**. The assertions are the same, but a smaller write at an earlier throttle is no longer tried. Nothing records which assertion failed | Put back, as `a_small_write_at_an_early_throttle_makes_no_detour`. That write makes no detour, but is not late, so only the check of lateness is left out |
 | `an_event_takes_two_messages_and_at_most_three_when_every_write_is_late` stalls disks for 250 ms of each 300 (1c978150) | **weaker**. A sixth of the writes now meet no stall, where a 60th did, which lowers the mean that it bounds. The same commit changed the enquiries that it counts | Put back, and it passes |
 | [Three bounds on clients' traffic](client-budget.md#after-that-check) were loosened | **weaker**, still. The bound on dials allows nine, where two were seen | The `5 / 4` in `outages.rs` is put back, and passes. The other two first guesses never held, and still do not: an idle reader gets 10.3 heartbeats from each host in 20 s, and 2 workers in 20 dial |
-| `rolling-upgrade` calls `stop_late_copies` ([why](../rolling-upgrades.md#two-builds-under-load)) | **weaker**. A held call rightly does not count as a wait, but no late copy now meets another build | A second run with late copies, under every rule but `check_waits` |
-| Its script drains hosts before it restarts them | as strict for the runbook, whose commands it runs. The limit is still 250 ms, and no recorded run has met it | Plain restarts in that second run. List the missed limit among the open bugs |
+| `rolling-upgrade` calls `stop_late_copies` ([why](../rolling-upgrades.md#two-builds-under-load)) | **weaker**. A held call rightly does not count as a wait, but no late copy now meets another build | Written as `rough-upgrade`, which `make test-upgrade` runs. It has not yet been run |
+| Its script drains hosts before it restarts them | as strict for the runbook, whose commands it runs. The limit is still 250 ms, and no recorded run has met it | `rough-upgrade` has plain restarts, and has not yet been run. List the missed limit among the open bugs |
 | [The overload tests'](overloaded-nodes.md) limits, length and seeds | Restored. The 60 s and the storm of ten times the capacity are back, and both older limits on packets are tests of bug 175. Counting moves in the registry is as strict | Nothing |
 | Bug 67's `load_soon_settles_on_one_of_two_controllers_…` lost its mark | **weaker**, and not "stricter". It runs one seed, and 6 of 40 missed, so no test shows an open bug | The same test at 40 seeds, expected to fail |
 | The tests of bugs 177 and 236 pass since their draws shifted | **weaker**. Neither cause was traced, and no test shows either | For each, a seed that fails today under the same limits, expected to fail |
@@ -28,7 +28,7 @@ One that fails needs a fix, or else a mark and a place among the open bugs. Rows
 | Its first token is tried twice (9a3008e6) | as strict. It does so only if no time has passed since the hosts were started | Nothing |
 | Its operator ends with its site (6c94269d) | as strict. But that this explains seed 71011711 was never shown | Run 71011711 and 93000076 at the commits where they failed, with only this change. Add both outcomes to [the failures](../fresh-seeds.md), which lack the second |
 | [Two tests of an unfinished copy](listings.md) finish it before their audit | **weaker**, as the price of bug 113's fix. Those objects now count, and no promise covers the loss of one | Nothing |
-| Pages that 0.1.0 left in a log go through no power cut | **weaker**, since they are still read | Merges, a takeover and power cuts on the `paged-log` fixture, and then its audit |
+| Pages that 0.1.0 left in a log go through no power cut | **weaker**, since they are still read | Put back in part, and it passes: `an_index_that_the_release_paged_out_outlasts_…` has merges, a takeover and two kills of every process. Those lose no unsynced write, as a power cut would |
 | `await_empty_store` claims the storage | **weaker**. It claims after restarts that never overlapped too, so it would hide objects that are held for no reason | Claim only if those nodes were down at the same time |
 | No storm strikes a server before its first mark | **weaker**. The directed test has only power cuts | Put back as the `init` scenario, which passes 300 seeds. It is `ledger` with `init` inside the storm, so it has no real hosts or controllers |
 | Half of the `ledger` seeds begin no log in the storm | **weaker** | Put back, and it passes with every rare path reached. The controller's log always exists, so no seed now has only one log |
