@@ -235,14 +235,7 @@ impl Caller {
                 .admit_release(Release { member, version, ranges: wanted }, &self.story.bounds())
                 .ok()?,
             3 | 4 => self.story.state.groups.admit_leave(member),
-            5 if !has_state => {
-                let plan = self.story.state.plan_changelog(&member.group, &self.story.limits).ok()?;
-                let sites = KeyRange::ALL.divide(plan.segments).zip(CONTAINERS.into_iter().cycle()).collect();
-                let is_free = self.story.state.streams.deleting(&plan.name).is_none();
-                is_free.then(|| {
-                    Record::CreateChangelog(member.group, plan.into(), sites, self.story.bounds().client())
-                })
-            }
+            5 if !has_state => self.create_changelog(member.group),
             6 => {
                 let rewind = Rewind { member, to: self.position(from.stream)? };
                 self.story.state.admit_rewind(&rewind, &self.story.bounds()).ok()?
@@ -255,6 +248,24 @@ impl Caller {
                 None
             }
         }
+    }
+
+    fn create_changelog(&self, group: GroupName) -> Option<Record> {
+        let plan = self.story.state.plan_changelog(&group, &self.story.limits).ok()?;
+        let sites = KeyRange::ALL.divide(plan.segments).zip(CONTAINERS.into_iter().cycle()).collect();
+        let is_free = self.story.state.streams.deleting(&plan.name).is_none();
+        is_free.then(|| Record::CreateChangelog(group, plan.into(), sites, self.story.bounds().client()))
+    }
+
+    /// Stops a group that has state, and deletes one of its sources. Calls that are drawn singly seldom come to that.
+    fn retire_stage(&mut self) -> Option<()> {
+        let stateful = self.story.state.groups.groups.iter().filter(|(_, it)| it.changelog.is_some());
+        let name = self.any(Vec::from_iter(stateful.map(|(name, _)| name.clone())))?;
+        for member in Vec::from_iter(self.story.state.groups.memberships().filter(|it| it.group == name)) {
+            self.story.enact(Ok(self.story.state.groups.admit_leave(member))).unwrap();
+        }
+        let source = self.any(self.story.state.groups.sources_of(&name)?)?;
+        self.request(self.story.state.streams.admit_delete(source).ok()??)
     }
 
     fn transact(&mut self) -> Option<Record> {
@@ -282,7 +293,9 @@ impl Caller {
                     let part =
                         NamePart { txn: who.txn, participant: who.participant, name: self.name(&CLIENTS)? };
                     self.story.enact(self.story.state.admit_name_part(part, &self.story.bounds())).ok()?;
-                    self.story.enact(self.story.state.admit_counted(who.txn, Some(3))).ok()?;
+                    if self.rng.bool() {
+                        self.story.enact(self.story.state.admit_counted(who.txn, Some(3))).ok()?;
+                    }
                 }
                 let segment = self.any(self.story.segments(id))?;
                 self.story.hand_in(who, &[(segment, 1024)], &[]).ok()?;
@@ -367,7 +380,8 @@ impl Caller {
         let principal = Principal { client: self.name(&CLIENTS).unwrap(), grants: Vec::new() };
         self.story.caller =
             Some(OnBehalfOf { token: Default::default(), principal, quotas: Quotas::default() });
-        let record = match self.rng.u8(..20) {
+        let record = match self.rng.u8(..21) {
+            20 if self.rng.u8(..4) == 0 => self.retire_stage().and(None),
             0..2 => self.administer().and(None),
             2 => self.join().and(None),
             3..7 => self.call_as_member(),
