@@ -20,7 +20,7 @@ These are the changes that no other file here records, apart from renamed words,
 
 | mutant | change | verdict |
 | --- | --- | --- |
-| `deletion-takes-state-unforced` | It names a new directed test, and not `random_calls` | as strict for the rule, but **weaker** for the random calls, which need no longer reach it. Have them delete the only source of a stopped group with state, and name them again |
+| `deletion-takes-state-unforced` | It names a new directed test, and not `random_calls` | as strict for the rule. The random calls now also stop a group with state and delete its source, and `deletion-takes-state-in-random-calls` names them. That mutant has not yet been run |
 | `declaration-outlasts-a-lost-disk`, `repeat-claims-an-old-position` | They are now `declaration-outlasts-restarts` and `a-repeat-gets-another-answer` | as strict, for the stronger rules |
 | `later-generation-is-forgotten` | It breaks the rule of gaps, and any test of `generations::` may catch it | as strict for the new rule |
 | The others that changed | They make the same mistake in code that was moved or rewritten | as strict |

@@ -22,4 +22,4 @@ Its assertions, its 30 seeds of 1,000 steps and its floor of 50 refusals are unc
 | It must also draw `RetainAhead`, `AcceptLosses`, `Backlogs` and `CountParts` | stricter |
 | A reset has `is_to_head: true` | as strict, since that lets a reset replace a start, as any could before. `false` is never drawn |
 | `RetainAhead` takes one of the two draws of `Retain` when it is admitted, and `AcceptLosses` takes half of those of `GiveUpPieces` | as strict, though each older kind gets fewer draws |
-| `CountParts` follows every `NamePart` | slightly **weaker**. No transaction has a named part and no count, as with `txn commit --parts`. To put back: draw whether to count |
+| `CountParts` follows every `NamePart` | slightly **weaker**. No transaction has a named part and no count, as with `txn commit --parts`. Put back: whether to count is now drawn |
