@@ -28,3 +28,4 @@ Opening every page instead would need no record, but each takeover would read a 
 - An abort can cost reads of the pages that were made since its events were tiered.
 - **Open:** there is only one try at those pages. If they cannot be read then, the container moves just after a snapshot, or the upgrade is not finalised, the objects stay until retention passes them. `an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again` is expected to fail.
 - Past 128 holes in a stream's part of a container, a new one must have two objects, past 256 four, and so on. That bounds snapshots and manifests.
+- No test yet fails if a page that could not be opened is taken to refer to nothing. `a_page_that_cannot_be_read_keeps_its_objects_when_a_transaction_among_them_is_aborted` was meant to, and passed with that rule broken.

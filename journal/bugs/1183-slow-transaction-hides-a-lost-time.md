@@ -33,3 +33,5 @@ One expired event that was dated far ahead has every earlier time refused for go
 
 The controller's log and the protocol have new fields. Each of retention's cuts takes up to 9 more bytes, which no quota counts.
 Cuts and seals from before an upgrade from 0.2.0 was finalised have no times. Only the first two checks cover their events.
+
+`a_group_is_refused_the_time_of_an_event_that_expired_after_a_restore` passes without the times from the backup's index, so no test needs that step yet.
