@@ -24,4 +24,4 @@ A timeout on the request would have freed the turn but not the storage's thread,
 ## Cost, and what is left
 
 - A whole object of 16 MiB takes two rounds of requests, where it took one. That was not measured.
-- Four such objects still take all the turns of their container, or of a file store. `status` names no problem while a read hangs.
+- Four such objects still take all the turns of their container, or of a file store. `status` names no problem while a read hangs. `another_stream_is_read_from_storage_though_four_objects_hang` is expected to fail.

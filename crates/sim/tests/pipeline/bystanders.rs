@@ -125,29 +125,46 @@ fn tiering_goes_on_though_no_old_objects_metadata_can_be_read() {
     });
 }
 
-/// Forty readers of it give up one after another, and forty more stay.
 #[test]
 fn another_stream_is_read_from_storage_though_many_readers_have_met_an_object_that_hangs() {
+    read_beside_hung_objects(1);
+}
+
+#[test]
+#[should_panic(expected = "a sound stream cannot be read")] // Known bug 1421
+fn another_stream_is_read_from_storage_though_four_objects_hang() {
+    read_beside_hung_objects(4);
+}
+
+/// Forty readers of them give up one after another, and forty more stay.
+fn read_beside_hung_objects(count: usize) {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning { hosts: 1, ..tiering_soon() }, 1).await;
-        rig.write(30, 10).await.unwrap();
-        rig.await_tiering().await;
-        let (_, hung) = rig.deployment.objects().pop_first().unwrap();
-        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
-        assert_eq!(other.map().await.unwrap().segments[0].container, rig.segments().await[0].container);
-        other.writer().write("key", "sound").await.unwrap().await.unwrap();
-        world.sleep(30 * SECOND).await;
+        let stored = async |name: String| {
+            let stream = rig.client.create_stream(&name, 1, Default::default()).await.unwrap();
+            assert_eq!(stream.map().await.unwrap().segments[0].container, rig.segments().await[0].container);
+            stream.writer().write("key", name).await.unwrap().await.unwrap();
+            world.sleep(30 * SECOND).await;
+            stream
+        };
+        let mut spoilt = Vec::new();
+        for number in 0..count {
+            spoilt.push(stored(format!("spoilt-{number}")).await);
+        }
+        let (hung, other) = (rig.deployment.objects(), stored("sound".into()).await);
         rig.deployment.backend.spoil_reads(move |read| {
-            if hung.starts_with(&read) { pending().boxed() } else { ready(read).boxed() }
+            let hangs = hung.values().any(|object| object.starts_with(&read));
+            if hangs { pending().boxed() } else { ready(read).boxed() }
         });
         let first_of = |stream: &Stream| {
             let stream = stream.clone();
             async move { stream.reader(Default::default()).await?.next_event().await }
         };
-        for _ in 0..40 {
-            assert!(world.env().timeout(15 * SECOND, first_of(&rig.stream)).await.is_none());
+        let reads = || spoilt.iter().cycle().take(40).map(first_of);
+        for read in reads() {
+            assert!(world.env().timeout(15 * SECOND, read).await.is_none());
         }
-        let _staying = Vec::from_iter((0..40).map(|_| world.env().spawn(first_of(&rig.stream))));
+        let _staying = Vec::from_iter(reads().map(|read| world.env().spawn(read)));
         world.sleep(30 * SECOND).await;
         let read =
             world.env().timeout(SECOND, first_of(&other)).await.expect("a sound stream cannot be read");
