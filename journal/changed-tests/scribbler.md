@@ -17,3 +17,5 @@ It also excuses the refusal at a site that was never restored, in a stream that 
 
 Each note now names its generation, and the notes are read from each restored site before anything is written there. The refusal is accepted only if that stream was restored with a note of that generation, under another key. It is then required too.
 `restore` and `offline` pass. The refusal comes at about one seed in 50, so only a soak must reach it. They were not run with bug 1050's fix undone.
+
+An independent review, by reading, found that **stricter**.
