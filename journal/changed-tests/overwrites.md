@@ -4,3 +4,5 @@
 The samples that it requires after the server's own writes are the same.
 
 An independent review, by reading, found it **stricter**.
+
+The audit's flipped bits now leave a file's time as it was, as a failing disk does. Otherwise a running server would stop at once, and would never have to read the damage.

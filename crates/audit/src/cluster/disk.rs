@@ -68,10 +68,11 @@ impl Disk {
             let bytes = fs::read(path)?;
             let mut places = (0..1000).filter_map(|_| rng.choice(0..bytes.len()));
             if let Some(place) = places.find(|&place| bytes[place] != 0) {
-                File::options()
-                    .write(true)
-                    .open(path)?
-                    .write_all_at(&[bytes[place] ^ 1 << rng.u8(..8)], place as u64)?;
+                let file = File::options().write(true).open(path)?;
+                let modified = file.metadata()?.modified()?;
+                file.write_all_at(&[bytes[place] ^ 1 << rng.u8(..8)], place as u64)?;
+                // A failing disk changes no time, and a server that saw one change would stop.
+                file.set_modified(modified)?;
             }
         }
         Ok(())
