@@ -28,3 +28,6 @@ The package reads two private attributes of a task, since asyncio has no way to 
 
 Only tasks can be listed. An error is not seen in a thread pool's future, in that of a `gather` which nothing awaits, or in a task that is still busy cleaning up.
 To the package, the first looks just like a thread that has caught the error. `test_a_write_whose_error_lies_unread_in_a_thread_pool_aborts_its_transaction` is expected to fail.
+
+An independent test of this fix found two more forms. `cancel()` on a task that has already failed marks its exception as taken, so `test_cancelling_a_task_whose_write_has_failed_aborts_its_transaction` is expected to fail.
+And a task may catch the error, and later raise one that does not have it as a cause.

@@ -21,3 +21,8 @@ A reader from a time, or from a time's position in a base, now makes the same ch
 ## Cost
 
 Every read from a time that has an end asks the controller once more. As from the head, any later event in the base refuses the read, even one that has replaced nothing.
+
+## What is left
+
+An independent test of this fix found that a time's position is not checked if the base has no event of that time or later. It then lies in the live segments, and looks like any other position.
+That happens when the replacing event is dated before the time, as a slow transaction's is. `a_times_position_leaves_out_no_key_that_an_event_of_an_earlier_time_has_replaced` is expected to fail. No fix has been tried.

@@ -220,6 +220,24 @@ def test_a_write_whose_error_lies_unread_in_a_thread_pool_aborts_its_transaction
         pool.submit(txn.write, "missing", "key", "5")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1361: cancel() hides the error")
+def test_cancelling_a_task_whose_write_has_failed_aborts_its_transaction(
+    cluster: Cluster, output: str
+) -> None:
+    async def main() -> None:
+        async with await (await aio.connect(cluster.address)).transaction() as txn:
+
+            async def credit() -> None:
+                await txn.write("missing", "key", "5")
+
+            await txn.write(output, "key", "-5")
+            await asyncio.wait([task := asyncio.create_task(credit())])
+            task.cancel()
+
+    with pytest.raises(AbortedError):
+        asyncio.run(main())
+
+
 def test_a_task_that_fails_for_another_reason_aborts_no_transaction(
     cluster: Cluster, client: Client, output: str
 ) -> None:

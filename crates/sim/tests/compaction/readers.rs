@@ -413,3 +413,23 @@ fn a_read_from_a_time_up_to_a_cut_that_compaction_has_passed_never_leaves_a_key_
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the key is left out: Ok(\"\")")] // Known bug 1420
+fn a_times_position_leaves_out_no_key_that_an_event_of_an_earlier_time_has_replaced() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world, hasty(), 1).await;
+        let mut transaction = rig.client.begin(60 * SECOND).await.unwrap();
+        transaction.write(&rig.stream, "card", "late").await.unwrap();
+        world.sleep(SECOND).await;
+        let time = world.env().wall_clock();
+        put(&rig, [("card", "debit")]).await;
+        let until = Some(rig.stream.tail().await.unwrap());
+        transaction.commit().await.unwrap();
+        compact(&rig).await;
+        await_pass(&rig).await;
+        let from = Start::At(rig.stream.position_at(time).await.unwrap());
+        let read = pairs(&rig, ReadOptions { from, until, ..Default::default() }).await;
+        assert!(matches!(read, Err(Error::Truncated { .. })), "the key is left out: {read:?}");
+    });
+}

@@ -1,0 +1,13 @@
+# Bug 1540: after a zone's loss, a client can listen only to hosts in that zone
+
+**Open.** It is a stall, and loses nothing. The simulator's tests of a lost zone found it when their draws shifted. At d55608fc, 3 of 32 seeds of a frozen zone missed a limit.
+
+## Cause
+
+- **A write took 863 ms, where 800 is allowed (seed 2).** Each change of routes uses up a client's watches, and a zone's loss makes several. The last watch that its budget allowed went to a frozen host.
+- **A client without datagrams waited 5 and 8 s, where 3 is allowed (seeds 19 and 21).** Its gateway and all three of its watches were at frozen hosts, and it never found those silent.
+
+## Test
+
+`a_zone_that_loses_power_stalls_clients_no_longer_than_one_machine_would` is expected to fail, with its seeds and limits unchanged: at seed 2 a write takes 928 ms. That run was not traced, so it is only inferred that its cause is the first.
+The mark hides any other miss in that test, which is **weaker**. Its siblings for a frozen zone and one that is cut off make the same checks, and must pass.
