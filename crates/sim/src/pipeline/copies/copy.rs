@@ -1,6 +1,7 @@
 //! A second cluster that is started from snapshots of a [`Deployment`]'s disks, and is given the same long-term storage.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_client::Client;
@@ -93,8 +94,11 @@ impl ClusterCopy {
             let (stores, settings) =
                 (Vec::from_iter(stores.iter().map(|it| address_of(&it.node))), tuning.host.clone());
             let registrys_node = world.node("copy-registry");
+            let accepts_move = Arc::new(AtomicBool::new(false));
             let address = copy.add(host.node.name(), move |env, node, registry, listener| {
-                let (storage, settings) = (Arc::new(FileStore::new(&env, &stores)), settings.clone());
+                let (storage, mut settings) = (Arc::new(FileStore::new(&env, &stores)), settings.clone());
+                let (was_accepted, accepts_move) = (accepts_move.load(Relaxed), accepts_move.clone());
+                settings.accepts_moved_log_servers = was_accepted;
                 let (registrys_life, registrys_node) = (registrys_node.life(), registrys_node.clone());
                 async move {
                     let Err(error) =
@@ -102,6 +106,12 @@ impl ClusterCopy {
                     match error {
                         Error::Damaged(_) => env.count(COPY_REFUSED),
                         Error::MustRestart(_) if registrys_node.life() != registrys_life => {}
+                        // Its log servers have all taken their new addresses while it was stopped.
+                        Error::Invalid(advice)
+                            if !was_accepted && advice.starts_with("no log server is where it was") =>
+                        {
+                            accepts_move.store(true, Relaxed);
+                        }
                         error => panic!("a host of the copy stopped: {error}"),
                     }
                 }
