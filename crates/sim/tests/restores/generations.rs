@@ -291,3 +291,22 @@ fn a_use_that_was_being_opened_during_the_backup_is_not_called_forgotten() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "its lost event is not asked for")] // Known bug 1042
+fn a_forget_before_the_replay_does_not_end_the_backups_own_use() {
+    World::run(1, async |world| {
+        let (old, client, stream) = start(&world).await;
+        let mon = pay(&stream, "mon").await.unwrap();
+        let mut run = Run::start(&client, &target(&old), Kind::Single, &Progress::default()).await.unwrap();
+        let backup = run.back_up().await.unwrap().backup;
+        let mut till = stream.resume_writer_in("till", mon).await.unwrap();
+        till.write(Sequence(2), "late", "event").await.unwrap().await.unwrap();
+
+        let (_site, client) = promote(&old, &backup, 1).await;
+        let stream = client.stream("payments").await.unwrap();
+        stream.forget_writer_in("till", mon).await.ok();
+        let replayed = replay(&stream, "mon", mon).await;
+        assert_ne!(replayed, Err(Error::WriterForgotten), "its lost event is not asked for");
+    });
+}
