@@ -5,3 +5,5 @@ There a host of the copy started before its log servers, and recorded the origin
 
 The storm now does what that message says: it starts the host again with `--accept-moved-log-servers`. A second such refusal still fails, as does any other. The checks of the original are the same.
 It is **weaker** in one way: it no longer shows that a copy's host needs no such flag. A host that recorded only servers which it had reached would need none.
+
+An independent reader accepted it, and noted that it does not check that the servers really had moved.

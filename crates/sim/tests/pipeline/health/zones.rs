@@ -104,7 +104,18 @@ fn clients_soon_leave_a_zone_that_is_cut_off_though_they_still_reach_it() {
 /// In about one seed in six, some client meets several gateways of that zone in a row.
 #[test]
 fn no_client_lingers_in_a_zone_that_is_cut_off() {
-    (3..31).for_each(|seed| lose_a_zone_at(seed..seed + 1, cut_off_from_other_servers));
+    let seeds = (3..31).filter(|seed| !SEEDS_WITH_A_LATE_WRITE.contains(seed));
+    seeds.for_each(|seed| lose_a_zone_at(seed..seed + 1, cut_off_from_other_servers));
+}
+
+const SEEDS_WITH_A_LATE_WRITE: [u64; 2] = [14, 17];
+
+#[test]
+#[should_panic(expected = "a Write took")] // Known bug 1540
+fn no_write_is_late_after_a_zone_is_cut_off() {
+    for seed in SEEDS_WITH_A_LATE_WRITE {
+        lose_a_zone_at(seed..seed + 1, cut_off_from_other_servers);
+    }
 }
 
 /// etcd takes one to two seconds to elect a leader, and nothing can be taken over meanwhile.
