@@ -13,7 +13,7 @@ profile:
 # As `build`, with a benchmark that can also run Kafka, which this fetches. It needs JDK 17 and Maven.
 build-kafka:
 	rm -rf target/kafka
-	mvn -B -q -f crates/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"
+	mvn -B -q -f testing/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"
 	scripts/guided-build --features anabranch-bench/kafka
 
 # What users install, in target/dist: an archive of the programs, and a Python wheel.
@@ -56,7 +56,7 @@ test-python: lint-python
 lint-python:
 	@python/tools/install dev
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
-	$(VENV)/ruff check --no-cache --line-length 110 crates/audit
+	$(VENV)/ruff check --no-cache --line-length 110 testing/audit
 	cd target && $(VENV)/stubtest anabranch._native
 
 # Runs the runbook's rolling upgrade, roll back, upgrade and finalising under the audit's load, from this build to the example
@@ -202,9 +202,9 @@ FUZZ_SECONDS = 300
 HOST = $(shell rustc --print host-tuple)
 COVERAGE = level=4 inline-8bit-counters pc-table trace-compares
 fuzz:
-	cp Cargo.lock crates/fuzz/guided/
+	cp Cargo.lock testing/fuzz/guided/
 	RUSTFLAGS="-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)" cargo build --release \
-		--manifest-path crates/fuzz/guided/Cargo.toml --target $(HOST) --target-dir target/fuzz
+		--manifest-path testing/fuzz/guided/Cargo.toml --target $(HOST) --target-dir target/fuzz
 	cd target/fuzz && for target in $(FUZZ); do mkdir -p corpus/$$target && FUZZ_TARGET=$$target \
 		$(HOST)/release/guided-fuzz corpus/$$target -artifact_prefix=$$target- -max_total_time=$(FUZZ_SECONDS) \
 		-max_len=2000 -len_control=0 -timeout=120 -close_fd_mask=1 || exit; done

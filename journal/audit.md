@@ -1,7 +1,7 @@
 # An audit that cannot see inside
 
 **Problem.** The simulator and the fault tests were written with the servers in view, so they may share the servers'
-assumptions. [crates/audit](../crates/audit) was written from the public documents alone.
+assumptions. [testing/audit](../testing/audit) was written from the public documents alone.
 
 **What is true?** One way is to model the store, and search for an order that explains the record. But the store tells
 each event's segment and offset, so a final read from the head *is* the order. Each promise is then one pass over the
@@ -108,7 +108,7 @@ At bc20119, `run --clusters 4 --faults 40 --seed 900` made 160 faults over 6.8 m
 
 ## Datagrams and resets
 
-A third independent check listed the promises afresh. [The audit's README](../crates/audit/README.md) has every check by name.
+A third independent check listed the promises afresh. [The audit's README](../testing/audit/README.md) has every check by name.
 
 | promise | what covers it |
 | --- | --- |

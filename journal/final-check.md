@@ -1,6 +1,6 @@
 # The final check of release 0.2.0
 
-This is the second independent check of [the promises](../docs/promises.md) with [the audit](../crates/audit/README.md). [The first](independent-check.md) was starved of CPU, and left out most scenarios.
+This is the second independent check of [the promises](../docs/promises.md) with [the audit](../testing/audit/README.md). [The first](independent-check.md) was starved of CPU, and left out most scenarios.
 The checker wrote none of the servers or clients, apart from the fix of bug 340.
 
 **It made 190 runs with 3,413 faults. None found an event lost, repeated or reordered, or a wrong answer.**

@@ -29,7 +29,7 @@ The price is that a host which is starved in slices of a few milliseconds, and b
 
 ## What went wrong on the way
 
-The tests in `crates/sim/tests/pipeline/health` were written from the requirements by someone who did not write the cure, and then the rules had a hostile review. Every first version below seemed right when it was written.
+The tests in `testing/sim/tests/pipeline/health` were written from the requirements by someone who did not write the cure, and then the rules had a hostile review. Every first version below seemed right when it was written.
 
 | first version | what happened | the rule now |
 | --- | --- | --- |

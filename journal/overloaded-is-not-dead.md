@@ -38,7 +38,7 @@ The faster probes go over the same connection, one at a time. Datagrams would gi
 
 ## What went wrong on the way
 
-Each was found by a test in `crates/sim/tests/pipeline/health/overload.rs`.
+Each was found by a test in `testing/sim/tests/pipeline/health/overload.rs`.
 
 | first version | what happened | the rule now |
 | --- | --- | --- |

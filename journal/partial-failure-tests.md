@@ -8,10 +8,10 @@ report, before the cures, by someone who did not write the cures.
 
 ## What they measure
 
-- **In the simulator** ([health](../crates/sim/tests/pipeline/health)), six hosts serve sixteen terminals, a stage and two readers. Each is a client of its own, since
+- **In the simulator** ([health](../testing/sim/tests/pipeline/health)), six hosts serve sixteen terminals, a stage and two readers. Each is a client of its own, since
   a client that is shared learns of a fault once for all. Half of the terminals have no datagrams, as where UDP is blocked. Every wait is recorded, and a limit applies
   to the part of a wait that lies after the time allowed for healing. A limit on waits that *begin* then would miss a write that is stuck from earlier.
-- **On real processes** ([drills](../crates/drills/src/partial_failure.rs)), `make test` requires only that writes and commits go on while the fault lasts, and `make bench-partial` enforces the times.
+- **On real processes** ([drills](../testing/drills/src/partial_failure.rs)), `make test` requires only that writes and commits go on while the fault lasts, and `make bench-partial` enforces the times.
 - **False alarms** have tests of their own, in which no log may get a new owner. They are what stops a cure from moving load at every hiccup.
 
 ## What they showed before the cures

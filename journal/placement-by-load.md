@@ -33,7 +33,7 @@ each return would have put segments back on a host that had shed them.
 
 ## Numbers
 
-In the simulator, with 16 segments on four hosts ([the tests](../crates/sim/tests/pipeline/balancing.rs)):
+In the simulator, with 16 segments on four hosts ([the tests](../testing/sim/tests/pipeline/balancing.rs)):
 
 | load | what happened |
 | --- | --- |

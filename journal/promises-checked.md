@@ -1,7 +1,7 @@
 # The check of release 0.1.0
 
 This is the outcome of an independent check of [every promise](../docs/promises.md), by someone who wrote none of the servers or clients.
-[The audit](../crates/audit/README.md) runs every node as its own process, records what clients send and get back while nodes fail under load, and judges the record.
+[The audit](../testing/audit/README.md) runs every node as its own process, records what clients send and get back while nodes fail under load, and judges the record.
 
 **On release 0.1.0 it made 236 runs, with 2,835 faults (1,924 with security) and 79,017,541 events.** No event was lost, repeated or reordered.
 [Two runs failed](#the-runs-that-failed), and one of those was judged only for progress. [A later check](independent-check.md) follows it, and [the changelog](../CHANGELOG.md) says which of the bugs named here are fixed.
@@ -53,7 +53,7 @@ A row is also called broken if the README lists an open bug against it, whether 
 ## The runs
 
 All had a release build of e1037eb3, with every node as its own process, on 18 cores of a machine whose other 14 were busy. Other tests shared two of the 18 for part of the time. Several clusters ran at once: up to four storms, and scenarios beside them.
-The audit was that commit's too, so it did not yet [let an overdue administrator drop its deadlines](../crates/audit/README.md).
+The audit was that commit's too, so it did not yet [let an overdue administrator drop its deadlines](../testing/audit/README.md).
 Storms and `applications` had Python's clients. `other-build` had a `dev` build of 52adcb5. [The journal](audit-runs.md) has the runs on earlier code, and those which show that the rules can fail.
 
 All 59 scenarios ran, and the 52 that can run both with security and without it did so. Those with many faults for their cost ran again on fresh seeds, and a number in brackets says how often.

@@ -18,7 +18,7 @@ Only the last of these was built, so the comparison is by argument and has no nu
 | --- | --- | --- |
 | Step sans-I/O nodes directly | fastest; no executor | The drivers would go untested: retries, timeouts, reconnection, the order of awaits. Or every protocol, a takeover included, becomes a hand-written state machine. |
 | turmoil | ready-made; plain tokio code | We need to freeze a node for 20 s while its sockets fill, to tell power loss from a crash, and to let the seed choose the order of tasks within a node. |
-| `Env`, with `crates/world` behind it | the drivers run too; any fault can be added | An executor and a network to own, and one dynamic call for each sleep, spawn or socket operation in production. |
+| `Env`, with `testing/world` behind it | the drivers run too; any fault can be added | An executor and a network to own, and one dynamic call for each sleep, spawn or socket operation in production. |
 
 Two things would break repeatability. tokio's `watch` wakes its receivers in an order that it draws itself, so the
 executor sorts the tasks woken by each poll before the seed picks one. An unbiased `select!` draws too, so a test

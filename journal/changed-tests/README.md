@@ -14,13 +14,13 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 
 | test | change | verdict |
 | --- | --- | --- |
-| **crates/audit/src/schedule/mod.rs** | | |
+| **testing/audit/src/schedule/mod.rs** | | |
 | `a_seed_decides_the_faults_and_a_deck_has_every_kind` | Its deck includes overloads | as strict |
-| **crates/bench/src/check/tests.rs** | | |
+| **testing/bench/src/check/tests.rs** | | |
 | `an_abandoned_commit_may_succeed_if_the_run_stops_before_its_worker_is_replaced` | No longer expected to fail | stricter |
-| **crates/bench/src/director/targets.rs** | | |
+| **testing/bench/src/director/targets.rs** | | |
 | `each_role_hits_what_the_workload_describes` | Has a case for a zone | stricter |
-| **crates/bench/tests/runs.rs** | | |
+| **testing/bench/tests/runs.rs** | | |
 | `every_event_is_verified_through_faults_with_tls_and_a_token` | Looks for the token's creation in the access log. A denied request would have matched too, so it now requires `done` ([why](forks.md)) | as strict again |
 | **crates/cli/tests/another_cluster.rs** | | |
 | `a_gateway_does_not_serve_another_cluster_that_has_its_hosts_address` | Runs `init` ([why](init.md)) | as strict |
@@ -60,7 +60,7 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 | `one_host_of_three_that_loses_packets_is_always_found_sick_in_time` | No longer expected to fail | stricter |
 | **crates/controller/tests/cluster/quotas.rs** | | |
 | `an_administrator_gets_through_when_only_the_log_servers_reserve_is_left` | Fills the reserve with deletions, and listings must then be answered ([why](reads-without-entries.md)) | as strict |
-| **crates/fingerprint/src/tests.rs** | | |
+| **testing/fingerprint/src/tests.rs** | | |
 | `the_fingerprint_that_a_failure_shows_is_good_only_with_the_next_version` | Removed. `a_refresh_accepts_a_change_…` lets a version change until it is released ([why](formats.md)) | **weaker** |
 | **crates/host/src/container/core/tests.rs** | | |
 | `a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room` | Starts its own log servers, with the same budget ([why](health.md)) | as strict |
@@ -80,77 +80,77 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 | `an_events_pieces_join_up_to_the_event` | Also parses the payload back ([why](unlisted.md)) | stricter |
 | **crates/registry/src/fingerprint.rs** | | |
 | `formats_have_not_changed_without_their_versions` | Covers the new types ([why](rolling-upgrades.md)) | as strict |
-| **crates/sim/tests/containers/incomplete_storage.rs** | | |
+| **testing/sim/tests/containers/incomplete_storage.rs** | | |
 | `a_copy_that_does_not_answer_at_first_is_not_called_whole_and_one_that_stays_silent_is_called_unchecked` | The cluster must not be called whole without its storage ([why](health.md)) | stricter |
 | `nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_without_the_registry` | Objects must now have counted, and the copy is finished before the audit. It no longer shows that every event survives the loss of objects put without the registry ([why](listings.md)) | **weaker** |
 | `nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost` | Objects must now have counted, and the copy is finished before the audit. It no longer shows that every event survives the loss of objects put without the registry ([why](listings.md)) | **weaker** |
-| **crates/sim/tests/control/full_logs.rs** | | |
+| **testing/sim/tests/control/full_logs.rs** | | |
 | `a_new_leader_truncates_a_log_that_has_filled_its_servers_though_nothing_else_happens` | Fills the log with renewals, and not listings ([why](reads-without-entries.md)) | as strict |
-| **crates/sim/tests/control/reserve.rs** | | |
+| **testing/sim/tests/control/reserve.rs** | | |
 | `no_event_is_lost_though_log_servers_lose_power_while_they_compact_their_files` | Deletes 120 streams, and not 60, since a deletion writes less. It still requires 10 compacted files, under the same power cuts and seeds ([why](reads-without-entries.md)) | as strict |
 | `a_stream_can_be_deleted_on_a_full_log_without_security_though_a_worker_has_kept_renewing` | No longer expected to fail | stricter |
 | `a_full_cluster_recovers_though_very_many_request_ids_were_asked_for_before_hosts_restarted` | No longer expected to fail | stricter |
-| **crates/sim/tests/control/verdicts.rs** | | |
+| **testing/sim/tests/control/verdicts.rs** | | |
 | `a_leader_whose_hosts_lack_storage_gives_way_to_a_standby_that_reaches_as_many_and_a_better_one` | No longer expected to fail | stricter |
-| **crates/sim/tests/control/waits.rs** | | |
+| **testing/sim/tests/control/waits.rs** | | |
 | `a_ledger_of_two_members_is_taken_over_without_one_of_them_after_an_outage_of_the_registry` | No longer expected to fail | stricter |
-| **crates/sim/tests/guarantees.rs** | | |
+| **testing/sim/tests/guarantees.rs** | | |
 | `the_known_issues_name_just_the_tests_that_are_expected_to_fail` | Reads docs/known-issues.md ([why](documents.md)) | as strict |
-| **crates/sim/tests/log_hazards/first_starts.rs** | | |
+| **testing/sim/tests/log_hazards/first_starts.rs** | | |
 | `servers_that_first_start_one_by_one_join_though_one_is_lost` | Runs `init` at a quorum, and requires the joins at the end, since none can come before that ([why](init.md)) | as strict |
 | `servers_that_first_start_at_nearly_the_same_time_all_join` | Runs `init` ([why](init.md)) | as strict |
 | `a_new_server_waits_for_two_absent_ones_until_one_returns_or_both_are_declared_lost` | The log begins first. That had left no takeover after the new servers joined, so one now ends the test ([why](init.md)) | as strict again |
 | `a_log_begins_on_one_old_server_and_a_new_one_though_two_others_are_lost` | Runs `init`. No longer expected to fail ([why](init.md)) | stricter |
-| **crates/sim/tests/log_hazards/hidden_restores.rs** | | |
+| **testing/sim/tests/log_hazards/hidden_restores.rs** | | |
 | `a_log_does_not_begin_again_with_five_copies_if_it_began_with_three` | Runs with three early backups in place of one, and runs `init` ([why](init.md)) | stricter |
 | `a_log_does_not_begin_again_with_the_named_servers_if_it_began_on_later_ones` | Runs with three early backups in place of one, and runs `init` ([why](init.md)) | stricter |
 | `a_log_does_not_begin_again_on_a_backup_that_names_three_servers_whichever_run` | Runs with three early backups in place of one, and runs `init` ([why](init.md)) | stricter |
 | `a_log_does_not_begin_again_with_new_servers_and_one_of_the_two_that_a_backup_names` | Runs with three early backups in place of one, and runs `init`. No longer expected to fail ([why](init.md)) | stricter |
 | `a_log_does_not_begin_again_with_two_servers_that_were_declared_lost_before_it_began` | Runs with three early backups in place of one, and runs `init`. No longer expected to fail ([why](init.md)) | stricter |
-| **crates/sim/tests/log_hazards/racks.rs** | | |
+| **testing/sim/tests/log_hazards/racks.rs** | | |
 | `a_disk_that_is_moved_beside_another_copy_gets_a_stand_in` | Runs `init` ([why](init.md)) | as strict |
-| **crates/sim/tests/log_hazards/running_copy.rs** | | |
+| **testing/sim/tests/log_hazards/running_copy.rs** | | |
 | `a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage` | No longer expected to fail | stricter |
 | `an_original_whose_objects_a_copy_has_deleted_names_them_and_gives_no_wrong_answer` | The copy is claimed first ([why](object-identity.md)) | as strict |
 | `a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped` | No longer expected to fail | stricter |
 | `hosts_refuse_a_backup_from_before_any_log_began_though_nothing_has_been_tiered` | Now `nodes_wait_for_init_…`. All five nodes must wait ([why](init.md)) | stricter |
 | `a_cluster_does_not_begin_again_on_a_backup_from_before_any_log_began_while_its_storage_is_out` | Runs `init`, and its set-up looks for no receipt. No longer expected to fail ([why](init.md)) | stricter |
-| **crates/sim/tests/log_hazards/unwitnessed.rs** | | |
+| **testing/sim/tests/log_hazards/unwitnessed.rs** | | |
 | `a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_returned_is_still_lost` | Its set-up may repeat `declare_lost` once ([why](init.md)) | as strict |
 | `a_log_does_not_begin_again_on_a_registry_from_before_its_first_ledger` | Runs with three early backups in place of one, and runs `init` ([why](init.md)) | stricter |
 | `a_log_begins_without_absent_servers_unless_the_others_have_restarted` | Renamed. It must not begin without `init`, and must with it ([why](init.md)) | as strict |
 | `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own` | Runs `init`. No longer expected to fail ([why](init.md)) | stricter |
-| **crates/sim/tests/log_hazards/witnesses.rs** | | |
+| **testing/sim/tests/log_hazards/witnesses.rs** | | |
 | `members_are_witnesses_by_their_own_connections_unless_the_registry_restarts_after_the_owners_last_word` | Runs `init` ([why](init.md)) | as strict |
 | `a_log_does_not_begin_again_with_new_servers_on_a_registry_that_names_those_that_it_began_on` | Runs with three early backups in place of one, and runs `init` ([why](init.md)) | stricter |
 | `a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty` | Uses a container's log ([why](init.md)) | as strict |
-| **crates/sim/tests/pipeline/bypass.rs** | | |
+| **testing/sim/tests/pipeline/bypass.rs** | | |
 | `events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_has_their_record` | The fault comes when the record is applied ([why](listings.md)) | as strict |
-| **crates/sim/tests/pipeline/collection.rs** | | |
+| **testing/sim/tests/pipeline/collection.rs** | | |
 | `quick_rolling_restarts_that_begin_with_the_hosts_never_hold_deletions_up` | No longer expected to fail | stricter |
 | `a_whole_cluster_that_starts_five_times_on_storage_that_takes_no_puts_deletes_what_is_not_needed` | No longer expected to fail | stricter |
 | `deletions_that_wait_for_a_put_are_named_and_an_operator_can_release_them` | Removed. `a_claim_on_storage_that_takes_no_puts_…` replaces it ([why](object-identity.md)) | as strict |
 | `spares_that_have_been_used_are_replaced_once_the_storage_takes_puts_again` | Removed with the spares. The same test replaces it ([why](object-identity.md)) | as strict |
-| **crates/sim/tests/pipeline/health/partial_failures.rs** | | |
+| **testing/sim/tests/pipeline/health/partial_failures.rs** | | |
 | `a_leader_whose_only_host_lacks_storage_gives_way_to_a_standby_that_lacks_its_log_servers` | No longer expected to fail | stricter |
 | `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common` | No longer expected to fail ([why](../bugs/67-slow-failovers.md#the-second-search)). It runs one seed, and 6 of 40 miss its limit | stricter |
-| **crates/sim/tests/pipeline/late_datagrams.rs** | | |
+| **testing/sim/tests/pipeline/late_datagrams.rs** | | |
 | `a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_find_some` | Has 41 seeds, and counts what is stored ([why](terminals-path.md)) | stricter |
-| **crates/sim/tests/pipeline/little_room.rs** | | |
+| **testing/sim/tests/pipeline/little_room.rs** | | |
 | `a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it_in_several` | Its case must still finish. A second, with 3 s between commits, must lose transactions too ([why](slow-start.md)) | as strict |
-| **crates/sim/tests/pipeline/log_pages.rs** | | |
+| **testing/sim/tests/pipeline/log_pages.rs** | | |
 | `what_is_paged_out_to_the_log_is_read_merged_and_tiered_by_the_same_owner_or_the_next` | Now `what_is_written_without_the_registry_…`. Pages that 0.1.0 left in a log no longer go through power cuts, only through unit tests and a fixture ([why](listings.md)) | **weaker** |
 | `appends_go_on_without_the_registry_though_each_object_has_little_of_each_of_many_segments` | No longer expected to fail | stricter |
 | `small_commits_go_on_without_the_registry_while_the_log_has_room` | No longer expected to fail | stricter |
-| **crates/sim/tests/pipeline/moving_bytes.rs** | | |
+| **testing/sim/tests/pipeline/moving_bytes.rs** | | |
 | `a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost` | The fault comes when the record is applied ([why](listings.md)) | as strict |
-| **crates/sim/tests/pipeline/old_numbers.rs** | | |
+| **testing/sim/tests/pipeline/old_numbers.rs** | | |
 | `a_name_whose_openings_each_make_one_append_stays_small_in_a_divided_stream` | Does without a deleted method ([why](wrong-answers.md)) | as strict |
-| **crates/sim/tests/pipeline/slow_registry.rs** | | |
+| **testing/sim/tests/pipeline/slow_registry.rs** | | |
 | `stages_with_short_deadlines_and_lives_catch_up_on_a_small_log_though_the_registry_is_slow` | No longer expected to fail | stricter |
-| **crates/sim/tests/pipeline/slow_storage.rs** | | |
+| **testing/sim/tests/pipeline/slow_storage.rs** | | |
 | `an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover` | Uses up the room with deletions, and listings must then be answered ([why](reads-without-entries.md)) | as strict |
-| **crates/sim/tests/pipeline/terminals_first.rs** | | |
+| **testing/sim/tests/pipeline/terminals_first.rs** | | |
 | `a_wave_of_commits_and_the_pulls_after_a_scale_fill_the_disks_and_add_little_to_a_writers_wait` | Was expected to fail for a while. It has its old seed and limits, and a new test adds six seeds ([why](writers-first.md)) | as strict |
 | **crates/storage/src/bucket.rs** | | |
 | `a_witness_in_a_copy_of_a_bucket_does_not_count_once_a_volume_is_kept_to` | Runs against a server on loopback ([why](wrong-answers.md)) | as strict |

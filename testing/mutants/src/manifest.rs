@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-const FOLDER: &str = "crates/mutants/mutants";
+const FOLDER: &str = "testing/mutants/mutants";
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

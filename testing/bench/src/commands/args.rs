@@ -60,7 +60,7 @@ pub struct StoreArgs {
     #[arg(long, value_enum, default_value_t)]
     pub store: Store,
 
-    /// Overrides a line of crates/bench/kafka/settings.properties, or adds one
+    /// Overrides a line of testing/bench/kafka/settings.properties, or adds one
     #[cfg(feature = "kafka")]
     #[arg(long, value_name = "KEY=VALUE")]
     pub kafka_set: Vec<String>,

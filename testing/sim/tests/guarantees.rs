@@ -15,7 +15,7 @@ fn sources(path: &Path) -> String {
 #[test]
 fn every_test_that_the_guarantees_name_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let code = sources(&root.join("crates")) + &sources(&root.join("specs"));
+    let code = String::from_iter(["crates", "testing", "specs"].map(|folder| sources(&root.join(folder))));
     let document = fs::read_to_string(root.join("docs/guarantees.md")).unwrap();
     let names = Vec::from_iter(document.split('`').skip(1).step_by(2).filter(|it| it.contains('_')));
     let missing = Vec::from_iter(names.iter().filter(|name| !code.contains(&format!("fn {name}()"))));
@@ -26,7 +26,7 @@ fn every_test_that_the_guarantees_name_exists() {
 #[test]
 fn the_known_issues_name_just_the_tests_that_are_expected_to_fail() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let code = sources(&root.join("crates"));
+    let code = sources(&root.join("crates")) + &sources(&root.join("testing"));
     let page = fs::read_to_string(root.join("docs/known-issues.md")).unwrap();
     let is_marked = |test: &&str| {
         let body = test.split("\n}\n").next().unwrap_or_default();

@@ -96,7 +96,7 @@ fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
 #[test]
 #[should_panic(expected = "anabranch_wire::calls::events::Write")]
 fn a_type_that_is_in_no_format_fails_the_check() {
-    check(concat!(env!("CARGO_MANIFEST_DIR"), "/../wire"), &[]);
+    check(concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/wire"), &[]);
 }
 
 /// It is here since `anabranch_model` cannot depend on this crate.

@@ -33,8 +33,9 @@ fn unbiased_under(path: &Path) -> Vec<String> {
 
 #[test]
 fn every_select_is_biased() {
-    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    assert_eq!(unbiased_under(crates), Vec::<String>::new(), "start each with `biased;`");
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let found = ["crates", "testing"].map(|folder| unbiased_under(&root.join(folder))).concat();
+    assert_eq!(found, Vec::<String>::new(), "start each with `biased;`");
 }
 
 #[test]
