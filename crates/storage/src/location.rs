@@ -1,5 +1,6 @@
 //! Where long-term storage is, as an operator writes it.
 
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -41,11 +42,33 @@ impl Location {
     }
 }
 
-/// What went to a local folder of such a name would be lost with its machine. Any folder can be given after `./`.
-fn is_mistyped_address(text: &str) -> bool {
-    let text = text.trim_start().to_ascii_lowercase();
-    ["s3:", "s3//", "file-store:", "file-store//"].iter().any(|start| text.starts_with(start))
-        || text.split_once('/').is_some_and(|(first, _)| first.ends_with(':'))
+/// What went to a local folder of such a name would be lost with its machine. Remote storage is written in too many ways
+/// to list, so a relative path counts as a folder only if it begins with a plain name, or with `./`.
+fn may_be_remote(text: &str) -> bool {
+    if text.starts_with("./") || text.starts_with("../") {
+        return false;
+    }
+    let (first, rest) = text.split_once('/').unwrap_or((text, ""));
+    // A program that resolves paths turns `s3://bucket` into `/home/me/s3:/bucket`.
+    let has_scheme = text.split('/').any(|name| name.ends_with(':') || name.starts_with("arn:"));
+    has_scheme || rest.starts_with('/') || !is_plain_name(first)
+}
+
+/// It has nothing that sets off a scheme, a user or a port, nothing that a shell has left, and is no host's name.
+fn is_plain_name(name: &str) -> bool {
+    let has_mark = name.contains(['@', '\\', ';', '$', '%', '"', '\'']) || name.starts_with(['~', '[', ' ']);
+    let has_colon = name.split_once(':').is_some_and(|(before, _)| !ends_with_an_hour(before));
+    let has_domain = name
+        .trim_end()
+        .trim_matches('.')
+        .rsplit_once('.')
+        .is_some_and(|(_, domain)| domain.len() > 1 && domain.chars().all(char::is_alphabetic));
+    !(has_mark || has_colon || has_domain || name.parse::<Ipv4Addr>().is_ok())
+}
+
+/// As `2027-01-08T18` does.
+fn ends_with_an_hour(text: &str) -> bool {
+    matches!(text.as_bytes(), [.., b'0'..=b'9', b'T' | b'_' | b' ', b'0'..=b'2', b'0'..=b'9'])
 }
 
 impl FromStr for Location {
@@ -53,7 +76,7 @@ impl FromStr for Location {
 
     fn from_str(text: &str) -> Result<Self> {
         match text.split_once("://") {
-            None if !text.is_empty() && !is_mistyped_address(text) => Ok(Self::Directory(text.into())),
+            None if !text.is_empty() && !may_be_remote(text) => Ok(Self::Directory(text.into())),
             Some(("s3", path)) if path.starts_with(|c| c != '/') => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })
@@ -62,8 +85,62 @@ impl FromStr for Location {
                 list.split(',').map(|it| it.trim().parse()).collect::<Result<_>>().map(Self::FileStore)
             }
             _ => Err(Error::Invalid(format!(
-                "{text:?} is not a folder, s3://bucket/prefix or file-store://host:port,host:port"
+                "{text:?} is not a folder, s3://bucket/prefix or file-store://host:port,host:port. If you mean a folder on \
+                 this machine, begin it with ./"
             ))),
         }
+    }
+}
+
+#[test]
+fn nothing_that_looks_like_remote_storage_is_taken_for_a_folder() {
+    let remote = [
+        "arn:aws:s3:::payments/live",
+        "arn:aws:s3:eu-west-1:123456789012:accesspoint/payments",
+        "/home/me/arn:aws:s3:::payments",
+        "/home/me/s3:/payments",
+        "s3:payments",
+        " s3:/payments",
+        "s3;//payments",
+        "s3a//payments",
+        r"s3:\\payments",
+        "'s3:/payments'",
+        "gs://payments",
+        "https//storage/payments",
+        "payments.s3.amazonaws.com",
+        "s3.eu-west-1.amazonaws.com/payments",
+        "minio.internal./payments",
+        "minio:9000/payments",
+        "host01:80/payments",
+        "10.0.0.5/payments",
+        "[::1]:9000/payments",
+        "nas:backups",
+        "ops@nas/backups",
+        "//nas/backups",
+        r"\\nas\backups",
+        "$BACKUPS/live",
+        "%BACKUPS%",
+        "~/backups",
+    ];
+    for text in remote {
+        assert!(matches!(text.parse::<Location>(), Err(Error::Invalid(why)) if why.contains("./")), "{text}");
+    }
+    let folders = [
+        "backups",
+        "backups/a.example.com",
+        ".backups",
+        ".",
+        "..",
+        "/",
+        "/mnt/nas.local//ops@home/18:00",
+        "backup-0.4.0",
+        "backups.d",
+        "2027-01-08T18:00",
+        "backup-2027-01-08_18:00:00/live",
+        "./s3:/payments",
+        "../backups.old",
+    ];
+    for text in folders {
+        assert_eq!(text.parse(), Ok(Location::Directory(text.into())));
     }
 }

@@ -83,7 +83,9 @@ fn an_emptied_folder_is_known_by_any_spelling() -> Result<()> {
 fn a_mistyped_address_is_not_taken_for_a_local_folder() -> Result<()> {
     let desk = Desk::new(false)?;
     let site = desk.first_site()?;
-    for slip in ["s3:/bucket/p", "S3:bucket", "s3//bucket", "gs:/bucket", "file-store:a:1"] {
+    for slip in
+        ["s3:/bucket/p", "S3:bucket", "s3//bucket", "gs:/bucket", "file-store:a:1", "arn:aws:s3:::bucket"]
+    {
         site.refuses(&format!("anabranch backup --to {slip}"), "is not a folder");
     }
     site.run("anabranch backup --to ./s3:/folder; anabranch backup --to 2027-01-08T18:00").map(drop)
