@@ -27,8 +27,8 @@ demo: build
 # The quick checks: formatting, clippy, unit tests, formats, the mutants' fit, the tests that documents cite, and a few seeds.
 check: lint
 	@scripts/require nextest
-	cargo nextest run --workspace --locked --lib --bin anabranch-mutants --test guarantees --test seeds \
-		-E 'not binary(seeds) or test(one_seed_twice)'
+	cargo nextest run --workspace --locked --lib --bin anabranch-mutants --test guarantees --test sim \
+		-E 'not binary(sim) or test(one_seed_twice)'
 
 # Everything is built first, since a build would replace programs that other tests are running.
 # With enough cores, the simulated tests run beside those of real processes, at the lowest priority.

@@ -74,9 +74,9 @@ Each run took consecutive seeds. The first was before the fixes of bugs 145 and 
 A seed of the clients' storm runs two clusters, of three hosts and of five.
 
 ```
-SEEDS=62000000..62007500 cargo test --profile sim --workspace --test control work_goes_on_whenever    # working set
-SEEDS=62000000..62002200 cargo test --profile sim --workspace --test control work_goes_on_among       # racks
-FIRST_SEED=62000000 SEEDS=300 cargo test --profile sim --workspace --test edges after_a_storm         # clients
+SEEDS=62000000..62007500 cargo test --profile sim --workspace --test sim work_goes_on_whenever    # working set
+SEEDS=62000000..62002200 cargo test --profile sim --workspace --test sim work_goes_on_among       # racks
+FIRST_SEED=62000000 SEEDS=300 cargo test --profile sim --workspace --test client after_a_storm         # clients
 cargo run --profile sim -p anabranch-sim -- ledger --seed 62000000 --seeds 98000 --max-failures 50    # or another scenario
 ```
 

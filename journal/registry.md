@@ -34,7 +34,7 @@ from the others still answers pings. So while a client has watches, it makes one
 has had no answer for 750 ms, and moves its watches if another member answers. Without these probes the test of a frozen member fails.
 
 Five runs of each, with etcd's default election timeout (an election starts after 1 to 2 s), from
-`cargo test -p anabranch-cli --test registry etcd_faults -- --nocapture`:
+`cargo test -p anabranch-cli --test cli etcd_faults -- --nocapture`:
 
 | fault | until a write succeeds | until 24 watchers have all seen it |
 | --- | --- | --- |

@@ -41,7 +41,7 @@ for a terminal. It does not help if the home has lost only its link to one owner
 first version missed that case. Now a home that gives errors for two patiences on end is left. Asking was later [made rarer](terminals-in-trouble.md).
 
 The longest wait for an acknowledgement in the simulator, with default settings, over 10 clients and 3 seeds, from
-`cargo test -p anabranch-client --test cluster connections -- --nocapture`:
+`cargo test -p anabranch-client --test client connections -- --nocapture`:
 
 | fault | stall |
 | --- | --- |

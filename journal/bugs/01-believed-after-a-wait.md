@@ -26,8 +26,8 @@ proves nothing about the tail. A timer thus turned a pause into a second failure
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test log_hazards belief::` has the four that showed it, and `lost_disks::` tests the step and its limits.
-- `cargo test -p anabranch-cli --test operators lost_machine::` takes the step on real processes, with and without security.
+- `cargo test -p anabranch-sim --test sim log_hazards::belief::` has the four that showed it, and `lost_disks::` tests the step and its limits.
+- `cargo test -p anabranch-cli --test cli operators::lost_machine::` takes the step on real processes, with and without security.
 - The unit tests of `ledger/src/absence.rs`.
 
 Changed with the fix: two tests of moves and elections that relied on the default of 30 s now ask for it. A test of preloading that wipes all three servers

@@ -20,9 +20,9 @@ A deletion still does, so such a mount can leave garbage until the next listing.
 
 ## Tests
 
-- `cargo test -p anabranch-cli --test absent_folder`, and `--test operators storage::`: the reproductions. A run with a real `umount` read 0 of 2,000 events before the fix, and all of them after it.
+- `cargo test -p anabranch-cli --test cli absent_folder::`, and `--test cli operators::storage::`: the reproductions. A run with a real `umount` read 0 of 2,000 events before the fix, and all of them after it.
 - `cargo test -p anabranch-host --lib badge`: every kind of call on an empty folder, and a mount that flaps under puts, reads and listings.
-- `cargo test -p anabranch-storage --test conformance`: a real folder that keeps changing places with an empty one, as a directory and under a file store.
+- `cargo test -p anabranch-storage --test storage conformance::`: a real folder that keeps changing places with an empty one, as a directory and under a file store.
 - The storms of `pipeline` and `redelivery` now lose the mount, and require that nothing is put under it.
 
 ## Cost

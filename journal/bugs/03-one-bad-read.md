@@ -18,8 +18,8 @@ The other readers of storage were read for the same fault. The cache keeps only 
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test containers mended_objects`, and `--test passing_damage`: the three reproductions.
-- `cargo test -p anabranch-sim --test pipeline lost_pieces`: the status, the kept object, the command, a piece that is mended after the command, and a late copy of it.
+- `cargo test -p anabranch-sim --test sim mended_objects`, and `--test sim passing_damage::`: the three reproductions.
+- `cargo test -p anabranch-sim --test sim lost_pieces`: the status, the kept object, the command, a piece that is mended after the command, and a late copy of it.
   The two older tests of markers there now require that the merge waits, and then take the operator's step.
 - The storms of `pipeline` and `redelivery` now flip bits in reads from storage, cut them short, and delay them.
 

@@ -26,7 +26,7 @@ A stage that calls `finish_batch` has said that it is done, and is believed. Pyt
 
 ## Tests
 
-`cargo test --workspace --test edges -- workers:: batches::`. The storms of `edges` now cancel workers' writes, let them fail, ignore both, and drop loops in the middle of a batch. With the abort of incomplete work taken out, they fail at their first seed, and so do six of the other tests.
+`cargo test --workspace --test client -- edges::workers:: edges::batches::`. The storms of `edges` now cancel workers' writes, let them fail, ignore both, and drop loops in the middle of a batch. With the abort of incomplete work taken out, they fail at their first seed, and so do six of the other tests.
 
 ## Cost
 

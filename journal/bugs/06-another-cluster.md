@@ -21,7 +21,7 @@ Putting the cluster into the id would not change that, since the same client wou
 
 ## Tests
 
-`cargo test --workspace --test edges strangers` and `cargo test --workspace --test another_cluster`. The storms of `edges` now put another cluster's host at a known address, and fail at their second seed if connections name no cluster.
+`cargo test --workspace --test client strangers` and `cargo test --workspace --test cli another_cluster::`. The storms of `edges` now put another cluster's host at a known address, and fail at their second seed if connections name no cluster.
 On real processes, `anabranch write` was kept running while its cluster was replaced by another at the same address. It exited with 4 and named both clusters, and the other cluster's stream stayed empty.
 
 ## Cost

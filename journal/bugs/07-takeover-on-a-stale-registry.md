@@ -21,9 +21,9 @@ which is [bug 75](75-late-first-registration.md).
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test log_hazards stale_registry::`
-- `cargo test -p anabranch-sim --test log_hazards restore_storms::`, which draws 150 restores beside idle servers.
-- `cargo test -p anabranch-registry --test embedded a_late_copy`
+- `cargo test -p anabranch-sim --test sim log_hazards::stale_registry::`
+- `cargo test -p anabranch-sim --test sim log_hazards::restore_storms::`, which draws 150 restores beside idle servers.
+- `cargo test -p anabranch-registry --test registry a_late_copy`
 
 ## Cost
 

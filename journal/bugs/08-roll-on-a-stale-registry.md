@@ -26,8 +26,8 @@ registry it may refuse the right one. The runbook says to treat its disk as lost
 
 ## Tests
 
-- `cargo test -p anabranch-cli --test operators stale_registry::`, on real processes.
-- `cargo test -p anabranch-sim --test log_hazards restore_storms::`. Each of its 150 seeds restores the registry beside idle servers,
+- `cargo test -p anabranch-cli --test cli operators::stale_registry::`, on real processes.
+- `cargo test -p anabranch-sim --test sim log_hazards::restore_storms::`. Each of its 150 seeds restores the registry beside idle servers,
   draws rolls, truncations, takeovers, restarts and cut links, puts the newest registry back, and checks every entry and every server.
 
 ## Cost

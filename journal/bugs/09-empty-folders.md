@@ -21,8 +21,8 @@ an end on which all members agreed, even if every one of them had an empty disk.
 
 ## Tests
 
-- `cargo test -p anabranch-cli --test operators empty_folders::` has the two that showed it.
-- `cargo test -p anabranch-sim --test log_hazards empty_folders::` has an owner that lives through it, idle servers beside the log's own, folders that are emptied one after another, and the operator's step.
+- `cargo test -p anabranch-cli --test cli operators::empty_folders::` has the two that showed it.
+- `cargo test -p anabranch-sim --test sim log_hazards::empty_folders::` has an owner that lives through it, idle servers beside the log's own, folders that are emptied one after another, and the operator's step.
 
 ## Cost
 

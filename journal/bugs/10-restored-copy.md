@@ -26,8 +26,8 @@ This does not cover a copy that is made from snapshots of a running cluster whos
 
 ## Tests
 
-- `cargo test -p anabranch-cli --test operators restored_copy::`, which now also has the original's leader at the address that the backup names.
-- `cargo test -p anabranch-sim --test log_hazards restored_copy::`
+- `cargo test -p anabranch-cli --test cli operators::restored_copy::`, which now also has the original's leader at the address that the backup names.
+- `cargo test -p anabranch-sim --test sim log_hazards::restored_copy::`
 
 The three that are not controls fail without the fix.
 

@@ -15,7 +15,7 @@ An opening that has had no term yet does not wait for the one that it found when
 
 ## Tests
 
-`a_name_can_be_written_to_with_a_short_deadline_after_a_distant_process_has_had_its_turn`, in `cargo test -p anabranch-client --test cluster`. It fails without the fix.
+`a_name_can_be_written_to_with_a_short_deadline_after_a_distant_process_has_had_its_turn`, in `cargo test -p anabranch-client --test client cluster::`. It fails without the fix.
 
 ## Cost
 

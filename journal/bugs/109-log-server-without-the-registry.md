@@ -24,7 +24,7 @@ That leaves the case in which it reaches no log server that has seen the caller 
 
 ## Tests
 
-`a_new_process_takes_over_while_one_log_server_that_can_vouch_for_it_has_the_registry`, in `cargo test -p anabranch-sim --test log_hazards restored_copy::`.
+`a_new_process_takes_over_while_one_log_server_that_can_vouch_for_it_has_the_registry`, in `cargo test -p anabranch-sim --test sim log_hazards::restored_copy::`.
 It failed before the fix. So does `log_servers_that_lack_the_registry_admit_a_new_process_and_no_copy_on_the_word_of_one_that_has_it`, in which a copy calls them too.
 
 ## Cost

@@ -50,9 +50,9 @@ that shows at the next listing. Hosts can tell it by nothing from the original i
 
 ## Tests
 
-- `moving_the_storage_as_the_runbook_says_loses_nothing`, in `cargo test -p anabranch-cli --test operators storage::`, unchanged.
+- `moving_the_storage_as_the_runbook_says_loses_nothing`, in `cargo test -p anabranch-cli --test cli operators::storage::`, unchanged.
 - `cargo test -p anabranch-host --lib badge`: an old copy, a fresh one, two copies in use at once, a host that hears of no renewal, and a registry that has gone back.
-- `cargo test -p anabranch-sim --test containers incomplete_storage`, and `a_copy_that_was_interrupted_after_its_badges_is_found_out_and_can_be_finished` in `operators`: copies that have the current badge.
+- `cargo test -p anabranch-sim --test sim incomplete_storage`, and `a_copy_that_was_interrupted_after_its_badges_is_found_out_and_can_be_finished` in `operators`: copies that have the current badge.
 - In the same module, `nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object` and `nothing_is_put_into_a_copy_that_lacks_only_another_containers_object` were expected to fail, and pass unchanged.
 - So do `nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over`, `others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over` and `an_object_that_has_been_cut_short_within_a_sector_counts_as_missing`.
 - So does `nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing`, but only because its container has few objects: it deletes one in place, so the volume stays the same.

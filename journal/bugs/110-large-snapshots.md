@@ -39,7 +39,7 @@ That keeps what [bug 43](43-large-event-never-pulled.md)'s fix did. It was found
 
 ## Tests
 
-- `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget`, in `cargo test -p anabranch-sim --test containers large_snapshots`, is no longer expected to fail. Its limit was [later fixed](../changed-tests.md#bugs-113-117-and-118) at what it then was.
+- `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget`, in `cargo test -p anabranch-sim --test sim large_snapshots`, is no longer expected to fail. Its limit was [later fixed](../changed-tests.md#bugs-113-117-and-118) at what it then was.
 - `room_that_snapshots_hold_slows_no_writer_and_writes_still_stop_with_as_much_to_spare` is a unit test of the throttle.
 
 The first uses seed 0. These are its backlog's times in seconds, with four more seeds:

@@ -43,7 +43,7 @@ can notice it only by a change there. A question that was deleted in an earlier 
 - `a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` was expected to fail, and passes unchanged.
 - `a_whole_cluster_that_starts_five_times_on_storage_that_takes_no_puts_deletes_what_is_not_needed` is expected to fail, at the fifth. The two tests after it have the status, the operator's step, and new spares.
 - `rolling_restarts_on_storage_that_takes_no_puts_never_hold_deletions_up` has six rolling restarts.
-- `cargo test -p anabranch-sim --test log_hazards takes_no_puts` gives such storage to a copy. Both tests lose the original's objects if the log server's age is not checked, and one does if its answer is not.
+- `cargo test -p anabranch-sim --test sim takes_no_puts` gives such storage to a copy. Both tests lose the original's objects if the log server's age is not checked, and one does if its answer is not.
 
 ## Cost
 

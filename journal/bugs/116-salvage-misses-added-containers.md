@@ -23,7 +23,7 @@ By reading, it could miss such a container without a sign if no other segment le
 
 ## Tests
 
-In `cargo test -p anabranch-sim --test log_hazards forgotten_since_backup`. They copy the command's loop.
+In `cargo test -p anabranch-sim --test sim forgotten_since_backup`. They copy the command's loop.
 
 - `a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup` failed before the fix. It now also requires that the salvage succeeds, with a new client, on four seeds, half of them with forgotten segments.
 - `a_salvage_does_not_pass_over_an_added_container_whose_host_stays_away` has the two runs above.

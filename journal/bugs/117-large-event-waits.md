@@ -24,7 +24,7 @@ The rule that guards the reserve ([bug 23](23-reserve.md)) is unchanged, and not
 
 ## Tests
 
-In `cargo test --workspace --test containers large_`:
+In `cargo test --workspace --test sim large_`:
 
 - `a_large_event_is_written_while_others_saturate_a_small_log` was expected to fail, and is otherwise unchanged.
 - The module `large_events` mixes large events with small ones while hosts lose power, and has them in a transaction and in a detour.

@@ -68,7 +68,7 @@ These had that first form of the second fix.
 
 ## Tests
 
-In `cargo test --workspace --test pipeline little_room`:
+In `cargo test --workspace --test sim little_room`:
 
 - `waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share` was expected to fail. It has the same load and limit.
 - `a_small_log_is_truncated_as_fast_as_it_fills` allows the same load 15 s, which the first fix alone misses.

@@ -21,7 +21,7 @@ A server makes the mark as soon as it is asked, where it took up to a second, an
 
 ## Tests
 
-In `cargo test -p anabranch-sim --test log_hazards`:
+In `cargo test -p anabranch-sim --test sim log_hazards::`:
 
 - `a_log_goes_on_with_two_of_three_servers_though_one_of_them_first_starts_late` is no longer expected to fail, and is otherwise unchanged.
 - `a_takeover_does_not_go_on_from_a_stale_registry_with_one_of_two_members_and_a_new_server` holds the takeover's half of the rule.

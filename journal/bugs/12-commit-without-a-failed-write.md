@@ -18,8 +18,8 @@ The command opened its stream before it joined the transaction. So the store nev
 
 ## Tests
 
-`cargo test -p anabranch-cli --test commands failed_participant` runs `a_transaction_cannot_commit_after_a_write_to_an_unknown_stream`, `a_commit_that_counts_its_writes_succeeds_only_with_just_those`
-and `a_write_that_comes_after_the_commit_does_not_say_that_the_transaction_cannot_commit`. `a_transaction_cannot_commit_once_a_write_to_it_has_been_refused` is in `--test operators`.
+`cargo test -p anabranch-cli --test cli failed_participant` runs `a_transaction_cannot_commit_after_a_write_to_an_unknown_stream`, `a_commit_that_counts_its_writes_succeeds_only_with_just_those`
+and `a_write_that_comes_after_the_commit_does_not_say_that_the_transaction_cannot_commit`. `a_transaction_cannot_commit_once_a_write_to_it_has_been_refused` is in `--test cli operators::`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ A writer frees both lists once they are empty. The gateway counts an idle writer
 
 ## Tests
 
-`idle_named_writers_keep_no_room_for_their_largest_batches` (50 MiB before, under 1 now) and `idle_named_writers_are_counted_by_the_used_numbers_that_they_keep` (16 MiB before, 8 now), in `cargo test -p anabranch-fuzz --test costs`. Each fails without its part of the fix.
+`idle_named_writers_keep_no_room_for_their_largest_batches` (50 MiB before, under 1 now) and `idle_named_writers_are_counted_by_the_used_numbers_that_they_keep` (16 MiB before, 8 now), in `cargo test -p anabranch-fuzz --test fuzz costs::`. Each fails without its part of the fix.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The client multiplied these settings, added them to the present time, or cut the
 
 ## Tests
 
-`spans_of_time_that_stand_for_never_are_taken_to_mean_that`, in `cargo test -p anabranch-client --test edges`, fails without the fix.
+`spans_of_time_that_stand_for_never_are_taken_to_mean_that`, in `cargo test -p anabranch-client --test client edges::`, fails without the fix.
 
 ## Cost
 

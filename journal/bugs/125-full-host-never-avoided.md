@@ -15,7 +15,7 @@ That denial counts as "unreachable", as a closed port does. The client then rela
 
 ## Tests
 
-`a_client_that_most_hosts_turn_away_as_full_works_through_the_other`, in `cargo test -p anabranch-cli --test security`, hangs without the fix.
+`a_client_that_most_hosts_turn_away_as_full_works_through_the_other`, in `cargo test -p anabranch-cli --test cli security::`, hangs without the fix.
 
 ## Cost
 

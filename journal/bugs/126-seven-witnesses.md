@@ -22,7 +22,7 @@ A leader that is silent toward all seven may still serve through the others, so 
 
 ## Tests
 
-The four in `cargo test --workspace --test control large_clusters`. Each failed at both of its seeds. The sparing of a silent leader has no test of its own.
+The four in `cargo test --workspace --test sim large_clusters`. Each failed at both of its seeds. The sparing of a silent leader has no test of its own.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Once the receipt is final, `flush` succeeds at once. No other call looks at the 
 
 ## Tests
 
-`cargo test --workspace --test edges said_to_be_aborted`
+`cargo test --workspace --test client said_to_be_aborted`
 
 ## Cost
 

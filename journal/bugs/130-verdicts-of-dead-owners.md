@@ -15,7 +15,7 @@ A host that starts looks for every container's objects itself, as it does after 
 
 ## Tests
 
-The test above, unchanged, in `cargo test -p anabranch-sim --test containers incomplete_storage`. It shows the bug only if the hosts return in such an order. [A review](../review-log.md) added a test in which that owner stays away, and found no fault.
+The test above, unchanged, in `cargo test -p anabranch-sim --test sim incomplete_storage`. It shows the bug only if the hosts return in such an order. [A review](../review-log.md) added a test in which that owner stays away, and found no fault.
 
 ## Cost
 

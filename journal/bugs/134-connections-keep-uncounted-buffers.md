@@ -18,7 +18,7 @@ A client's frame is copied out of any buffer that is over four times its size. A
 ## Tests
 
 `tiny_calls_that_arrive_one_by_one_and_wait_do_not_each_keep_a_read_buffer` (15 MiB before, 4 now) and `an_idle_connection_keeps_no_room_for_its_longest_queue_of_replies` (156 KiB at both ends together before, 25 now),
-in `cargo test -p anabranch-fuzz --test costs`. Both failed before.
+in `cargo test -p anabranch-fuzz --test fuzz costs::`. Both failed before.
 
 ## Cost
 

@@ -17,7 +17,7 @@ It reads the time as it registers, when its files exist (`platform/real_disk.rs`
 
 ## Tests
 
-`cargo test -p anabranch-platform --test overlay` mounts an overlay in namespaces of its own, and fails with the earlier reading. It is skipped for a user who may not do that.
+`cargo test -p anabranch-platform --test platform overlay::` mounts an overlay in namespaces of its own, and fails with the earlier reading. It is skipped for a user who may not do that.
 
 ## Cost
 

@@ -27,7 +27,7 @@ A server gives a new one only a mark that is on its disk. The wait for silent se
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards hidden_restores` has the five cases, each of which failed before, and two tests of when a roll waits on a sound registry.
+`cargo test -p anabranch-sim --test sim hidden_restores` has the five cases, each of which failed before, and two tests of when a roll waits on a sound registry.
 The repair has not run on real processes.
 
 ## Cost

@@ -14,7 +14,7 @@ A job read its input to the end and left. Its transaction had been aborted, and 
 
 ## Tests
 
-`cargo test --workspace --test edges -- a_worker_that_leaves a_workers_`, and `test_a_stage_that_is_stopped_commits_all_or_says_that_it_has_not` in `make test-python`.
+`cargo test --workspace --test client -- a_worker_that_leaves a_workers_`, and `test_a_stage_that_is_stopped_commits_all_or_says_that_it_has_not` in `make test-python`.
 
 ## Cost
 

@@ -41,7 +41,7 @@ With batches of 1 ms, as for calls, the gaps were 1.8 and 4 s in the last two ro
 
 ## Tests
 
-In `cargo test -p anabranch-wire --test rpc heartbeats`:
+In `cargo test -p anabranch-wire --test wire heartbeats`:
 
 - `a_client_with_many_connections_is_sent_heartbeats_less_often_than_it_asks` failed before, with 99,000 a second.
 - `a_client_with_the_usual_patience_has_all_its_heartbeats_however_many_connections_it_has` holds what must not change.

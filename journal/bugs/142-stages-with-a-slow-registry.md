@@ -71,7 +71,7 @@ Shrinking the window whenever a flush is slow was not built either: a store whos
 
 ## Tests
 
-In `cargo test --workspace --test pipeline slow_registry`, one for each row of the first table in the simulator. Each also bounds the work that is done again.
+In `cargo test --workspace --test sim slow_registry`, one for each row of the first table in the simulator. Each also bounds the work that is done again.
 
 ## What failed on the way
 

@@ -17,7 +17,7 @@ Events enter a batch only while the batches that wait hold less than the disk wr
 
 ## Tests
 
-That test, in `cargo test -p anabranch-sim --test containers slow_disks`, is unchanged. On seeds 0 to 7, three failed without the fix, and the longest query of the others took 8 to 12 s. With it none failed, and the longest took 4.6 to 6.6 s.
+That test, in `cargo test -p anabranch-sim --test sim slow_disks`, is unchanged. On seeds 0 to 7, three failed without the fix, and the longest query of the others took 8 to 12 s. With it none failed, and the longest took 4.6 to 6.6 s.
 
 ## Cost
 

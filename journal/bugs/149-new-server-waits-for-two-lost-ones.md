@@ -27,5 +27,5 @@ The server's log and `/readyz` say `it is new`, and name the servers to start or
 
 ## Tests
 
-In `cargo test -p anabranch-sim --test log_hazards first_starts::`, `a_log_begins_on_one_old_server_and_a_new_one_though_two_others_are_lost` has lost its mark.
+In `cargo test -p anabranch-sim --test sim log_hazards::first_starts::`, `a_log_begins_on_one_old_server_and_a_new_one_though_two_others_are_lost` has lost its mark.
 `a_new_server_waits_for_two_absent_ones_until_one_returns_or_both_are_declared_lost` shows the wait that stays, and both ways out.

@@ -18,7 +18,7 @@ All that a command does after its change goes through `exit::after_change`, whic
 
 ## Tests
 
-`a_command_that_has_taken_effect_and_cannot_print_is_not_said_to_be_refused` in `cargo test -p anabranch-cli --test operators`, and `every_command_that_changes_something_says_so_though_it_cannot_print` in `--test commands`.
+`a_command_that_has_taken_effect_and_cannot_print_is_not_said_to_be_refused` in `cargo test -p anabranch-cli --test cli operators::`, and `every_command_that_changes_something_says_so_though_it_cannot_print` in `--test cli commands::`.
 
 ## Cost
 
@@ -32,6 +32,6 @@ Nothing.
 
 An independent review read every subcommand and HTTP route, and found two untrue codes, both in `certs`. It gave 1 for a bad second name, after it had replaced the first machine's key.
 With its output closed, it gave 0 after making only the first folder. The tests are `certs_is_not_said_to_be_refused_once_it_has_replaced_a_key` and
-`certs_makes_every_folder_though_no_one_reads_what_it_prints`, in `--test commands`. See also bug 12.
+`certs_makes_every_folder_though_no_one_reads_what_it_prints`, in `--test cli commands::`. See also bug 12.
 
 Only `write --txn`, `txn commit`, `node drain` and `node undrain` were run under faults. `every_command_that_changes_something_says_so_though_it_cannot_print` fails with the old program.

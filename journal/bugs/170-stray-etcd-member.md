@@ -33,4 +33,4 @@ If most of the addresses are answered by one stray cluster, a node that starts t
 
 ## Tests
 
-`cargo test -p anabranch-cli --test registry strays::` has an empty stray and a forced one, each met by a running process and a starting one while only the stray answers.
+`cargo test -p anabranch-cli --test cli registry::strays::` has an empty stray and a forced one, each met by a running process and a starting one while only the stray answers.

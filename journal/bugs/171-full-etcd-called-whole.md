@@ -28,4 +28,4 @@ Asking for the list of alarms was the other option. That misses a database which
 
 ## Tests
 
-`cargo test -p anabranch-cli --test registry etcd_errors::` fills a real etcd, and follows the runbook's remedy. The CORRUPT alarm is covered only by the table's unit test.
+`cargo test -p anabranch-cli --test cli registry::etcd_errors::` fills a real etcd, and follows the runbook's remedy. The CORRUPT alarm is covered only by the table's unit test.

@@ -14,7 +14,7 @@ Every route refuses such a query with 400, and points to `key_base64`. Paths, JS
 
 ## Tests
 
-`a_key_in_an_address_is_stored_as_it_was_sent_or_is_refused` in `cargo test -p anabranch-cli --test operators`, and `a_writers_name_that_is_not_utf8_is_refused_and_not_taken_for_another` in `--test http`.
+`a_key_in_an_address_is_stored_as_it_was_sent_or_is_refused` in `cargo test -p anabranch-cli --test cli operators::`, and `a_writers_name_that_is_not_utf8_is_refused_and_not_taken_for_another` in `--test cli http::`.
 
 ## Cost
 

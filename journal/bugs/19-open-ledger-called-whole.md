@@ -17,7 +17,7 @@ that is short is asked again, against the same entries, for as long as a log ser
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards stuck_disk::` has `a_log_is_not_called_whole_while_a_member_of_its_open_ledger_lacks_an_acknowledged_entry`, and
+`cargo test -p anabranch-sim --test sim log_hazards::stuck_disk::` has `a_log_is_not_called_whole_while_a_member_of_its_open_ledger_lacks_an_acknowledged_entry`, and
 `a_busy_log_is_called_whole_though_one_member_is_always_a_moment_behind`.
 
 ## Cost

@@ -15,8 +15,8 @@ The leader asks each standby afresh whether it reaches the registry and the cont
 
 ## Tests
 
-`cargo test -p anabranch-cli --test operators whole::` runs `controllers_that_have_long_been_frozen_are_not_counted` and `the_wait_lasts_as_long_as_a_log_server_is_sick`.
-`the_cluster_is_not_whole_while_a_log_server_is_sick` and `a_standby_that_could_not_take_over_does_not_make_the_cluster_whole` are in `cargo test -p anabranch-sim --test control`.
+`cargo test -p anabranch-cli --test cli operators::whole::` runs `controllers_that_have_long_been_frozen_are_not_counted` and `the_wait_lasts_as_long_as_a_log_server_is_sick`.
+`the_cluster_is_not_whole_while_a_log_server_is_sick` and `a_standby_that_could_not_take_over_does_not_make_the_cluster_whole` are in `cargo test -p anabranch-sim --test sim control::`.
 
 ## Cost
 

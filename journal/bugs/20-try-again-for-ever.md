@@ -15,7 +15,7 @@ The same holds if a host says that the transaction has ended, and the controller
 
 ## Tests
 
-`cargo test --workspace --test edges can_never_succeed`, and `a_transaction_is_called_aborted_only_once_the_store_would_say_so_too`.
+`cargo test --workspace --test client can_never_succeed`, and `a_transaction_is_called_aborted_only_once_the_store_would_say_so_too`.
 
 ## Cost
 

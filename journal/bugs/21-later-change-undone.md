@@ -21,7 +21,7 @@ Promise 6 no longer has an exception for drains, and covers quotas.
 
 ## Tests
 
-`cargo test -p anabranch-sim --test control administration` runs `a_removal_that_is_waiting_does_not_undo_an_undrain`, `a_drain_whose_answer_is_lost_does_not_undo_an_undrain`,
+`cargo test -p anabranch-sim --test sim administration` runs `a_removal_that_is_waiting_does_not_undo_an_undrain`, `a_drain_whose_answer_is_lost_does_not_undo_an_undrain`,
 `a_quota_is_not_set_again_over_one_that_has_replaced_it` and `a_stream_is_not_scaled_after_autoscaling_has_been_turned_off`.
 
 ## Cost

@@ -17,8 +17,8 @@ A read stops short at a damaged page of the index in the same way.
 
 ## Tests
 
-- `cargo test -p anabranch-client --test edges damage::`. Since [bug 3](03-one-bad-read.md), the test takes the operator's step to make its marker.
-- `a_reader_gets_every_event_before_a_damaged_block_and_the_rest_once_that_is_mended`, in `cargo test -p anabranch-sim --test containers`.
+- `cargo test -p anabranch-client --test client edges::damage::`. Since [bug 3](03-one-bad-read.md), the test takes the operator's step to make its marker.
+- `a_reader_gets_every_event_before_a_damaged_block_and_the_rest_once_that_is_mended`, in `cargo test -p anabranch-sim --test sim containers::`.
 
 ## Cost
 

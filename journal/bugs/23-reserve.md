@@ -33,7 +33,7 @@ That still failed if the controller's snapshot took over about a tenth of the bu
 
 - `log_hazards`, module `reserve`: the three reproductions, and the 20,000 restarts with their control, which are no longer ignored.
 - `writes_resume_after_an_outage_of_storage_in_which_nodes_of_every_kind_kept_failing` runs two simulated hours. Each has 300,000 transactions, 300 hiccups, 660 restarts of hosts, 200 of controllers and 30 of log servers.
-  For a day: `HOURS=24 BUDGET=256000000 cargo test -p anabranch-sim --test log_hazards every_kind`.
+  For a day: `HOURS=24 BUDGET=256000000 cargo test -p anabranch-sim --test sim every_kind`.
 - `writes_resume_after_an_outage_of_storage_in_which_a_container_was_called_again_and_again` fails if containers do not hold their batches back.
 - `control`, module `reserve`: the hiccups, and five tests named `the_reserve_is_reused_…`. Each restarts hosts 600 times on a full log: with a snapshot of a ninth, a sixth and nearly a quarter of the budget,
   with eight files, and with a state that grows only once the log is full.

@@ -19,7 +19,7 @@ The host's other retry loops were read for the same fault. Uploads, the search f
 
 ## Tests
 
-`cargo test -p anabranch-sim --test containers pull_relays`:
+`cargo test -p anabranch-sim --test sim pull_relays`:
 `a_pull_goes_on_after_an_outage_of_storage_in_which_an_uninvolved_host_has_failed`, `a_pull_goes_on_when_only_its_own_host_is_left` and `a_pull_goes_on_behind_more_unreadable_pieces_than_one_call_holds`.
 
 ## Cost

@@ -14,7 +14,7 @@ A survey counts machines. That holds for those of a takeover, of its copies and 
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards racks::a_takeover`
+`cargo test -p anabranch-sim --test sim log_hazards::racks::a_takeover`
 
 ## Cost
 

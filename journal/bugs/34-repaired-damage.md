@@ -16,7 +16,7 @@ and damage before it does not break the lineage again. Nothing on the disk is re
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards old_damage::`, and in `cargo test -p anabranch-log-server --test simulated damage::` the test that old damage
+`cargo test -p anabranch-sim --test sim log_hazards::old_damage::`, and in `cargo test -p anabranch-log-server --test log-server damage::` the test that old damage
 costs one lineage, and new damage another. `a_damaged_batch_is_not_taken_for_the_end_of_the_journal` required that the second start lose its lineage too, which was the bug. It now requires that it keep it.
 
 ## Cost

@@ -14,7 +14,7 @@ Puts have a limit of their own, for each size of object. It begins at 30 s, doub
 
 ## Tests
 
-`cargo test -p anabranch-storage --test slow_s3`, and `--lib put_timeouts`.
+`cargo test -p anabranch-storage --test storage slow_s3::`, and `--lib put_timeouts`.
 
 ## Cost
 

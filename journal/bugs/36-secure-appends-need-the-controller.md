@@ -18,8 +18,8 @@ To check rights, a host asked the controller which stream a segment is in, and w
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test containers checked_appends`: the first case, transactions and detours, another client with a copied permit, and a silent container beside sound ones.
-- With real processes: `with_security_appends_go_on_through_another_host_without_the_controller` in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`.
+- `cargo test -p anabranch-sim --test sim checked_appends`: the first case, transactions and detours, another client with a copied permit, and a silent container beside sound ones.
+- With real processes: `with_security_appends_go_on_through_another_host_without_the_controller` in `cargo test -p anabranch-cli --test cli hostile:: -- --test-threads 1`.
 
 ## Cost
 

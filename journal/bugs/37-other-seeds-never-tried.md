@@ -15,7 +15,7 @@ the listed hosts, its seeds, and the last eight hosts that left the routes. Thro
 
 ## Tests
 
-`cargo test --workspace --test edges seeds`, and `a_client_finds_a_drained_host_that_has_been_given_the_containers_back`.
+`cargo test --workspace --test client seeds`, and `a_client_finds_a_drained_host_that_has_been_given_the_containers_back`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Such answers now count as failures for the search of bug 37, which asks every kn
 
 ## Tests
 
-`cargo test --workspace --test edges a_terminal`
+`cargo test --workspace --test client a_terminal`
 
 ## Cost
 

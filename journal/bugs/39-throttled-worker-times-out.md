@@ -16,7 +16,7 @@ A worker also flushes whenever its transaction has grown to twice what the store
 
 ## Tests
 
-`cargo test --workspace --test edges throttled_store` and `cargo test --workspace --test cluster slow_storage_backlog`.
+`cargo test --workspace --test client throttled_store` and `cargo test --workspace --test client slow_storage_backlog`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Writers' bytes no longer count against that window. So transactions and pulls al
 
 ## Tests
 
-`cargo test -p anabranch-sim --test containers full_window`, both tests.
+`cargo test -p anabranch-sim --test sim full_window`, both tests.
 
 ## Cost
 

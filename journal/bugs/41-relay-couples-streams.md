@@ -16,7 +16,7 @@ The owner goes on reading a relay's connection however many of its appends wait,
 
 ## Tests
 
-`cargo test -p anabranch-sim --test containers shared_relay` has the reproduction, and `relayed_appends_go_on_while_another_stream_has_filled_the_relays_lane`, which fails without the shares.
+`cargo test -p anabranch-sim --test sim shared_relay` has the reproduction, and `relayed_appends_go_on_while_another_stream_has_filled_the_relays_lane`, which fails without the shares.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A cluster that is being salvaged puts no objects, so there the budgets must stil
 
 ## Tests
 
-`cargo test -p anabranch-sim --test containers large_pieces`: `a_large_event_is_pulled_into_a_small_log_whatever_comes_just_before_it`.
+`cargo test -p anabranch-sim --test sim large_pieces`: `a_large_event_is_pulled_into_a_small_log_whatever_comes_just_before_it`.
 `an_event_is_pulled_though_the_budgets_have_been_lowered_since_it_was_written` shows the lowered budget.
 Two more tests in that file mix large events with small ones, cut the hosts' power, and delete the stream while an event waits for its object.
 

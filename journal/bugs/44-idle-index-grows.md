@@ -18,7 +18,7 @@ Nothing is refused for this limit, so the index can pass it by what is committed
 
 ## Tests
 
-`cargo test --workspace --test containers growing_index`:
+`cargo test --workspace --test sim growing_index`:
 
 - `commits_to_streams_that_then_fall_idle_do_not_grow_a_snapshot_that_the_log_cannot_hold`, unchanged but for its mark.
 - `the_index_of_many_segments_that_each_have_little_is_paged_out_and_can_be_read_after_a_takeover`.

@@ -14,7 +14,7 @@ Every subscription ends when its container closes, whatever it is waiting for. I
 
 ## Tests
 
-`a_container_that_has_moved_away_keeps_no_memory_for_a_reader_that_is_not_reading`, in `cargo test -p anabranch-cli --test one_client moved_away`.
+`a_container_that_has_moved_away_keeps_no_memory_for_a_reader_that_is_not_reading`, in `cargo test -p anabranch-cli --test cli moved_away`.
 
 ## Cost
 

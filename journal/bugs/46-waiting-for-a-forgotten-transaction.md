@@ -14,7 +14,7 @@ Every call that only reads now ends at "forgotten". Such a call is promised neve
 
 ## Tests
 
-`cargo test --workspace --test edges forgotten_transaction`
+`cargo test --workspace --test client forgotten_transaction`
 
 ## Cost
 

@@ -15,7 +15,7 @@ The unit has `StateDirectoryMode=0700` and `UMask=0077`.
 
 ## Tests
 
-`cargo test -p anabranch-cli --test hostile files::` runs `no_other_account_can_read_a_secure_clusters_events_or_its_master_keys` and `no_file_that_a_node_makes_is_open_to_other_accounts_even_in_a_shared_folder`.
+`cargo test -p anabranch-cli --test cli hostile::files::` runs `no_other_account_can_read_a_secure_clusters_events_or_its_master_keys` and `no_file_that_a_node_makes_is_open_to_other_accounts_even_in_a_shared_folder`.
 
 ## Cost
 

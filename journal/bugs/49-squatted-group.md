@@ -14,7 +14,7 @@ An administrator may join another client's group only if that client administere
 
 ## Tests
 
-`a_stage_is_not_silently_put_in_a_group_that_a_mere_reader_made` in `cargo test -p anabranch-cli --test hostile`. The table of rights in `--test security` now requires that both kinds of administrator are refused the join of a reader's group.
+`a_stage_is_not_silently_put_in_a_group_that_a_mere_reader_made` in `cargo test -p anabranch-cli --test cli hostile::`. The table of rights in `--test cli security::` now requires that both kinds of administrator are refused the join of a reader's group.
 
 ## Cost
 
@@ -28,7 +28,7 @@ Names are still shared among clients, so a squatter can keep a name from another
 ## Attempt to break it
 
 An independent review found that a stage with a node's certificates was held to no rule. It was put in a reader's group. Its own groups have no owner, so a reader could also take one, and commit for some of its keys, while it went on.
-In a secure cluster a node's joins and polls are now refused as an administrator's joins are. The two tests in `--test hostile groups::` whose names begin with `a_stage_with_a_nodes_certificates` failed before that.
+In a secure cluster a node's joins and polls are now refused as an administrator's joins are. The two tests in `--test cli hostile::groups::` whose names begin with `a_stage_with_a_nodes_certificates` failed before that.
 
 A reader can still stop such a stage in that way, but the stage is told. `client free` without `--groups` passes a group on with its position, as is promised, so the guide now says when to add that flag.
 The join's row in the table of rights lets fewer callers in than it did, and so is stricter.

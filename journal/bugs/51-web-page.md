@@ -14,7 +14,7 @@ A node without security refuses a request whose `Origin` is not its own. It also
 
 ## Tests
 
-`a_web_page_cannot_use_a_cluster_that_listens_only_on_loopback` and `a_web_page_cannot_use_an_insecure_cluster_by_pointing_its_own_name_at_it` in `cargo test -p anabranch-cli --test hostile`, and `cargo test -p anabranch-http origin`.
+`a_web_page_cannot_use_a_cluster_that_listens_only_on_loopback` and `a_web_page_cannot_use_an_insecure_cluster_by_pointing_its_own_name_at_it` in `cargo test -p anabranch-cli --test cli hostile::`, and `cargo test -p anabranch-http origin`.
 
 ## Cost
 

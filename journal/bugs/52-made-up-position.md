@@ -17,8 +17,8 @@ The gateway accepts any number of places, and a reader's planning takes their sq
 
 ## Tests
 
-`reads_from_a_position_of_thousands_of_places_do_not_get_a_host_replaced` in `cargo test -p anabranch-cli --test hostile`. These count work, and not time:
-`a_hundred_thousand_places_in_one_segment_are_planned_without_comparing_each_with_all` in `cargo test -p anabranch-client --lib`, `cargo test -p anabranch-platform time_slices`, and in `cargo test -p anabranch-fuzz --test costs`,
+`reads_from_a_position_of_thousands_of_places_do_not_get_a_host_replaced` in `cargo test -p anabranch-cli --test cli hostile::`. These count work, and not time:
+`a_hundred_thousand_places_in_one_segment_are_planned_without_comparing_each_with_all` in `cargo test -p anabranch-client --lib`, `cargo test -p anabranch-platform time_slices`, and in `cargo test -p anabranch-fuzz --test fuzz costs::`,
 `a_position_of_thousands_of_places_counts_as_many_readers`, `places_in_a_container_that_does_not_exist_are_not_all_tried_ten_times_a_second` and `a_follower_whose_stream_outgrows_the_room_for_readers_is_told_to_try_again_and_misses_nothing`.
 
 ## Cost

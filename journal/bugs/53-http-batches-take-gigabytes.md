@@ -15,8 +15,8 @@ One that would take over 16 MiB is refused with 413, since it could never fit. A
 
 ## Tests
 
-`batches_of_tiny_events_that_share_a_long_key_leave_a_host_bounded` and `a_request_without_the_right_is_refused_before_its_body_or_its_position_is_parsed` in `cargo test -p anabranch-cli --test hostile`. In the first, a host now peaks at 41 MB.
-`batches_of_tiny_events_are_charged_for_the_key_that_each_takes_from_the_query`, in `cargo test -p anabranch-fuzz --test costs`, counts allocated bytes.
+`batches_of_tiny_events_that_share_a_long_key_leave_a_host_bounded` and `a_request_without_the_right_is_refused_before_its_body_or_its_position_is_parsed` in `cargo test -p anabranch-cli --test cli hostile::`. In the first, a host now peaks at 41 MB.
+`batches_of_tiny_events_are_charged_for_the_key_that_each_takes_from_the_query`, in `cargo test -p anabranch-fuzz --test fuzz costs::`, counts allocated bytes.
 
 ## Cost
 

@@ -19,10 +19,10 @@ A follower gets no event once the host knows of its token's revocation. Two seco
 
 ## Tests
 
-`readers_that_linger_keep_no_memory_at_a_host`, in `cargo test -p anabranch-cli --test one_client`.
+`readers_that_linger_keep_no_memory_at_a_host`, in `cargo test -p anabranch-cli --test cli one_client::`.
 
-`slow_followers_of_many_segments_with_large_events_leave_a_host_bounded` and `a_follower_that_is_behind_gets_nothing_more_once_its_token_is_revoked` in `cargo test -p anabranch-cli --test hostile`. In the first, a host now peaks at 74 MB.
-`deaf_followers_hold_no_event_for_each_segment` and `deaf_followers_hold_no_large_event_as_json`, in `cargo test -p anabranch-fuzz --test costs`, count allocated bytes.
+`slow_followers_of_many_segments_with_large_events_leave_a_host_bounded` and `a_follower_that_is_behind_gets_nothing_more_once_its_token_is_revoked` in `cargo test -p anabranch-cli --test cli hostile::`. In the first, a host now peaks at 74 MB.
+`deaf_followers_hold_no_event_for_each_segment` and `deaf_followers_hold_no_large_event_as_json`, in `cargo test -p anabranch-fuzz --test fuzz costs::`, count allocated bytes.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A survey does not end early until a quorum by that rule has answered. A closed l
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_upkeep placement::`, and the mutant `a-zone-holds-a-quorum`.
+`cargo test -p anabranch-sim --test sim log_upkeep::placement::`, and the mutant `a-zone-holds-a-quorum`.
 
 ## Cost
 

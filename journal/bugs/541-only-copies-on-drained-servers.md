@@ -24,7 +24,7 @@ Two designs were rejected unbuilt. Making the roll's write conditional on the me
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_upkeep placement::`, and the mutants `drained-servers-count` and `members-count-before-admission`.
+`cargo test -p anabranch-sim --test sim log_upkeep::placement::`, and the mutants `drained-servers-count` and `members-count-before-admission`.
 
 ## Cost
 

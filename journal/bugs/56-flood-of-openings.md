@@ -30,7 +30,7 @@ A request is still charged as it came, and can be some times larger once it is d
 
 These count bytes or calls in the simulator, and each failed without the fix:
 
-- `cargo test -p anabranch-controller --test cluster floods`: four tests, one for each of the first four rows.
+- `cargo test -p anabranch-controller --test controller floods`: four tests, one for each of the first four rows.
 - `a_host_holds_few_replies_at_a_time_when_thousands_of_calls_wait_for_one_map`, in `control`.
 
 `a_flood_of_openings_leaves_the_controller_bounded`, in `hostile`, is the case that showed the bug, with another client's commits beside it. It is no longer expected to fail. In one run the controller peaked at 145 MB, the slowest commit took 0.4 s, and there was no takeover.

@@ -19,9 +19,9 @@ A flood still delays *new* connections: those from its own address wait behind i
 
 ## Tests
 
-- `cargo test -p anabranch-registry --test tokens` counts reads and records.
-- `cargo test -p anabranch-platform --test handshakes` counts the handshakes that other work waits behind, and their CPU time.
-- With real processes, in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`: `an_unknown_token_costs_a_host_little_however_many_tokens_there_are`, where the host now spent 0.05 of a core, as for a known token,
+- `cargo test -p anabranch-registry --test registry tokens::` counts reads and records.
+- `cargo test -p anabranch-platform --test platform handshakes::` counts the handshakes that other work waits behind, and their CPU time.
+- With real processes, in `cargo test -p anabranch-cli --test cli hostile:: -- --test-threads 1`: `an_unknown_token_costs_a_host_little_however_many_tokens_there_are`, where the host now spent 0.05 of a core, as for a known token,
   and `writes_and_commits_go_on_during_a_flood_of_handshakes_at_any_role`. That one only prints verdicts, since a busy machine can bring one. In one run with a load average of 146 there was none, and a write and a commit took 0.22 s at most.
 
 ## Cost

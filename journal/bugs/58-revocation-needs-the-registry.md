@@ -24,9 +24,9 @@ A host that reaches no host, no controller and no registry cannot be told. It is
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test containers revoked_tokens`: the first case, each kind of link alone, a third host, the controller's refusal, and appends with the registry down.
-- `a_host_that_cannot_hear_the_controller_retires_its_master_keys_and_is_named_until_it_has` in `--test pipeline`.
-- With real processes, in `cargo test -p anabranch-cli --test security`: `revoking_a_token_or_rotating_the_keys_fails_with_the_name_of_a_host_that_has_not_confirmed` and `the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_token`.
+- `cargo test -p anabranch-sim --test sim revoked_tokens`: the first case, each kind of link alone, a third host, the controller's refusal, and appends with the registry down.
+- `a_host_that_cannot_hear_the_controller_retires_its_master_keys_and_is_named_until_it_has` in `--test sim pipeline::`.
+- With real processes, in `cargo test -p anabranch-cli --test cli security::`: `revoking_a_token_or_rotating_the_keys_fails_with_the_name_of_a_host_that_has_not_confirmed` and `the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_token`.
 
 ## Cost
 
@@ -42,7 +42,7 @@ Nothing. Sending revocations with the leader's assignments was not built, since 
 ## Attempt to break it
 
 An independent review found that the fix had caused a new fault. If the registry was restored to a time before a token was made, the token's open connections went on with all its rights, and `token revoke` could not find it.
-They used to be closed, and now are again. `a_token_that_a_restored_registry_lacks_loses_its_connections`, in `cargo test -p anabranch-registry --test tokens`, failed before that.
+They used to be closed, and now are again. `a_token_that_a_restored_registry_lacks_loses_its_connections`, in `cargo test -p anabranch-registry --test registry tokens::`, failed before that.
 
 It only read the exchanges between nodes, the answer of `token revoke` and the recovery from a stolen folder, and found nothing there.
 

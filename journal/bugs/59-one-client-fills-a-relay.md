@@ -14,7 +14,7 @@ It is the fix of [bug 41](41-relay-couples-streams.md). A full lane is shared ev
 
 ## Tests
 
-`one_client_cannot_fill_a_relays_lane_to_a_container`, in `cargo test -p anabranch-cli --test hostile`, and the unit tests of `host/src/relay/backlog.rs`, which count bytes.
+`one_client_cannot_fill_a_relays_lane_to_a_container`, in `cargo test -p anabranch-cli --test cli hostile::`, and the unit tests of `host/src/relay/backlog.rs`, which count bytes.
 
 ## Cost
 

@@ -15,7 +15,7 @@ entries or has not refused copies for all of `repair_after`. A server that fails
 
 ## Tests
 
-`what_a_lost_server_held_is_copied_to_another_in_its_rack` and `what_a_stuck_server_lacks_is_copied_to_a_spare`, in `cargo test -p anabranch-sim --test log_hazards`.
+`what_a_lost_server_held_is_copied_to_another_in_its_rack` and `what_a_stuck_server_lacks_is_copied_to_a_spare`, in `cargo test -p anabranch-sim --test sim log_hazards::`.
 
 ## Cost
 

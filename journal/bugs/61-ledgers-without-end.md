@@ -15,7 +15,7 @@ what it lacks, and the wait ends when it has stored that, or when the log is tru
 
 ## Tests
 
-`a_server_that_stores_nothing_does_not_make_ledgers_without_end` and `a_disk_that_was_stuck_for_an_hour_has_made_few_ledgers_and_is_soon_used_again`, in `cargo test -p anabranch-sim --test log_hazards`.
+`a_server_that_stores_nothing_does_not_make_ledgers_without_end` and `a_disk_that_was_stuck_for_an_hour_has_made_few_ledgers_and_is_soon_used_again`, in `cargo test -p anabranch-sim --test sim log_hazards::`.
 
 ## Cost
 

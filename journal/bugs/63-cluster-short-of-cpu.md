@@ -19,7 +19,7 @@ A node is slow only if its delays pass the grace. It is silent, cut off from log
 
 ## Tests
 
-In `cargo test --workspace --test pipeline`:
+In `cargo test --workspace --test sim pipeline::`:
 
 - `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is the reproduction, at its first 120 seeds, which take about five minutes of one core.
 - `the_leader_stays_when_it_is_the_first_to_suffer_from_a_shortage_of_cpu` strikes as the shortage begins, and fails without the rule for that.

@@ -40,7 +40,7 @@ That changes both logs' formats, and the rule for which objects may be deleted. 
 
 ## Tests
 
-All are in `cargo test -p anabranch-sim --test control`.
+All are in `cargo test -p anabranch-sim --test sim control::`.
 
 - `a_stream_can_grow_and_shrink_every_day_for_ever` failed before.
 - The module `old_segments` brings each kind of client back to forgotten segments: an idle writer, one whose answer was lost, named writers that replay, positions, groups and transactions.

@@ -58,7 +58,7 @@ With half of all links broken, 20 of 400 runs were still stalled after 120 s. Ea
 
 ## Tests
 
-In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
+In `cargo test --workspace --test sim pipeline::`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
 `load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common` passes with its first limits and seed, though [not at every other](#the-second-search).
 

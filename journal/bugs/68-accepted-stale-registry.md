@@ -35,14 +35,14 @@ backwards, replays from the last whole snapshot, and writes that to the registry
 
 ## Tests
 
-- `cargo test -p anabranch-cli --test operators salvage::` follows the runbook on real processes, with the controller's log, one container's, or all of them set back.
-- `cargo test -p anabranch-sim --test log_hazards out_of_step::`
-- `cargo test -p anabranch-log-server --test simulated a_different_entry`
+- `cargo test -p anabranch-cli --test cli operators::salvage::` follows the runbook on real processes, with the controller's log, one container's, or all of them set back.
+- `cargo test -p anabranch-sim --test sim log_hazards::out_of_step::`
+- `cargo test -p anabranch-log-server --test log-server a_different_entry`
 
 All of them fail without the fix. The scripts that first showed the bug were run again on etcd. Every write, commit and creation was refused,
 `node wait` never ended, and a reader got the same events before and after two takeovers and a restart without the flag.
 
-`cargo test -p anabranch-sim --test log_hazards truncated_since_backup::` has truncated logs, with rolls and takeovers since the backup. The tests of `operators salvage::` also give up a piece.
+`cargo test -p anabranch-sim --test sim log_hazards::truncated_since_backup::` has truncated logs, with rolls and takeovers since the backup. The tests of `operators salvage::` also give up a piece.
 
 ## Cost
 
@@ -71,7 +71,7 @@ with and without their links to the log servers, on 124 seeds. Deposed leaders d
 `a_leader_that_has_been_deposed_unawares_does_not_make_the_cluster_read_only`. The run on etcd that is described under [bug 7](07-takeover-on-a-stale-registry.md) did not do it either.
 
 In a secure cluster that became read-only while it ran, writes, commits and every call to the controller that changes something were refused, even with every right, and a token that may only read
-could salvage a stream: `cargo test -p anabranch-cli --test security read_only::`. Tokens and quotas can still be changed, since they are in the registry.
+could salvage a stream: `cargo test -p anabranch-cli --test cli security::read_only::`. Tokens and quotas can still be changed, since they are in the registry.
 
 It found two gaps that lose a commit, which are cases 2 and 3 of [bug 73](73-no-witness.md). Declaring a log server lost after a second disk has failed can also make the cluster
 read-only, by reading. The runbook now says so.

@@ -14,7 +14,7 @@ Both count machines, and so does the choice of stand-ins ([bug 60](60-repair-wit
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards racks::a_disk_that_is_moved`
+`cargo test -p anabranch-sim --test sim log_hazards::racks::a_disk_that_is_moved`
 
 ## Cost
 

@@ -14,7 +14,7 @@ A creation that has taken effect is answered with 201 each time, as is promised 
 
 ## Tests
 
-`cargo test -p anabranch-cli --test http late_calls` runs `a_request_whose_id_has_expired_is_told_that_no_repeat_will_help` and `a_request_with_an_id_undoes_nothing_however_late_another_host_handles_it`.
+`cargo test -p anabranch-cli --test cli late_calls` runs `a_request_whose_id_has_expired_is_told_that_no_repeat_will_help` and `a_request_with_an_id_undoes_nothing_however_late_another_host_handles_it`.
 The latter used to require the 504. It now requires the first answer, and that the stream stays deleted.
 
 ## Cost

@@ -18,7 +18,7 @@ If the storage refuses large puts from every host, those that have something to 
 
 ## Tests
 
-- `load_leaves_a_host_whose_large_uploads_alone_fail`, in `cargo test --workspace --test containers`, takes the fault as far as a verdict, and back.
+- `load_leaves_a_host_whose_large_uploads_alone_fail`, in `cargo test --workspace --test sim containers::`, takes the fault as far as a verdict, and back.
 - `a_probe_fails_from_a_failed_put_until_storage_takes_puts_again_though_reads_succeed` and `a_probe_does_not_fail_for_a_put_that_is_only_slow_after_one_that_failed`, in `cargo test -p anabranch-host --lib badge`.
 
 ## Cost

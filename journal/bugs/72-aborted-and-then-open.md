@@ -17,7 +17,7 @@ The client says `Aborted` only once the controller has taken the abort. Until th
 
 ## Tests
 
-`cargo test --workspace --test edges called_aborted`
+`cargo test --workspace --test client called_aborted`
 
 ## Cost
 

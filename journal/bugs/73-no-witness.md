@@ -101,8 +101,8 @@ The rule of clocks stays as a second condition, since a registry can also be set
 A new server makes its own first mark before it looks for ledgers or asks for marks, and a takeover counts a server that has a mark and has never registered as silent.
 So every backup with a ledger either names it, or is older than the marks that were made for it. That also covers a backup between those marks and its registration, which had been a limit.
 
-The tests of 1, 2 and 4 in `unwitnessed.rs` have lost their marks, and are otherwise unchanged. `cargo test -p anabranch-sim --test log_hazards witnesses::` has 3, more forms of 1 and 4, and servers whose incarnations are their own, as with etcd.
-`cargo test -p anabranch-cli --test registry incarnation` restarts a real etcd and a real embedded registry. No whole cluster on etcd has been run through these cases.
+The tests of 1, 2 and 4 in `unwitnessed.rs` have lost their marks, and are otherwise unchanged. `cargo test -p anabranch-sim --test sim log_hazards::witnesses::` has 3, more forms of 1 and 4, and servers whose incarnations are their own, as with etcd.
+`cargo test -p anabranch-cli --test cli incarnation` restarts a real etcd and a real embedded registry. No whole cluster on etcd has been run through these cases.
 
 The simulator's tests of the four cases failed before the fix. With it, 6,000 new seeds of the `ledger` scenario passed. A later review found [bug 139](139-deposed-owner-after-a-restore.md): see [its record](../review-log.md).
 
@@ -180,9 +180,9 @@ Two rules would close that too, each by giving up the proof's premise, and so br
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases, the narrower forms, the fork, the return of the newest registry, and the waits on a sound registry.
+- `cargo test -p anabranch-sim --test sim log_hazards::unwitnessed::` has the three cases, the narrower forms, the fork, the return of the newest registry, and the waits on a sound registry.
   A control checks that withheld orders are merged if no log has gone back, also after a change of leader.
-- `cargo test -p anabranch-sim --test log_hazards reserve::a_deletion` has a deletion withheld on a full log.
+- `cargo test -p anabranch-sim --test sim log_hazards::reserve::a_deletion` has a deletion withheld on a full log.
 - `anabranch-audit scenarios unwitnessed-stale-registry` is case 1 on real processes. It passed again after the fixes of the narrower forms, which have no scenario.
 - `cargo test -p anabranch-controller --lib receipt_that_names_an_order` has the check of receipts. No test of a whole cluster depends on that check, since in each of them a host or a container shows the loss first.
 

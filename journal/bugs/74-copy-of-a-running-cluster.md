@@ -63,14 +63,14 @@ A client that is given the address of a copy's host cannot tell it from the orig
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test log_hazards restored_copy::` has the first case, and log servers without the registry. They refuse a copy. A new process takes over if only a minority lacks it, and otherwise once the links are mended.
-- `cargo test -p anabranch-sim --test log_hazards running_copy::` copies a whole cluster. It has the copy's controller, its host, both ways into the routes, the shared storage, and the remainder.
+- `cargo test -p anabranch-sim --test sim log_hazards::restored_copy::` has the first case, and log servers without the registry. They refuse a copy. A new process takes over if only a minority lacks it, and otherwise once the links are mended.
+- `cargo test -p anabranch-sim --test sim log_hazards::running_copy::` copies a whole cluster. It has the copy's controller, its host, both ways into the routes, the shared storage, and the remainder.
   `a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle` was expected to fail, and passes unchanged. Two more tests there show each of the two rules alone.
 - In the same module, `a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage` was expected to fail, and passes. Its log servers' files are on other disks than the original's.
   `a_copy_of_whole_disks_that_takes_the_place_of_a_stopped_original_deletes_nothing_from_its_storage` is the remainder, and is expected to fail. Four tests after it have what the original then does, the strict claim, and receipts.
 - `a_copy_of_whole_disks_spares_the_object_that_the_original_stored_just_before_it_stopped` has the object without a receipt, and is expected to fail.
   `an_originals_host_that_starts_beside_a_claimed_copy_stops_and_runs_again_once_the_copy_has_gone` has the host that gives way, and passes.
-- `cargo test -p anabranch-cli --test operators other_machines::` has the operator's step, on real processes, also after the folders have been copied back to the same paths.
+- `cargo test -p anabranch-cli --test cli operators::other_machines::` has the operator's step, on real processes, also after the folders have been copied back to the same paths.
 - In `unwitnessed::control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back`, every host lacks the registry, and admits a restarted controller on the log servers' word.
 
 A copy's revocations have a test there too. Relays, pulls, probes and clients' datagrams go only by the routes, and another test there requires that a copy's never name a host of the original's.
@@ -122,7 +122,7 @@ So the *record* was made to wait, for the receipt and the manifest at once. A ho
 - **Bug [142](142-stages-with-a-slow-registry.md) grew worse.** Its patient stages took 69 s instead of 58, and the mixed ones committed 2,130 events in two minutes instead of about 2,600.
 - By reading, it narrows the case and does not close it. The snapshots can fall between a receipt and its record, and a delayed put of an old receipt can overwrite a later one.
 
-A third form begins no upload while any listed object has waited a second for its receipt. It passes the paging test unchanged, and the storms of `--test seeds`. The patient stages then take 72 s.
+A third form begins no upload while any listed object has waited a second for its receipt. It passes the paging test unchanged, and the storms of `--test sim seeds::`. The patient stages then take 72 s.
 That form was merged as commit 6918ccd, since it fixed a loss. **It caused two new faults, and was undone.**
 
 - On real processes, with a slow registry, a patient worker made no commit in two minutes (`slow-registry`, seed 55197, secure). In three runs the longest waits were 63 s, 65 s and over 120 s. With the same seeds and without it, they were 17 to 33 s.

@@ -14,7 +14,7 @@ A removal leaves an empty value under the node's key, which reads and lists pass
 
 ## Tests
 
-`cargo test -p anabranch-registry --test embedded a_late_copy_of_a_nodes_first` fails without the fix.
+`cargo test -p anabranch-registry --test registry a_late_copy_of_a_nodes_first` fails without the fix.
 
 ## Cost
 
@@ -28,7 +28,7 @@ Nothing.
 
 An independent review could not break it. On real processes, with etcd and with the embedded registry, it removed a drained host, killed and restarted the registry, and then repeated
 each earlier write. A watch woke for the removal, reads and lists showed no host, the host joined again undrained, and a late copy of the removal left it alone:
-`cargo test -p anabranch-cli --test registry a_removed_node`. By reading, nothing but `Registry` decodes a node's record, and only `register` writes one where there is none.
+`cargo test -p anabranch-cli --test cli a_removed_node`. By reading, nothing but `Registry` decodes a node's record, and only `register` writes one where there is none.
 A registration that is still being retried when its node is removed does write over the tombstone. That node is running, so it counts as joining again.
 
 The same review checked the change to `readers_that_never_read_leave_owners_and_relays_bounded_and_serving`, which is as strict as it was. The numbers of connections and calls, their credit,

@@ -18,7 +18,7 @@ A standby that has no link to the leader reads the leader's trouble from the sta
 
 ## Tests
 
-In `cargo test --workspace --test control`:
+In `cargo test --workspace --test sim control::`:
 
 - `a_host_that_can_read_the_registry_and_not_write_to_it_is_relieved`
 - `a_leader_that_can_read_the_registry_and_not_write_to_it_is_replaced`

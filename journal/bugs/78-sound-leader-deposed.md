@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`SEED=19 cargo test --workspace --test pipeline a_host_that_flaps` failed, one seed in the 30 that were tried. The leader was replaced as the flapping host came back.
+`SEED=19 cargo test --workspace --test sim a_host_that_flaps` failed, one seed in the 30 that were tried. The leader was replaced as the flapping host came back.
 The new leader did not know that host's history and gave it load again, so writers stalled twice more. Nothing was lost.
 
 ## Cause
@@ -15,7 +15,7 @@ A standby acts on such a report only once it has stood for two patiences, 1.6 s 
 
 ## Tests
 
-`cargo test --workspace --test pipeline the_leader_stays_when_a_host_that_was_cut_off` failed at all three of its seeds before the fix.
+`cargo test --workspace --test sim the_leader_stays_when_a_host_that_was_cut_off` failed at all three of its seeds before the fix.
 
 ## Cost
 

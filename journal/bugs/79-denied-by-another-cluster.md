@@ -17,7 +17,7 @@ Before it denies a token, a host reads the caller's hello. If that names another
 
 ## Tests
 
-`a_writer_is_not_refused_by_another_secure_cluster_that_has_its_hosts_address`, in `cargo test --workspace --test another_cluster`, and the audit's scenario `stranger` with security.
+`a_writer_is_not_refused_by_another_secure_cluster_that_has_its_hosts_address`, in `cargo test --workspace --test cli another_cluster::`, and the audit's scenario `stranger` with security.
 
 ## Cost
 

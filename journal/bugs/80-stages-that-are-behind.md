@@ -38,7 +38,7 @@ Writers keep three quarters of the rate, and their bytes still do not count agai
 
 ## Tests
 
-`cargo test --workspace --test containers workers_behind`. These are the longest of six waits each, in simulated time:
+`cargo test --workspace --test sim workers_behind`. These are the longest of six waits each, in simulated time:
 
 | on a throttled log | before | after |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ An idle writer counts once for every 128 segments, and the caches are ordered ma
 
 ## Tests
 
-`answers_that_are_not_read_are_charged_until_they_are` in `cargo test -p anabranch-fuzz --test costs`, and `no_http_request_harms_a_host_or_is_answered_wrongly` in `cargo test -p anabranch-fuzz --test seeded`.
+`answers_that_are_not_read_are_charged_until_they_are` in `cargo test -p anabranch-fuzz --test fuzz costs::`, and `no_http_request_harms_a_host_or_is_answered_wrongly` in `cargo test -p anabranch-fuzz --test fuzz seeded::`.
 `make fuzz FUZZ=http` guides that one by coverage. It runs without security, so it does not reach tokens or TLS.
 
 ## Cost

@@ -15,7 +15,7 @@ The holder logs the keys with a detour's first append, and refuses any later one
 
 ## Tests
 
-`a_detour_gets_no_voucher_for_other_keys_than_it_was_begun_with` in `cargo test -p anabranch-sim --test pipeline`. It failed before the fix.
+`a_detour_gets_no_voucher_for_other_keys_than_it_was_begun_with` in `cargo test -p anabranch-sim --test sim pipeline::`. It failed before the fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ HTTP connections had such slices already, and both now use `platform/src/time_sl
 
 ## Tests
 
-`a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_millisecond`, in `cargo test -p anabranch-wire --test rpc`, counts calls that are handled in a row: 100 without the fix, and at most 2 with it.
+`a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_millisecond`, in `cargo test -p anabranch-wire --test wire`, counts calls that are handled in a row: 100 without the fix, and at most 2 with it.
 `cargo test -p anabranch-platform time_slices` tests the line.
 
 The three floods were run again with real processes, with another client writing and committing, on a machine with seven or eight runnable threads for each core.

@@ -15,8 +15,8 @@ A client's frame is copied out of a read buffer that is over 8 KiB and over four
 
 ## Tests
 
-`a_small_call_that_waits_does_not_keep_the_buffer_of_the_large_frame_before_it`, in `cargo test -p anabranch-fuzz --test costs`, counts allocated bytes, now 5 MiB.
-`replies_that_a_client_does_not_take_let_go_of_the_larger_buffers_that_they_are_part_of` is in `cargo test -p anabranch-wire --test rpc`. Both fail without the fix.
+`a_small_call_that_waits_does_not_keep_the_buffer_of_the_large_frame_before_it`, in `cargo test -p anabranch-fuzz --test fuzz costs::`, counts allocated bytes, now 5 MiB.
+`replies_that_a_client_does_not_take_let_go_of_the_larger_buffers_that_they_are_part_of` is in `cargo test -p anabranch-wire --test wire`. Both fail without the fix.
 
 ## Cost
 

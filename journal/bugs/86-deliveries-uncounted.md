@@ -14,7 +14,7 @@ Such deliveries share an eighth of `--memory`, or 64 MiB if that is more. Beyond
 
 ## Tests
 
-`thousands_of_subscriptions_that_pick_out_keys_hold_little_while_they_search` and `thousands_of_subscriptions_hold_little_while_they_spread_a_commit`, in `cargo test -p anabranch-fuzz --test costs`,
+`thousands_of_subscriptions_that_pick_out_keys_hold_little_while_they_search` and `thousands_of_subscriptions_hold_little_while_they_spread_a_commit`, in `cargo test -p anabranch-fuzz --test fuzz costs::`,
 count the bytes that the whole simulated cluster allocates, now 30 and 83 MiB. Both fail without the fix.
 
 ## Cost

@@ -16,7 +16,7 @@ Without security, all callers count as one client.
 
 ## Tests
 
-`a_reader_does_not_wait_for_each_of_another_streams_subscriptions` and `a_read_from_storage_does_not_wait_for_each_of_another_streams`, in `cargo test -p anabranch-fuzz --test costs`,
+`a_reader_does_not_wait_for_each_of_another_streams_subscriptions` and `a_read_from_storage_does_not_wait_for_each_of_another_streams`, in `cargo test -p anabranch-fuzz --test fuzz costs::`,
 count what is done for the crowd while the other reader waits. Both fail without the fix.
 
 ## Cost

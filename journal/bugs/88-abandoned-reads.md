@@ -15,7 +15,7 @@ A read's place is kept until its fetches have ended. What it reads ahead is queu
 
 ## Tests
 
-`reads_that_are_given_up_at_once_leave_no_backlog_of_fetches_from_storage`, in `cargo test -p anabranch-fuzz --test costs`, counts fetches, and fails without the fix.
+`reads_that_are_given_up_at_once_leave_no_backlog_of_fetches_from_storage`, in `cargo test -p anabranch-fuzz --test fuzz costs::`, counts fetches, and fails without the fix.
 
 ## Cost
 

@@ -15,7 +15,7 @@ It waits half a round trip more for the answer, as TCP's reordering window does.
 
 ## Tests
 
-That test, unchanged, in `cargo test -p anabranch-client --test cluster`.
+That test, unchanged, in `cargo test -p anabranch-client --test client cluster::`.
 
 ## Cost
 

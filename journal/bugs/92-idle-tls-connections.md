@@ -16,7 +16,7 @@ What a connection keeps when it stalls is [bug 105](105-stalled-tls-connections.
 
 ## Tests
 
-`an_idle_tls_connection_takes_no_more_memory_than_the_bound_on_connections_allows_for` in `cargo test -p anabranch-cli --test security`. It failed before the fix.
+`an_idle_tls_connection_takes_no_more_memory_than_the_bound_on_connections_allows_for` in `cargo test -p anabranch-cli --test cli security::`. It failed before the fix.
 
 ## Cost
 

@@ -36,7 +36,7 @@ A pull must store its events again, so it takes at least as long as storage need
 
 ## Tests
 
-`cargo test --workspace --test containers workers_behind`
+`cargo test --workspace --test sim workers_behind`
 
 - `a_large_commit_is_pulled_ahead_of_transactions_that_are_not_committed` took 43 s before, and takes 8 s.
 - `a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log` failed before. It takes 68 s, where storage alone needs 40 s.

@@ -18,7 +18,7 @@ A start also used to delete every free file beyond the budget when the journal o
 
 ## Tests
 
-`a_server_that_starts_above_its_budget_takes_no_data_until_it_fits_and_then_shrinks_without_a_restart`, in `cargo test -p anabranch-log-server --test simulated budget`.
+`a_server_that_starts_above_its_budget_takes_no_data_until_it_fits_and_then_shrinks_without_a_restart`, in `cargo test -p anabranch-log-server --test log-server budget`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ Each time that one of its tails moves, a container allows 16 MiB of reads that t
 
 ## Tests
 
-`a_write_does_not_wait_for_each_of_the_followers_that_another_streams_event_has_woken`, in `cargo test -p anabranch-fuzz --test costs`. Now 32 are served before the write, or 1,223 if the event is small.
+`a_write_does_not_wait_for_each_of_the_followers_that_another_streams_event_has_woken`, in `cargo test -p anabranch-fuzz --test fuzz costs::`. Now 32 are served before the write, or 1,223 if the event is small.
 
 ## Cost
 

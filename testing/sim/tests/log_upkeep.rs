@@ -1,8 +1,6 @@
 //! One log on real servers: what its owner does about snapshots, missing copies and a stale registry.
 
-#[path = "log_upkeep/placement.rs"]
 mod placement;
-#[path = "log_upkeep/upgrade.rs"]
 mod upgrade;
 
 use std::sync::Arc;

@@ -1,12 +1,8 @@
 //! Long-term storage gives wrong bytes for one second, and from then on gives exactly what it was given.
 
-#[allow(dead_code)]
-#[path = "pipeline/rig.rs"]
-mod rig;
-
 use anabranch_world::World;
 
-use self::rig::{AGES, Rig, SECOND, tiering_soon};
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 const KEYS: u32 = 100;
 

@@ -1,15 +1,11 @@
 //! A verdict must not take a container from the only host that can serve it.
 
-#[allow(dead_code)]
-#[path = "pipeline/rig.rs"]
-mod rig;
-
 use std::time::Duration;
 
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Conditions, World};
 
-use self::rig::{Rig, SECOND};
+use crate::rig::{Rig, SECOND};
 
 /// Enough to reach every container.
 const KEYS: u32 = 60;

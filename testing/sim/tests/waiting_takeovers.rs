@@ -1,15 +1,11 @@
 //! After a power cut, a log server does not come back. Every takeover must then wait before it believes the others.
 
-#[allow(dead_code)]
-#[path = "pipeline/rig.rs"]
-mod rig;
-
 use std::time::Duration;
 
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 
-use self::rig::{Rig, SECOND};
+use crate::rig::{Rig, SECOND};
 
 const EVENTS: u32 = 20;
 /// Far more than the waits that the runbook describes: one for the controller's log, and then one for the containers'.

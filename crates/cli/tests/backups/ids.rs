@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::rig::Desk;
+use crate::backups::rig::Desk;
 
 #[test]
 fn promoted_copies_of_a_location_give_out_different_ids() -> Result<()> {

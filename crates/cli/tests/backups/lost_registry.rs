@@ -3,7 +3,7 @@
 use anabranch_processes::{Plan, Role, runbook, wait_for};
 use anyhow::Result;
 
-use crate::rig::Desk;
+use crate::backups::rig::Desk;
 
 #[test]
 fn a_cluster_that_has_lost_its_registry_is_backed_up_and_restored_whole() -> Result<()> {

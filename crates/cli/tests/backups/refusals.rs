@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 
-use crate::rig::Desk;
+use crate::backups::rig::Desk;
 
 const RESTORE: &str = "anabranch restore backups --registry $NEW_REGISTRY --long-term $NEW_STORAGE";
 

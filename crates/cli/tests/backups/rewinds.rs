@@ -3,7 +3,7 @@
 use anabranch_processes::{Plan, Role};
 use anyhow::Result;
 
-use crate::rig::Desk;
+use crate::backups::rig::Desk;
 
 #[test]
 fn a_position_beyond_the_backup_is_rewound_by_a_command_or_over_http_and_keeps_its_backlog() -> Result<()> {

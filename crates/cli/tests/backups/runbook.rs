@@ -5,7 +5,7 @@ use std::process::Command;
 use anabranch_processes::{Port, wait_for};
 use anyhow::Result;
 
-use crate::rig::Desk;
+use crate::backups::rig::Desk;
 
 const DOCUMENT: &str = include_str!("../../../../docs/backups.md");
 const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/standby-alerts.yml");

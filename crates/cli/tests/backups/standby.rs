@@ -6,7 +6,7 @@ use anabranch_processes::{Plan, Role, wait_for};
 use anabranch_tls::Authority;
 use anyhow::Result;
 
-use crate::rig::Desk;
+use crate::backups::rig::Desk;
 
 #[test]
 fn a_promotion_stops_a_standby_that_still_runs_and_cannot_be_made_twice() -> Result<()> {

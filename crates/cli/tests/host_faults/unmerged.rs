@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use crate::BINARY;
-use crate::throttling::{LOG_BYTES, MEMORY_BYTES, require_within_budgets, with_budgets};
+use crate::host_faults::throttling::{LOG_BYTES, MEMORY_BYTES, require_within_budgets, with_budgets};
 
 /// More than a log server or a host can hold, so what waits has to do so in long-term storage.
 const BOUND_BYTES: u64 = 400_000_000;

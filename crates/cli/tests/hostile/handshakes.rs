@@ -14,8 +14,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::bystander::{longest_step, nodes, verdicts};
-use crate::rig::{AN_HOUR, Rig, connect, contents};
+use crate::hostile::bystander::{longest_step, nodes, verdicts};
+use crate::security::rig::{AN_HOUR, Rig, connect, contents};
 
 const CONNECTIONS: usize = 2000;
 const HANDSHAKES: usize = 10_000;

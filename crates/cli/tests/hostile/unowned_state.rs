@@ -3,7 +3,7 @@
 use anabranch_client::{Error, Right, WorkerOptions};
 use anyhow::Result;
 
-use crate::rig::Rig;
+use crate::security::rig::Rig;
 
 #[test]
 fn state_without_an_owner_goes_only_to_a_token_that_names_it() -> Result<()> {

@@ -8,8 +8,8 @@ use anabranch_processes::Role;
 use anabranch_wire::calls::control::HostStatus;
 use serde_json::Value;
 
-use crate::openapi::Api;
-use crate::site;
+use crate::http::openapi::Api;
+use crate::http::site;
 
 fn data(page: &Value) -> Vec<String> {
     page["events"].as_array().unwrap().iter().map(|event| event["data"].as_str().unwrap().into()).collect()
@@ -46,7 +46,7 @@ fn repeats_through_any_host_are_stored_once_across_scales_and_a_crash() {
         let (first, alive) = (1 + 10 * round, &hosts[usize::from(round >= 6)..]);
         let request = format!("POST /s/batch?{till}&sequence={first}");
         let send = |host: &Api| {
-            crate::wait_until("a 200", || host.call(&request, batch(first..first + 20)).status == 200)
+            crate::http::wait_until("a 200", || host.call(&request, batch(first..first + 20)).status == 200)
         };
         std::thread::scope(|scope| alive.iter().for_each(|host| drop(scope.spawn(|| send(host)))));
     }
@@ -90,7 +90,7 @@ fn a_repeat_is_not_counted_as_stored_because_its_own_answer_was_lost() {
 
     // The first host's writer has not heard of the second event, and loses the answer to its own copy of it.
     site.host(owner).freeze().unwrap();
-    crate::wait_until("a 200", || {
+    crate::http::wait_until("a 200", || {
         let reply = first.call(&request(2), "2");
         assert!(reply.status != 200 || reply.json()["skipped"] == 1, "{reply:?}");
         reply.status == 200
@@ -245,14 +245,16 @@ fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once(
     });
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
     // It has the same key, so it comes after all that the log has kept.
-    crate::wait_until("a 200", || api.call(&format!("POST /s/events?{other}&sequence=1"), "0").status == 200);
+    crate::http::wait_until("a 200", || {
+        api.call(&format!("POST /s/events?{other}&sequence=1"), "0").status == 200
+    });
     let stored = || data(&api.succeeds("GET /s/events", ""));
     match (reply.status, reply.json()["kind"].as_str()) {
         (504, Some("unknown")) => {}
         (503, Some("not_applied")) => assert_eq!(stored(), ["1", "0"], "{reply:?}"),
         _ => panic!("{reply:?}"),
     }
-    crate::wait_until("a 200", || {
+    crate::http::wait_until("a 200", || {
         api.call(&format!("POST /s/events?{writer}&sequence=2"), "2").status == 200
     });
     let stored = stored();
@@ -279,7 +281,7 @@ fn append_without_a_quorum_and_repeat(segments: u32, status: u16, kind: &str) {
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
     api.fails(&format!("POST /s/events?{writer}&sequence=2"), "2", status, kind);
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
-    crate::wait_until("a 200", || {
+    crate::http::wait_until("a 200", || {
         api.call(&format!("POST /s/events?{writer}&sequence=2"), "2").status == 200
     });
     assert_eq!(data(&api.succeeds("GET /s/events", "")), ["1", "2"]);

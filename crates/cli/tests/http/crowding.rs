@@ -8,9 +8,9 @@ use anabranch_drills::Site;
 use anabranch_model::{Resource, Right};
 use anabranch_processes::{Plan, Role};
 
-use crate::openapi::Api;
-use crate::security::{secure_site, showing, status, token};
-use crate::{address, site_with, wait_until};
+use crate::http::openapi::Api;
+use crate::http::security::{secure_site, showing, status, token};
+use crate::http::{address, site_with, wait_until};
 
 const MIB: usize = 1 << 20;
 /// More than a node keeps.
@@ -66,7 +66,7 @@ fn idle_and_stalled_sockets_stop_no_request_on_any_role_and_cut_off_no_follower(
         site.create_stream("s", Default::default()).unwrap();
         let token = secure.then(|| token(&site, "someone", Right::Admin, "").reveal());
         let api_of = |role| {
-            let plain = || Api { url: crate::url(&site, role, 0), flags: Vec::new() };
+            let plain = || Api { url: crate::http::url(&site, role, 0), flags: Vec::new() };
             let mut api = token.as_ref().map_or_else(plain, |token| showing(&site, role, Some(token)));
             // Less than it takes for the crowd to time out.
             api.flags.extend(["-m".into(), "20".into()]);

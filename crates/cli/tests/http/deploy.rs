@@ -10,10 +10,11 @@ use anabranch_wire::calls::control::Cause;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::BINARY;
 use crate::curl::{curl, get};
-use crate::monitoring::exercise;
-use crate::security::token;
-use crate::{BINARY, in_repository, site, site_with, wait_until};
+use crate::http::monitoring::exercise;
+use crate::http::security::token;
+use crate::http::{in_repository, site, site_with, wait_until};
 
 fn deployed(name: &str) -> String {
     fs::read_to_string(in_repository("deploy").join(name)).unwrap()

@@ -4,7 +4,7 @@ use std::process::Command;
 use anabranch_processes::Role;
 use tempfile::TempDir;
 
-use crate::{address, in_repository, site};
+use crate::http::{address, in_repository, site};
 
 #[test]
 fn the_examples_in_the_document_say_what_it_shows() {

@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use crate::openapi::Api;
-use crate::site;
+use crate::http::openapi::Api;
+use crate::http::site;
 
 #[test]
 fn drafted_pages_join_up_exactly_whatever_their_limits_and_their_events_sizes() {

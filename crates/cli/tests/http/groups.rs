@@ -5,9 +5,9 @@ use anabranch_drills::Site;
 use anabranch_processes::Role;
 use serde_json::json;
 
-use crate::openapi::{Api, GROUPS_TOUR};
-use crate::security::{secure_site, showing, token};
-use crate::site;
+use crate::http::openapi::{Api, GROUPS_TOUR};
+use crate::http::security::{secure_site, showing, token};
+use crate::http::site;
 
 const RESET: &str = "POST /v1/groups/g/reset";
 const YEAR_2100: Timestamp = Timestamp(4_102_444_800_000_000);

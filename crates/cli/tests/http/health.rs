@@ -7,10 +7,11 @@ use anabranch_processes::{Plan, Role};
 use anabranch_storage::file_store::Conditions;
 use serde_json::json;
 
-use crate::browser::Browser;
+use crate::BINARY;
 use crate::curl::{curl, get};
-use crate::monitoring::{exercise, total};
-use crate::{BINARY, site, site_with, url, wait_until};
+use crate::http::browser::Browser;
+use crate::http::monitoring::{exercise, total};
+use crate::http::{site, site_with, url, wait_until};
 
 /// Whether the command succeeded, and all that it printed.
 fn run(site: &Site, command: &str) -> (bool, String) {

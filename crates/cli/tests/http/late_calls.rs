@@ -3,8 +3,8 @@
 use anabranch_processes::Role;
 use serde_json::Value;
 
-use crate::openapi::Api;
-use crate::{site, site_with, wait_until};
+use crate::http::openapi::Api;
+use crate::http::{site, site_with, wait_until};
 
 const CREATE: &str = r#"{"name": "s", "segments": 1}"#;
 

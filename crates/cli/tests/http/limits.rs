@@ -7,9 +7,10 @@ use std::time::Duration;
 use anabranch_drills::Site;
 use anabranch_processes::{Plan, Role};
 
+use crate::BINARY;
 use crate::curl::curl;
-use crate::openapi::Api;
-use crate::{BINARY, address, site, site_with, wait_until};
+use crate::http::openapi::Api;
+use crate::http::{address, site, site_with, wait_until};
 
 const MIB: usize = 1 << 20;
 

@@ -9,7 +9,7 @@ use boon::{Compiler, Schemas};
 use serde_json::Value;
 
 use crate::curl::{Reply, curl, get};
-use crate::{site, url};
+use crate::http::{site, url};
 
 static DOCUMENT: LazyLock<Value> =
     LazyLock::new(|| serde_json::from_str(include_str!("../../../http/openapi.json")).unwrap());
@@ -145,7 +145,7 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
     api.request_id();
     let mut called = BTreeSet::from([NEW_REQUEST_ID.into()]);
     let mut generation = String::new();
-    site.run(crate::groups::stage(&site).leave()).unwrap();
+    site.run(crate::http::groups::stage(&site).leave()).unwrap();
     for (request, body) in TOUR.into_iter().chain(GROUPS_TOUR) {
         let request = &request.replace("0-0", &generation);
         let (answer, operation) = (api.succeeds(request, body), operation(request));

@@ -2,9 +2,9 @@
 
 use serde_json::json;
 
-use crate::openapi::Api;
+use crate::http::openapi::Api;
+use crate::http::site;
 use crate::saved_text::forms_of;
-use crate::site;
 
 #[test]
 fn json_and_batches_are_read_however_they_were_saved_and_a_lone_event_stays_exact() {

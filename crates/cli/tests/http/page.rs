@@ -2,10 +2,10 @@ use anabranch_client::ScalePlan;
 use anabranch_processes::Role;
 use serde_json::json;
 
-use crate::browser::Browser;
-use crate::monitoring::exercise;
-use crate::openapi::Api;
-use crate::{site, url, wait_until};
+use crate::http::browser::Browser;
+use crate::http::monitoring::exercise;
+use crate::http::openapi::Api;
+use crate::http::{site, url, wait_until};
 
 #[test]
 fn a_standbys_page_follows_load_scales_and_failures_without_being_reloaded() {

@@ -3,8 +3,8 @@
 use anabranch_model::Sequence;
 use serde_json::json;
 
-use crate::openapi::Api;
-use crate::site;
+use crate::http::openapi::Api;
+use crate::http::site;
 
 fn batch(numbers: &[u64]) -> String {
     let line = |n| format!("{}\n", json!({ "key": format!("k{n}"), "data": format!("e{n}"), "sequence": n }));

@@ -12,9 +12,10 @@ use anabranch_drills::Site;
 use anabranch_processes::{Plan, Role};
 use tempfile::TempDir;
 
+use crate::BINARY;
 use crate::curl::Reply;
-use crate::openapi::Api;
-use crate::{BINARY, site_with, wait_until};
+use crate::http::openapi::Api;
+use crate::http::{site_with, wait_until};
 use fake::{FakeS3, error};
 
 struct Rig {

@@ -8,10 +8,10 @@ use anabranch_drills::Site;
 use anabranch_model::{Grant, Principal, Right, Secret};
 use anabranch_processes::{Plan, Role};
 
-use crate::browser::Browser;
 use crate::curl::{curl, get};
-use crate::openapi::{Api, TOUR};
-use crate::{address, in_repository, site_with, url, wait_until};
+use crate::http::browser::Browser;
+use crate::http::openapi::{Api, TOUR};
+use crate::http::{address, in_repository, site_with, url, wait_until};
 
 pub fn secure_site() -> Site {
     site_with(|plan| Plan { secure: true, ..plan })

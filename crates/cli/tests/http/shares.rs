@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::openapi::Api;
-use crate::site;
+use crate::http::openapi::Api;
+use crate::http::site;
 
 #[test]
 fn a_shares_position_is_refused_for_other_keys_and_all_together_give_exactly_the_rest() {

@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::openapi::Api;
-use crate::site;
+use crate::http::openapi::Api;
+use crate::http::site;
 
 fn data(page: &Value) -> String {
     page["events"].as_array().unwrap().iter().map(|event| event["data"].as_str().unwrap()).collect()

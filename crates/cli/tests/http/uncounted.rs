@@ -12,8 +12,9 @@ use anabranch_wire::calls::control::HostStatus;
 use anabranch_wire::calls::events::COUNTERS_PER_NAME;
 use serde_json::json;
 
-use crate::openapi::Api;
-use crate::{BINARY, site, wait_until};
+use crate::BINARY;
+use crate::http::openapi::Api;
+use crate::http::{site, wait_until};
 
 const NAMES: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 

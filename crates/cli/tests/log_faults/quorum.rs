@@ -3,7 +3,7 @@
 use anabranch_processes::Etcd;
 use anyhow::{Result, ensure};
 
-use crate::rig::{Fault, NEVER, Rig, SOME};
+use crate::log_faults::rig::{Fault, NEVER, Rig, SOME};
 
 /// The writer's patience never runs out, so appends that go on cannot have waited for the server.
 async fn appends_go_on_in_bounded_memory_with_a_server(fault: Fault) -> Result<()> {

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 
-use crate::writer::{LOG, Note, Orders, Writer, become_writer_if_ordered};
+use crate::log_faults::writer::{LOG, Note, Orders, Writer, become_writer_if_ordered};
 
 /// Enough entries to show that appends are going on.
 pub const SOME: u64 = 100;

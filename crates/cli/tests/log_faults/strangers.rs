@@ -8,7 +8,7 @@ use anabranch_wire::calls::log_server::Append;
 use anabranch_wire::rpc::{Call, MAX_BODY_BYTES, PROTOCOL_VERSION};
 use anyhow::{Context, Result, ensure};
 
-use crate::rig::{Rig, SOME};
+use crate::log_faults::rig::{Rig, SOME};
 
 const HELLO_BYTES: usize = 24;
 const HEADER_BYTES: usize = 32;

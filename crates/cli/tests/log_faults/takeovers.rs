@@ -3,7 +3,7 @@
 use anabranch_processes::Etcd;
 use anyhow::{Context, Result, ensure};
 
-use crate::rig::{Fault, NEVER, Rig, SOME};
+use crate::log_faults::rig::{Fault, NEVER, Rig, SOME};
 
 /// It never surveys the servers or times out, so only the fence can stop it.
 #[tokio::test(flavor = "multi_thread")]

@@ -114,7 +114,7 @@ pub struct Writer {
 impl Writer {
     pub fn start(orders: Orders) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["--test-threads=1", "--nocapture"]).stdout(Stdio::null());
+        command.args(["log_faults::", "--test-threads=1", "--nocapture"]).stdout(Stdio::null());
         command.env(ORDERS_VARIABLE, serde_json::to_string(&orders)?);
         Ok(Self { orders, process: Process::start(command)? })
     }

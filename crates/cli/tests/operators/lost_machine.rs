@@ -8,7 +8,7 @@ use anabranch_processes::{Plan, Role, wait_for};
 use anyhow::{Result, ensure};
 
 use crate::BINARY;
-use crate::rig::{fill, stop_all};
+use crate::operators::rig::{fill, stop_all};
 
 const STEP: &str = "anabranch node declare-lost";
 

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
 use crate::BINARY;
-use crate::rig::{copy_folder, fill, start_all, start_on, stop_all, wait_until_tiered};
+use crate::operators::rig::{copy_folder, fill, start_all, start_on, stop_all, wait_until_tiered};
 
 #[test]
 fn a_cluster_that_starts_on_other_machines_tiers_once_its_storage_is_claimed() -> Result<()> {

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::BINARY;
-use crate::rig::{copy_folder, pass, start_all, stop_all, wait_until_tiered};
+use crate::operators::rig::{copy_folder, pass, start_all, stop_all, wait_until_tiered};
 
 const KEYS: u64 = 20;
 const ROUND_EVENTS: u64 = 100;

@@ -12,8 +12,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::deployment::{Deployment, set, settle};
-use crate::race::{Race, Roll};
+use crate::registry::deployment::{Deployment, set, settle};
+use crate::registry::race::{Race, Roll};
 
 macro_rules! on_both {
     ($($test:ident),* $(,)?) => {
@@ -24,7 +24,7 @@ macro_rules! on_both {
         mod $backend {
             $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
             async fn $test() {
-                crate::deployment::Deployment::$backend().within_reason(super::$test).await;
+                crate::registry::deployment::Deployment::$backend().within_reason(super::$test).await;
             })*
         }
     };

@@ -11,8 +11,8 @@ use anabranch_registry::{Registry, RegistryFaultKind};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::deployment::set;
-use crate::lone_etcd::{LoneEtcd, location};
+use crate::registry::deployment::set;
+use crate::registry::lone_etcd::{LoneEtcd, location};
 
 /// Does what `etcdctl` would, through etcd's JSON gateway.
 pub fn administer(address: &Address, call: &str, request: Value) -> Value {

@@ -6,8 +6,8 @@ use anabranch_processes::{Etcd, Process};
 use anabranch_registry::Location;
 use futures::future::join_all;
 
-use crate::deployment::{Deployment, set, settle};
-use crate::race::Race;
+use crate::registry::deployment::{Deployment, set, settle};
+use crate::registry::race::Race;
 
 /// Each picks a member at random, so some are all but sure to pick the victim.
 const WATCHERS: usize = 24;

@@ -6,7 +6,7 @@ use anabranch_platform::Env;
 use anabranch_processes::{Flags, Launcher, Port, Role};
 use tempfile::TempDir;
 
-use crate::lone_etcd::{LoneEtcd, location};
+use crate::registry::lone_etcd::{LoneEtcd, location};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
 

@@ -7,8 +7,8 @@ use anabranch_processes::{Process, wait_for};
 use anabranch_registry::{Incarnation, Location, Registry};
 use serde_json::json;
 
-use crate::deployment::Deployment;
-use crate::etcd_errors::{administer, try_to_administer};
+use crate::registry::deployment::Deployment;
+use crate::registry::etcd_errors::{administer, try_to_administer};
 
 async fn learn(deployment: &Deployment, registry: &Registry, wanted: usize) -> Vec<Incarnation> {
     let (mut all, mut backoff) = (Vec::new(), Backoff::default());

@@ -11,8 +11,8 @@ use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::deployment::{Deployment, set, settle};
-use crate::lone_etcd::location;
+use crate::registry::deployment::{Deployment, set, settle};
+use crate::registry::lone_etcd::location;
 
 /// Over twice as long as makes an answer late.
 const DELAY: Duration = Duration::from_millis(600);

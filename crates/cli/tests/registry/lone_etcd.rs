@@ -8,7 +8,7 @@ use anabranch_platform::Env;
 use anabranch_processes::{Port, Process};
 use anabranch_registry::Location;
 
-use crate::deployment::settle;
+use crate::registry::deployment::settle;
 
 pub struct LoneEtcd {
     pub process: Process,

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::deployment::Deployment;
+use crate::registry::deployment::Deployment;
 
 const WRITERS: usize = 4;
 const KEY: &str = "race";

@@ -8,8 +8,8 @@ use anabranch_registry::{Backend, RegistryFaultKind};
 use futures::future::join_all;
 use tempfile::TempDir;
 
-use crate::deployment::{set, settle};
-use crate::lone_etcd::{LoneEtcd, location};
+use crate::registry::deployment::{set, settle};
+use crate::registry::lone_etcd::{LoneEtcd, location};
 
 const HUNG_AFTER: Duration = Duration::from_secs(300);
 

@@ -11,9 +11,9 @@ use anabranch_wire::rpc::{MAX_BODY_BYTES, MAX_HEAD_BYTES, ServerLimits};
 use anyhow::{Context, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::cases::Scene;
-use crate::raw::{self, Request};
-use crate::rig::{AN_HOUR, Rig, connect, contents};
+use crate::security::cases::Scene;
+use crate::security::raw::{self, Request};
+use crate::security::rig::{AN_HOUR, Rig, connect, contents};
 
 const MB: usize = 1 << 20;
 

@@ -14,8 +14,8 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::raw::Request;
-use crate::rig::{AN_HOUR, Rig, connect};
+use crate::security::raw::Request;
+use crate::security::rig::{AN_HOUR, Rig, connect};
 
 fn in_json(plan: Plan) -> Plan {
     Plan { secure: true, http: Some(BTreeMap::new()), ..plan }

@@ -17,8 +17,8 @@ use anabranch_wire::calls::tokens::{
 };
 
 use self::Holder::*;
-use crate::raw::Request;
-use crate::rig::{AN_HOUR, Rig};
+use crate::security::raw::Request;
+use crate::security::rig::{AN_HOUR, Rig};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Holder {

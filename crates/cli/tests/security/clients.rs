@@ -11,8 +11,8 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use strum::IntoEnumIterator;
 
-use crate::raw::Request;
-use crate::rig::{AN_HOUR, BINARY, HUNG_AFTER, Rig, connect, contents};
+use crate::security::raw::Request;
+use crate::security::rig::{AN_HOUR, BINARY, HUNG_AFTER, Rig, connect, contents};
 
 const RIGHTS: &[(Right, &str)] = &[(Right::Admin, "s")];
 

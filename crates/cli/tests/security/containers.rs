@@ -14,7 +14,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::Result;
 use futures::future::{join_all, try_join};
 
-use crate::rig::{AN_HOUR, Rig, connect};
+use crate::security::rig::{AN_HOUR, Rig, connect};
 
 const MAX_WRITERS: u64 = 100;
 const PATIENT: PeerSettings = PeerSettings { cluster: None, rpc_timeout: AN_HOUR };

@@ -10,7 +10,7 @@ use anabranch_wire::encryption::{ClientSession, Recipient};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result};
 
-use crate::rig::{HUNG_AFTER, Rig};
+use crate::security::rig::{HUNG_AFTER, Rig};
 
 fn socket_to(host: &Address) -> Result<UdpSocket> {
     let socket = UdpSocket::bind("127.0.0.1:0")?;

@@ -14,9 +14,9 @@ use anabranch_wire::calls::{
 use anabranch_wire::rpc::{Method, Service};
 use anyhow::Result;
 
-use crate::cases::{Holder, Scene};
-use crate::raw::Request;
-use crate::rig::Rig;
+use crate::security::cases::{Holder, Scene};
+use crate::security::raw::Request;
+use crate::security::rig::Rig;
 
 type Calls = &'static [(Method, &'static str)];
 

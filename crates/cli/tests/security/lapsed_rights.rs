@@ -8,7 +8,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::Result;
 use futures::StreamExt;
 
-use crate::rig::{HUNG_AFTER, Rig, connect};
+use crate::security::rig::{HUNG_AFTER, Rig, connect};
 
 const RIGHTS: &[(Right, &str)] = &[(Right::Read, "s")];
 

@@ -8,9 +8,9 @@ use anabranch_wire::calls::events::{Source, Subscribe};
 use anyhow::Result;
 use tokio::io::AsyncReadExt;
 
-use crate::cases::{Holder, Scene};
-use crate::raw::{self, Request};
-use crate::rig::{AN_HOUR, Rig, connect, contents};
+use crate::security::cases::{Holder, Scene};
+use crate::security::raw::{self, Request};
+use crate::security::rig::{AN_HOUR, Rig, connect, contents};
 
 async fn replay(client: &Client, payload: &str) -> Result<()> {
     let mut writer = client.stream("s").await?.named_writer("till").await?;

@@ -10,8 +10,8 @@ use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::rpc::Service;
 use anyhow::Result;
 
-use crate::cases::{Holder, Scene};
-use crate::rig::{AN_HOUR, BINARY, Rig};
+use crate::security::cases::{Holder, Scene};
+use crate::security::rig::{AN_HOUR, BINARY, Rig};
 
 /// They change nothing.
 const QUESTIONS: &[&str] = &[

@@ -10,7 +10,7 @@ use anabranch_processes::{Plan, Role, runbook, wait_for};
 use anabranch_tls::{Authority, CA_FILE, CERTIFICATE_FILE, KEY_FILE};
 use anyhow::Result;
 
-use crate::rig::{AN_HOUR, Rig, connect, contents};
+use crate::security::rig::{AN_HOUR, Rig, connect, contents};
 
 fn with_http(plan: Plan) -> Plan {
     Plan { secure: true, http: Some(BTreeMap::new()), ..plan }

@@ -16,8 +16,8 @@ use anabranch_wire::datagram::{Datagram, DatagramId};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Result, bail};
 
-use crate::datagrams::exchange;
-use crate::rig::{AN_HOUR, BINARY, Rig, connect, contents};
+use crate::security::datagrams::exchange;
+use crate::security::rig::{AN_HOUR, BINARY, Rig, connect, contents};
 
 const WRITE: &[(Right, &str)] = &[(Right::Write, "payments")];
 const PACE: Duration = Duration::from_millis(5);

@@ -13,7 +13,7 @@ use anabranch_registry::{Location, records::HostRecord};
 use anabranch_tls::{CA_FILE, NodeCerts};
 use anyhow::{Result, ensure};
 
-use crate::rig::{BINARY, Rig, connect, contents};
+use crate::security::rig::{BINARY, Rig, connect, contents};
 
 /// Gives stdout, or else stderr as the error.
 fn run(folder: &Path, variables: &[(&str, &str)], words: &str) -> Result<String> {

@@ -5,8 +5,8 @@ use anabranch_processes::{Role, wait_for};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
 
-use crate::checks::Expected;
-use crate::fixture::{Deployment, NODES};
+use crate::upgrade::checks::Expected;
+use crate::upgrade::fixture::{Deployment, NODES};
 
 /// So the command itself has no step between "not begun" and "done".
 #[test]

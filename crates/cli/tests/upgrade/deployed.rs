@@ -4,8 +4,8 @@ use anabranch_processes::wait_for;
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
 
-use crate::checks::Expected;
-use crate::fixture::Deployment;
+use crate::upgrade::checks::Expected;
+use crate::upgrade::fixture::Deployment;
 
 /// Whether every log has a snapshot in a ledger that was opened after `before` was listed.
 fn has_new_snapshots(before: &[LogRecord], now: &[LogRecord]) -> bool {

@@ -7,7 +7,7 @@ use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
 use tokio::io::AsyncWriteExt;
 
-use crate::fixture::{Deployment, NODES};
+use crate::upgrade::fixture::{Deployment, NODES};
 
 #[track_caller]
 fn assert_refused(deployment: &Deployment, saying: &str) {

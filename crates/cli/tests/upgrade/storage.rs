@@ -6,8 +6,8 @@ use anabranch_client::Client;
 use anabranch_processes::{Role, wait_for};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
-use crate::checks::Expected;
-use crate::fixture::Deployment;
+use crate::upgrade::checks::Expected;
+use crate::upgrade::fixture::Deployment;
 
 /// Waits until both containers serve, and `amount` comes to `total` over them.
 fn await_total(

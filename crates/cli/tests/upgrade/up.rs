@@ -6,8 +6,8 @@ use std::process::Command;
 
 use anabranch_processes::{Port, Process, wait_for};
 
-use crate::checks::Expected;
-use crate::fixture::{BINARY, BUDGET, unpack};
+use crate::upgrade::checks::Expected;
+use crate::upgrade::fixture::{BINARY, BUDGET, unpack};
 
 #[test]
 fn up_upgrades_its_own_folder_once_and_says_so() {

@@ -7,9 +7,9 @@ use anabranch_client::{Settings, Stream};
 use anabranch_platform::Task;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, run_with};
+use crate::cluster::meter::Meter;
 use crate::events::{key, payload, write};
-use crate::meter::Meter;
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 const HOSTS: usize = 10;

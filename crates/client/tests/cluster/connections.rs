@@ -4,9 +4,9 @@ use anabranch_client::{Client, Error, ErrorKind, NodeRole, Settings, Stream, Str
 use anabranch_world::World;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, PORT, run, run_on, run_with};
+use crate::cluster::meter::Meter;
 use crate::events::{key, payload, read, require_exactly, write};
-use crate::meter::Meter;
+use crate::rig::{Cluster, PORT, run, run_on, run_with};
 use crate::{MILLISECOND, SECOND};
 
 pub const STALL_LIMIT: Duration = Duration::from_secs(3);

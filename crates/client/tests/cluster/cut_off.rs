@@ -2,9 +2,9 @@
 
 use anabranch_client::{CommitMode, WorkerOptions};
 
-use crate::cluster::run_with;
+use crate::cluster::stages::{options, start};
 use crate::events::{number, payload, read};
-use crate::stages::{options, start};
+use crate::rig::run_with;
 use crate::{MILLISECOND, SECOND};
 
 const EVENTS_PER_S: u64 = 300;

@@ -6,10 +6,10 @@ use anabranch_client::{Settings, Stream};
 use anabranch_world::Conditions;
 use futures::future::try_join_all;
 
-use crate::cluster::{Cluster, run_with};
-use crate::connections::STALL_LIMIT;
+use crate::cluster::connections::STALL_LIMIT;
+use crate::cluster::meter::Meter;
 use crate::events::{key, payload, read, require_exactly, write};
-use crate::meter::Meter;
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 /// Writes ten events a second, and gives each one's wait.

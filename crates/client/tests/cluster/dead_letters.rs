@@ -1,9 +1,9 @@
 use anabranch_client::{Error, MAX_STATE_VALUE_BYTES, Result, StoredEvent, Stream, Worker};
 
 use crate::SECOND;
-use crate::cluster::run;
+use crate::cluster::keyed_state::named;
 use crate::events::read;
-use crate::keyed_state::named;
+use crate::rig::run;
 
 /// It fails only once it has done half of its work.
 async fn append(worker: &mut Worker, output: &Stream, event: &StoredEvent) -> Result<()> {

@@ -6,10 +6,10 @@ use anabranch_client::{CommitMode, ScalePlan, Stream};
 use futures::future::join_all;
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run_on};
-use crate::connections::STALL_LIMIT;
+use crate::cluster::connections::STALL_LIMIT;
+use crate::cluster::stages::{options, outcome, start};
 use crate::events::{KEYS, key, payload};
-use crate::stages::{options, outcome, start};
+use crate::rig::{Cluster, run_on};
 
 const EVENTS: u64 = KEYS * 100;
 

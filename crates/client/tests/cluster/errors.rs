@@ -8,8 +8,8 @@ use anabranch_client::{
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, run};
 use crate::events::{key, number, payload, read, write};
+use crate::rig::{Cluster, run};
 use crate::{MILLISECOND, SECOND};
 
 async fn hasty_client(cluster: &Cluster) -> Client {

@@ -9,8 +9,8 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::Node;
 use futures::FutureExt;
 
-use crate::cluster::{Cluster, run_with};
 use crate::events::{key, payload, read, require_exactly};
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 const EVENTS: u64 = 30;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anabranch_client::{CommitMode, Stream, WorkerOptions};
 
-use crate::cluster::run_with;
+use crate::cluster::stages::options;
 use crate::events::{number, payload, read};
-use crate::stages::options;
+use crate::rig::run_with;
 use crate::{MILLISECOND, SECOND};
 
 const EVENTS_PER_S: u64 = 600;

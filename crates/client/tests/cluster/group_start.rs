@@ -2,8 +2,8 @@
 
 use anabranch_client::{Error, Start, WorkerOptions};
 
-use crate::cluster::run;
 use crate::events::write;
+use crate::rig::run;
 
 #[test]
 fn a_group_takes_its_own_start_or_the_head_again_and_refuses_any_other() {

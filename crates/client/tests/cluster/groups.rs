@@ -3,9 +3,9 @@
 use anabranch_client::{Error, ResetOptions, ResetTo, ScalePlan, StateReset, Step};
 
 use crate::SECOND;
-use crate::cluster::run;
+use crate::cluster::keyed_state::{Counter, named, require_counts, streams};
 use crate::events::{KEYS, read, write};
-use crate::keyed_state::{Counter, named, require_counts, streams};
+use crate::rig::run;
 
 #[test]
 fn each_keys_events_from_two_sources_meet_in_one_state_through_scales_and_changes_of_workers() {

@@ -7,7 +7,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::Node;
 
 use crate::SECOND;
-use crate::cluster::{Cluster, PORT, run_with};
+use crate::rig::{Cluster, PORT, run_with};
 
 /// Gives the only segment of a new stream, and its owner.
 async fn new_segment(cluster: &Cluster) -> (Segment, Node) {

@@ -3,7 +3,7 @@
 use anabranch_client::{Stream, Worker, WorkerOptions};
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run};
+use crate::rig::{Cluster, run};
 
 async fn work_for(cluster: &Cluster, workers: &mut [Worker], seconds: u32) {
     let work = workers.iter_mut().map(async |worker| {

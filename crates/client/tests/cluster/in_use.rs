@@ -8,10 +8,10 @@ use anabranch_client::{
 };
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run};
+use crate::cluster::keyed_state::{Counter, named, streams};
+use crate::cluster::whole_starts::truncate;
 use crate::events::{KEYS, write};
-use crate::keyed_state::{Counter, named, streams};
-use crate::whole_starts::truncate;
+use crate::rig::{Cluster, run};
 
 const CHANGELOG: &str = "state~counts~in";
 

@@ -7,9 +7,9 @@ use anabranch_client::{
     ScalePlan, Step, Stream, StreamSettings, Timer, Worker, WorkerOptions,
 };
 
-use crate::cluster::{Cluster, run, run_with};
+use crate::cluster::stages::options;
 use crate::events::{KEYS, key, read, write};
-use crate::stages::options;
+use crate::rig::{Cluster, run, run_with};
 use crate::{MILLISECOND, SECOND};
 
 pub struct Counter {

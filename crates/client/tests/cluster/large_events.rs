@@ -3,8 +3,8 @@
 use anabranch_client::{MAX_PAYLOAD_BYTES, ScalePlan, Stream};
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run_with};
 use crate::events::read;
+use crate::rig::{Cluster, run_with};
 
 const ENOUGH_BYTES: u64 = 64_000_000;
 const TOO_FEW_BYTES: u64 = 40_000_000;

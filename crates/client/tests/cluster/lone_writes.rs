@@ -9,9 +9,9 @@ use anabranch_world::Conditions;
 use futures::FutureExt;
 use futures::future::{join, try_join_all};
 
-use crate::cluster::{Cluster, run_with};
+use crate::cluster::meter::Meter;
 use crate::events::{key, payload, read, require_exactly};
-use crate::meter::Meter;
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 /// After so many, a terminal has found every host.

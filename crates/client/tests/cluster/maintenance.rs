@@ -6,8 +6,8 @@ use anabranch_client::{Client, Error, NodeRole, StreamSettings};
 use anabranch_wire::calls::orders::ContainerReport;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, run};
 use crate::events::{key, payload, read, require_exactly, write};
+use crate::rig::{Cluster, run};
 use crate::{MILLISECOND, SECOND};
 
 const CONTROLLERS: u32 = 3;

@@ -10,9 +10,9 @@ use anabranch_world::Node;
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, PORT, run_on, run_with};
+use crate::cluster::meter::Meter;
 use crate::events::{key, payload, read, require_exactly, write};
-use crate::meter::Meter;
+use crate::rig::{Cluster, PORT, run_on, run_with};
 use crate::{MILLISECOND, SECOND};
 
 const HOSTS: usize = 6;

@@ -3,9 +3,9 @@ use anabranch_client::{
 };
 
 use crate::SECOND;
-use crate::cluster::run;
+use crate::cluster::meter::Meter;
 use crate::events::{drain, key, read, require_exactly, write};
-use crate::meter::Meter;
+use crate::rig::run;
 
 async fn write_across_scales(stream: &Stream, from: u64) {
     for (turn, segments) in (0..).zip([7, 2, 5, 1]) {

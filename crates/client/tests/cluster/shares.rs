@@ -2,8 +2,8 @@
 
 use anabranch_client::{Error, KeyRange, KeyShare, Position, ReadOptions, ScalePlan, Start};
 
-use crate::cluster::run;
 use crate::events::{drain, require_exactly, write};
+use crate::rig::run;
 
 fn share(index: u32, count: u32) -> KeyRange {
     KeyShare::new(index, count).unwrap().keys()

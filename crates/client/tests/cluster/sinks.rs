@@ -9,9 +9,9 @@ use anabranch_client::{
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
-use crate::cluster::{Cluster, run};
+use crate::cluster::whole_starts::truncate;
 use crate::events::{require_exactly, write};
-use crate::whole_starts::truncate;
+use crate::rig::{Cluster, run};
 use crate::{MILLISECOND, SECOND};
 
 const SLOTS: usize = 5;

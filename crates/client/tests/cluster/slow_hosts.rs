@@ -7,8 +7,8 @@ use anabranch_client::{AbortReason, Client, Error, ErrorKind, Stream, Transactio
 use anabranch_world::{Conditions, Node};
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, PORT, run_with};
 use crate::events::{key, payload, read, require_exactly};
+use crate::rig::{Cluster, PORT, run_with};
 use crate::{MILLISECOND, SECOND};
 
 const HOSTS: usize = 10;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anabranch_client::{CommitMode, Step, Stream, Worker, WorkerOptions};
 
-use crate::cluster::{Cluster, run_with};
+use crate::cluster::log::Log;
 use crate::events::{number, read, require_exactly, write};
-use crate::log::Log;
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 const COMMIT_EVERY: Duration = Duration::from_secs(10);

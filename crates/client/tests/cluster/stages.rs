@@ -9,8 +9,8 @@ use anabranch_platform::Task;
 use anabranch_world::Conditions;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, run, run_with};
 use crate::events::{key, payload, read, require_exactly, write};
+use crate::rig::{Cluster, run, run_with};
 use crate::{MILLISECOND, SECOND};
 
 pub fn options(name: &str, mode: CommitMode) -> WorkerOptions {

@@ -6,8 +6,8 @@ use anabranch_client::{NamedWriter, ScalePlan, Sequence, Stream, WriteCounts};
 use anabranch_world::Impairment;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, run};
 use crate::events::{key, payload, read};
+use crate::rig::{Cluster, run};
 use crate::{MILLISECOND, SECOND};
 
 async fn stream_on(cluster: &Cluster, node: &str) -> Stream {

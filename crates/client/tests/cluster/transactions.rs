@@ -2,8 +2,8 @@ use std::ops::Range;
 
 use anabranch_client::{AbortReason, Error, ScalePlan, Stream, Transaction, TxnStatus};
 
-use crate::cluster::run;
 use crate::events::{key, payload, read, require_exactly};
+use crate::rig::run;
 use crate::{MILLISECOND, SECOND};
 
 async fn add(transaction: &mut Transaction, stream: &Stream, numbers: Range<u64>) {

@@ -3,9 +3,9 @@
 use anabranch_client::{Error, ErrorKind, Settings, Step, Stream, TxnStatus, Worker, WorkerOptions};
 use futures::FutureExt;
 
-use crate::cluster::{run, run_with};
+use crate::cluster::keyed_state::{Counter, named, streams};
 use crate::events::{key, read, write};
-use crate::keyed_state::{Counter, named, streams};
+use crate::rig::{run, run_with};
 use crate::{MILLISECOND, SECOND};
 
 /// An event of `limits` sets its key's value. Every event's output is the value that it leaves.

@@ -3,9 +3,9 @@
 use anabranch_client::{ReadOptions, Stream};
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run};
+use crate::cluster::log::Log;
 use crate::events::write;
-use crate::log::Log;
+use crate::rig::{Cluster, run};
 
 /// Requires that so many requests at once, kept waiting for 50 s, give two warnings and then one at the end.
 async fn require_reports(

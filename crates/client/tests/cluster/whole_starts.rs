@@ -8,7 +8,7 @@ use anabranch_client::{
 };
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run};
+use crate::rig::{Cluster, run};
 
 /// Each transfer is one transaction, with an event in each stream.
 #[derive(Clone)]

@@ -2,9 +2,9 @@
 
 use anabranch_client::Settings;
 
-use crate::cluster::run_with;
+use crate::cluster::meter::Meter;
 use crate::events::{payload, read};
-use crate::meter::Meter;
+use crate::rig::run_with;
 use crate::{MILLISECOND, SECOND};
 
 #[test]

@@ -3,8 +3,8 @@ use anabranch_client::{
 };
 use futures::FutureExt;
 
-use crate::cluster::run;
 use crate::events::{key, payload, read, require_exactly, write};
+use crate::rig::run;
 use crate::{MILLISECOND, SECOND};
 
 #[test]

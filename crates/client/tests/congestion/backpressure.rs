@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::SECOND;
-use crate::cluster::run_with;
+use crate::rig::run_with;
 
 /// A worker with a wide transaction calls each container once, so no earlier answer has told it of the throttle.
 #[test]

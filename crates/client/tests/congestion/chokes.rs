@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use crate::cluster::{Cluster, run_with};
-use crate::terminals::Terminals;
-use crate::{MILLISECOND, SECOND, at_10_and_80_hosts};
+use crate::congestion::at_10_and_80_hosts;
+use crate::congestion::terminals::Terminals;
+use crate::rig::{Cluster, run_with};
+use crate::{MILLISECOND, SECOND};
 
 const TERMINALS: u32 = 600;
 /// So ten hosts have all the load, in a cluster of any size.

@@ -4,9 +4,10 @@ use anabranch_client::Client;
 use anabranch_world::Impairment;
 use futures::future::join_all;
 
-use crate::cluster::run_with;
-use crate::terminals::Terminals;
-use crate::{MILLISECOND, SECOND, traffic_of};
+use crate::congestion::terminals::Terminals;
+use crate::congestion::traffic_of;
+use crate::rig::run_with;
+use crate::{MILLISECOND, SECOND};
 
 /// Each host says that it is cut off, and sends its clients on to the next.
 #[test]

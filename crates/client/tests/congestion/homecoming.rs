@@ -1,8 +1,8 @@
 //! A container that returns to a restarted host brings its whole load, so the host must have nothing left to do first.
 
 use crate::SECOND;
-use crate::cluster::run_with;
-use crate::terminals::Terminals;
+use crate::congestion::terminals::Terminals;
+use crate::rig::run_with;
 
 #[test]
 fn a_restarted_host_has_checked_the_storage_before_its_container_returns() {

@@ -2,9 +2,10 @@
 
 use anabranch_client::{ReadOptions, WorkerOptions};
 
-use crate::cluster::{Cluster, run_with};
+use crate::SECOND;
+use crate::congestion::{at_10_and_80_hosts, traffic_of};
 use crate::events::write;
-use crate::{SECOND, at_10_and_80_hosts, traffic_of};
+use crate::rig::{Cluster, run_with};
 
 at_10_and_80_hosts!(
     an_idle_terminal_costs_nothing_and_an_idle_worker_three_messages_a_second,

@@ -2,8 +2,9 @@
 
 use anabranch_world::Traffic;
 
-use crate::cluster::Cluster;
-use crate::{SECOND, at_10_and_80_hosts};
+use crate::SECOND;
+use crate::congestion::at_10_and_80_hosts;
+use crate::rig::Cluster;
 
 at_10_and_80_hosts!(an_idle_host_sends_few_messages_and_is_replaced_within_a_second_if_it_freezes);
 

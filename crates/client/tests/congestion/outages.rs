@@ -4,10 +4,11 @@ use anabranch_client::NodeRole;
 use anabranch_world::Node;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, run, run_with};
+use crate::congestion::terminals::{EVENTS_PER_SECOND, Terminals};
+use crate::congestion::{at_10_and_80_hosts, traffic_of};
 use crate::events::write;
-use crate::terminals::{EVENTS_PER_SECOND, Terminals};
-use crate::{MILLISECOND, SECOND, at_10_and_80_hosts, traffic_of};
+use crate::rig::{Cluster, run, run_with};
+use crate::{MILLISECOND, SECOND};
 
 const TERMINALS: u32 = 100;
 const USUAL_PER_SECOND: u64 = (TERMINALS * EVENTS_PER_SECOND) as u64;

@@ -4,7 +4,7 @@ use anabranch_client::ReadOptions;
 use anabranch_world::Impairment;
 use futures::future::join_all;
 
-use crate::cluster::run_with;
+use crate::rig::run_with;
 use crate::{MILLISECOND, SECOND};
 
 #[test]

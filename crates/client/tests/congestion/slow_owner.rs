@@ -2,9 +2,10 @@
 
 use anabranch_world::Impairment;
 
-use crate::cluster::{Cluster, run_with};
-use crate::terminals::Terminals;
-use crate::{MILLISECOND, SECOND, at_10_and_80_hosts, traffic_of};
+use crate::congestion::terminals::Terminals;
+use crate::congestion::{at_10_and_80_hosts, traffic_of};
+use crate::rig::{Cluster, run_with};
+use crate::{MILLISECOND, SECOND};
 
 at_10_and_80_hosts!(a_slow_owner_gets_at_most_a_quarter_more_datagrams_than_usual);
 

@@ -10,8 +10,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::SECOND;
-use crate::cluster::Cluster;
 use crate::events::{number, payload, read};
+use crate::rig::Cluster;
 
 pub const EVENTS_PER_SECOND: u32 = 7;
 

@@ -3,9 +3,9 @@
 use anabranch_client::{Error, ErrorKind, MAX_PAYLOAD_BYTES, Settings, Step, Stream, Worker, WorkerOptions};
 
 use crate::SECOND;
-use crate::cluster::{Cluster, run_with};
+use crate::edges::workers::{EVENTS, copy, every_second, join, require_all_copied};
 use crate::events::write;
-use crate::workers::{EVENTS, copy, every_second, join, require_all_copied};
+use crate::rig::{Cluster, run_with};
 
 /// After `mishap`, the loop of docs/rust.md must copy each event once, even if it is begun again after an error.
 pub fn copy_all_after(mishap: impl AsyncFn(&Cluster, &mut Worker, &Stream) + Sync) {

@@ -5,8 +5,8 @@ use anabranch_platform::Env;
 use futures::FutureExt;
 
 use crate::SECOND;
-use crate::cluster::run_with;
 use crate::events::{read, write};
+use crate::rig::run_with;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use anabranch_client::{CommitMode, Error, Result, Settings, Stream, Worker, WorkerOptions};
 use futures::FutureExt;
 
-use crate::batches::copy_all_after;
-use crate::cluster::{Cluster, run_with};
+use crate::edges::batches::copy_all_after;
+use crate::edges::workers::{EVENTS, copy, every_second, join, require_all_copied};
 use crate::events::{read, write};
-use crate::workers::{EVENTS, copy, every_second, join, require_all_copied};
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 #[test]

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anabranch_client::{CommitMode, Settings, Step, Worker, WorkerOptions};
 use anabranch_platform::Task;
 
-use crate::cluster::{Cluster, run_with};
+use crate::edges::workers::{EVENTS, every_second, join};
 use crate::events::{KEYS, key, read, require_exactly, write};
-use crate::workers::{EVENTS, every_second, join};
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 /// Shorter than any call to the store.

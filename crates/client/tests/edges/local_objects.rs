@@ -5,9 +5,9 @@ use anabranch_storage::file_store::{self, FileStore, MemoryBackend};
 use anabranch_world::World;
 
 use crate::SECOND;
-use crate::cluster::PORT;
+use crate::edges::small_cluster::SmallCluster;
 use crate::events::{read, require_exactly, write};
-use crate::small_cluster::SmallCluster;
+use crate::rig::PORT;
 
 #[test]
 fn objects_stay_on_their_hosts_machine_and_a_later_owner_elsewhere_reads_them_there() {

@@ -7,9 +7,9 @@ use anabranch_client::{
 use anabranch_world::Node;
 use futures::FutureExt;
 
-use crate::cluster::{Cluster, run_with};
+use crate::edges::workers::{EVENTS, copy, join, require_all_copied};
 use crate::events::{key, payload, read, require_exactly, write};
-use crate::workers::{EVENTS, copy, join, require_all_copied};
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 /// A worker that has made enough commits to overlap them, and to hold a spare transaction.

@@ -3,9 +3,9 @@
 use anabranch_client::{CommitMode, Error, KeyRange, Settings, Step, Stream, Worker, WorkerOptions};
 use futures::FutureExt;
 
-use crate::cluster::{Cluster, run_with};
+use crate::edges::workers::{EVENTS, copy, every_second, join, require_all_copied};
 use crate::events::{KEYS, key, read, write};
-use crate::workers::{EVENTS, copy, every_second, join, require_all_copied};
+use crate::rig::{Cluster, run_with};
 use crate::{MILLISECOND, SECOND};
 
 #[test]

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 
-use crate::allocator::{growth_mib, held_bytes};
-use crate::http::{MIB, SECOND, fill};
+use crate::costs::allocator::{growth_mib, held_bytes};
+use crate::costs::http::{MIB, SECOND, fill};
 
 async fn owner_of(gateway: &Gateway, stream: &Stream) -> Peer {
     let (container, routes) =

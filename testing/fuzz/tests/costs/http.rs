@@ -8,7 +8,7 @@ use anabranch_model::{ContainerId, KeyHash, KeyRange, Offset, Place, Position, S
 use anabranch_world::{Conditions, World};
 use futures::future::join_all;
 
-use crate::allocator::{growth_mib, held_bytes};
+use crate::costs::allocator::{growth_mib, held_bytes};
 
 pub const MIB: usize = 1 << 20;
 pub const SECOND: Duration = Duration::from_secs(1);

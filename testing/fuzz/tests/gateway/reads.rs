@@ -2,7 +2,7 @@ use anabranch_fuzz::gateway::{Gateway, request};
 use anabranch_model::{Retention, StreamSettings, Token};
 use anabranch_world::World;
 
-use crate::{MILLISECOND, SECOND};
+use crate::gateway::{MILLISECOND, SECOND};
 
 const LATEST: &str = "GET /v1/streams/s/events?key=k&latest=true";
 

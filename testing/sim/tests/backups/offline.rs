@@ -7,7 +7,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::MemoryBackend;
 use anabranch_world::World;
 
-use crate::location::Location;
+use crate::backups::location::Location;
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 const KEYS: u32 = 50;

@@ -5,8 +5,8 @@ use anabranch_client::{
 };
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{Rig, SECOND};
-use crate::table::*;
 
 /// Without a value, it is a tombstone.
 async fn write(rig: &Rig, key: &str, value: Option<&str>, time: u64) {

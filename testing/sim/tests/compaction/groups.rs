@@ -7,8 +7,8 @@ use anabranch_wire::calls::control::{GetBase, JoinGroup};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::table::*;
 
 async fn write(rig: &Rig, key: &str, value: &str) {
     rig.stream.writer().write(key, value).await.unwrap().await.unwrap();

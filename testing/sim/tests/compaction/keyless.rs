@@ -3,8 +3,8 @@
 use anabranch_client::WorkerOptions;
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::AGES;
-use crate::table::*;
 
 #[test]
 fn events_without_a_key_are_all_kept_but_a_stages_state_for_them_is_compacted() {

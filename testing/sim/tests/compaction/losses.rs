@@ -3,8 +3,8 @@
 use anabranch_client::Compaction;
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::table::*;
 
 async fn accept(rig: &Rig) {
     rig.stream.accept_losses(&rig.stream.find_losses().await.unwrap()).await.unwrap();

@@ -4,8 +4,8 @@ use anabranch_client::Compaction;
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{Rig, SECOND};
-use crate::table::*;
 
 #[test]
 fn an_old_quiet_stream_gives_its_first_event_at_once_and_can_be_compacted() {

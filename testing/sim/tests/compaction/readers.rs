@@ -8,8 +8,8 @@ use anabranch_client::{
 };
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::table::*;
 
 /// An empty value stands for a tombstone.
 async fn put(rig: &Rig, pairs: impl IntoIterator<Item = (impl ToString, impl ToString)>) {

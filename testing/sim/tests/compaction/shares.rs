@@ -5,8 +5,8 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::Cause;
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{Rig, SECOND};
-use crate::table::*;
 
 async fn start_with_tables(world: &World, tuning: Tuning, segments: u32) -> (Rig, Vec<Stream>) {
     let (rig, mut tables) = (Rig::start(world, tuning, 1).await, Vec::new());

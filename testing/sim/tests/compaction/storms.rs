@@ -14,8 +14,8 @@ use anabranch_sim::{Chance, Credential, Storm};
 use anabranch_world::World;
 use fastrand::Rng;
 
+use crate::compaction::table::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::table::*;
 
 const TRANSACTED_KEYS: usize = 7;
 
@@ -306,7 +306,7 @@ async fn run(world: &World) {
     }
 }
 
-/// Every third cluster is secure. For more: `SEEDS=100..2000 cargo test -p anabranch-sim --test compaction storms`.
+/// Every third cluster is secure. For more: `SEEDS=100..2000 cargo test -p anabranch-sim --test sim storms`.
 #[test]
 fn every_reader_ends_with_the_right_table_while_passes_run_in_storms() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());

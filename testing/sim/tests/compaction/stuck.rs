@@ -6,8 +6,8 @@ use anabranch_client::Compaction;
 use anabranch_wire::calls::control::{Cause, Problem};
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{Rig, SECOND};
-use crate::table::*;
 
 /// One segment, in long-term storage, with two values of one key. A pass is due, and there is no compactor yet.
 async fn before_a_pass(world: &World) -> Rig {

@@ -8,8 +8,8 @@ use anabranch_client::{
 };
 use anabranch_world::World;
 
+use crate::compaction::table::*;
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
-use crate::table::*;
 
 /// In turn by a writer, by a transaction that is merged in place, and by one that is pulled across a scale.
 async fn fill(rig: &Rig, keys: u64, time_of: impl Fn(u64) -> u64) {

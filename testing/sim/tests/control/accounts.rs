@@ -8,8 +8,8 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use futures::future::join_all;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 /// One container has no quorum and stays where it is, as it would if it had halted, or if no other host could reach its
 /// log servers either. Returns a stream of 256 segments, some of which are there.

@@ -5,8 +5,8 @@ use anabranch_model::{Autoscale, ClientId, ErrorKind, Resource, StreamSettings};
 use anabranch_sim::Credential;
 use anabranch_world::Impairment;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, SECOND};
-use crate::trial::*;
 
 /// Without the fault, the first administrator stops waiting before the second undrains the host.
 #[test]

@@ -2,8 +2,8 @@
 
 use anabranch_model::LogId;
 
+use crate::control::trial::*;
 use crate::rig::{Rig, SECOND};
-use crate::trial::*;
 
 /// Of five log servers, it misses two that have the controller's log. Without the fault it misses only one.
 #[test]
@@ -76,7 +76,7 @@ fn a_leader_gives_way_to_one_that_reaches_the_only_host_that_can_take_a_containe
 #[test]
 fn two_controllers_that_cannot_reach_each_other_do_not_break_off_each_others_takeover_for_ever() {
     without_and_with_the_fault(6, async |world, has_fault| {
-        let rig = start(world, crate::trial::believing(sized(3, 3))).await;
+        let rig = start(world, crate::control::trial::believing(sized(3, 3))).await;
         if has_fault {
             world.cut(&rig.deployment.controllers[0].node, &rig.deployment.controllers[1].node);
         }

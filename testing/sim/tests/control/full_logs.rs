@@ -2,8 +2,8 @@
 
 use anabranch_world::World;
 
+use crate::control::trial::*;
 use crate::rig::{Rig, SECOND};
-use crate::trial::*;
 
 /// Writes many times the budget as fast as it can, while transactions use up the controller's part of the reserve.
 async fn flood(rig: &Rig) -> Outcome {

@@ -8,8 +8,8 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Impairment, Node, World};
 use futures::future::join_all;
 
+use crate::control::trial::sized;
 use crate::rig::{Rig, SECOND};
-use crate::trial::sized;
 
 const MEASURED: Duration = Duration::from_secs(10);
 

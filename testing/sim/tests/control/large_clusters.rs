@@ -2,8 +2,8 @@
 
 use anabranch_world::{Node, World};
 
+use crate::control::trial::*;
 use crate::rig::{Rig, SECOND};
-use crate::trial::*;
 
 const HOSTS: usize = 10;
 const WITNESSES: usize = 7;

@@ -10,8 +10,8 @@ use anabranch_sim::Credential;
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::{Impairment, Node, World};
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 fn seeds(usual: u64) -> Range<u64> {
     let Ok(seeds) = std::env::var("SEEDS") else { return 0..usual };

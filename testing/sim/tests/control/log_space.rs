@@ -8,9 +8,9 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use futures::future::join_all;
 
-use crate::reserve::{fill_the_logs, leader_of};
+use crate::control::reserve::{fill_the_logs, leader_of};
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 async fn controllers_entries(rig: &Rig) -> u64 {
     let address = rig.deployment.cluster.log_servers[0].node.address(7400);

@@ -6,8 +6,8 @@ use anabranch_client::NodeRole;
 use anabranch_model::{ContainerId, LogId};
 use futures::FutureExt;
 
+use crate::control::trial::*;
 use crate::rig::SECOND;
-use crate::trial::*;
 
 /// The registry answers everyone, and every answer is late: by 200 ms without the fault.
 fn crash_a_host_while_the_registry_is_slow(hosts: usize, delay_ms: u64) {
@@ -59,7 +59,7 @@ fn a_takeover_is_given_as_long_as_believe_after_makes_it_wait() {
 #[test]
 fn a_takeover_that_waits_for_a_lost_log_server_ends_though_the_leader_changes_every_30_s() {
     without_and_with_the_fault(3, async |world, has_fault| {
-        let rig = Arc::new(start(world, crate::trial::believing(sized(3, 3))).await);
+        let rig = Arc::new(start(world, crate::control::trial::believing(sized(3, 3))).await);
         restart_all_but_one_log_server(&rig);
         rig.deployment.finish("a leader", rig.client.streams()).await;
         let restarts = rig.clone();

@@ -10,8 +10,8 @@ use anabranch_model::{Position, Sequence};
 use anabranch_world::World;
 use futures::future::try_join_all;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 const MEMORY: Duration = Duration::from_secs(120);
 

@@ -17,8 +17,8 @@ use anabranch_sim::{Chance, Credential, Storm};
 use anabranch_world::World;
 use fastrand::Rng;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 /// For each key, the numbers of its events in order.
 type Numbers = BTreeMap<String, Vec<u64>>;
@@ -275,7 +275,7 @@ async fn run(world: &World) {
     }
 }
 
-/// From seed 10 on, every other cluster is secure. For more: `SEEDS=100..2000 cargo test -p anabranch-sim --test control in_storms`.
+/// From seed 10 on, every other cluster is secure. For more: `SEEDS=100..2000 cargo test -p anabranch-sim --test sim in_storms`.
 #[test]
 fn no_event_is_lost_repeated_or_reordered_while_segments_are_forgotten_in_storms() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..13".into());

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig};
-use crate::trial::*;
 
 const BUDGET_BYTES: u64 = 8 << 20;
 /// Of 100 KB each, so several times the budget.

@@ -14,8 +14,8 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Impairment, World};
 use futures::future::try_join_all;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 const BUDGET_BYTES: u64 = 2 << 20;
 

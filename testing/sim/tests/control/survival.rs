@@ -6,8 +6,8 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, World};
 use fastrand::Rng;
 
+use crate::control::trial::*;
 use crate::rig::{Rig, SECOND};
-use crate::trial::*;
 
 fn in_three_zones(machines: usize) -> Tuning {
     let mut tuning = sized(machines, machines);

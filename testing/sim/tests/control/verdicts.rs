@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anabranch_client::{NodeRole, ScalePlan};
 use anabranch_sim::pipeline::Tuning;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, SECOND};
-use crate::trial::*;
 
 /// As many hosts are slow as may be relieved at once, and they are mended. Those that took their containers then become slow.
 fn pass_the_slowness_on(slow_hosts: usize, tuning: &Tuning) {

@@ -7,8 +7,8 @@ use anabranch_model::{ContainerId, LogId};
 use anabranch_sim::Process;
 use anabranch_world::World;
 
+use crate::control::trial::*;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::trial::*;
 
 fn at_seeds(seeds: u64, scenario: impl AsyncFn(&World)) {
     (0..seeds).for_each(|seed| World::run(seed, async |world| scenario(&world).await));

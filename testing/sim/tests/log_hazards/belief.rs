@@ -7,8 +7,8 @@ use anabranch_ledger::{Log, LogClient, LogSettings};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 
+use crate::log_hazards::scene::{Scene, append, contents, restart};
 use crate::rig::{Rig, SECOND};
-use crate::scene::{Scene, append, contents, restart};
 
 const SEEDS: std::ops::Range<u64> = 0..10;
 /// How long the second server is away.

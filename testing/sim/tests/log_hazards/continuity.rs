@@ -12,8 +12,8 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Node, World};
 use futures::StreamExt;
 
+use crate::log_hazards::scene::restart;
 use crate::rig::{Rig, SECOND};
-use crate::scene::restart;
 
 const PORT: u16 = 7400;
 

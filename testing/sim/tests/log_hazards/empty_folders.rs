@@ -7,8 +7,8 @@ use anabranch_log_server::Settings;
 use anabranch_world::{Node, World};
 use bytes::Bytes;
 
+use crate::log_hazards::scene::{Scene, append, contents};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
 
 #[test]
 fn an_owner_that_is_still_running_acknowledges_nothing_onto_empty_folders() {

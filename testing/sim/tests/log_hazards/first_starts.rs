@@ -3,8 +3,8 @@
 use anabranch_ledger::{Log, LogSettings};
 use anabranch_world::World;
 
+use crate::log_hazards::scene::{Scene, append};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append};
 
 async fn begin_log(scene: &Scene, copies: usize) -> Log {
     let owner = scene.client_with("owner", "owner", LogSettings { copies, ..LogSettings::default() }).await;

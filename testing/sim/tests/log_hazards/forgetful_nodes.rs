@@ -6,9 +6,9 @@ use anabranch_ledger::Log;
 use anabranch_sim::{Chance, Process};
 use anabranch_world::World;
 
+use crate::log_hazards::scene::{Scene, append, contents, restart};
+use crate::log_hazards::unwitnessed::restore;
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents, restart};
-use crate::unwitnessed::restore;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {

@@ -10,9 +10,9 @@ use anabranch_world::{Impairment, World};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::log_hazards::scene::{Moment, Scene, append, contents, with_early_backups};
+use crate::log_hazards::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 use crate::rig::SECOND;
-use crate::scene::{Moment, Scene, append, contents, with_early_backups};
-use crate::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 
 /// Three servers are added because the disks of the first three hang. Those are then restarted on the backup.
 #[test]

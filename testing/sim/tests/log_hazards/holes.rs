@@ -8,10 +8,10 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use bytes::Bytes;
 
+use crate::log_hazards::scene::{Scene, append, contents};
+use crate::log_hazards::truncated_since_backup::salvage;
+use crate::log_hazards::unwitnessed::restore;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::scene::{Scene, append, contents};
-use crate::truncated_since_backup::salvage;
-use crate::unwitnessed::restore;
 
 /// The owner ends with these entries on one server only.
 async fn abandon(scene: &Scene, (owner, log): (&str, Log), server: usize, texts: &[&'static str]) {

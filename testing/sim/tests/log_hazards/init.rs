@@ -11,10 +11,10 @@ use anabranch_wire::calls::orders::Phase;
 use anabranch_world::World;
 use parking_lot::Mutex;
 
-use crate::continuity::registry_on;
+use crate::log_hazards::continuity::registry_on;
+use crate::log_hazards::scene::{Scene, append, contents, restart};
+use crate::log_hazards::unwitnessed::restore;
 use crate::rig::{Rig, SECOND};
-use crate::scene::{Scene, append, contents, restart};
-use crate::unwitnessed::restore;
 
 /// As an operator would, with a fresh id. If that takes half a minute, the error says what it waits for.
 async fn run_init(world: &World, shares_storage: bool) -> Result<Result<Initialised>, String> {

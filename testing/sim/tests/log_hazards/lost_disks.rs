@@ -6,8 +6,8 @@ use anabranch_registry::Location;
 use anabranch_world::World;
 use bytes::Bytes;
 
+use crate::log_hazards::scene::{LOG, Scene, append, contents, restart};
 use crate::rig::SECOND;
-use crate::scene::{LOG, Scene, append, contents, restart};
 
 /// A log with one entry, whose owner has gone.
 async fn written(world: &World) -> (Scene, LogClient) {

@@ -3,8 +3,8 @@
 use anabranch_ledger::{Log, LogClient};
 use anabranch_world::World;
 
+use crate::log_hazards::scene::{Scene, append, contents, restart};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents, restart};
 
 /// One bit flips in an entry, the server finds that when it restarts, and the entry is repaired.
 async fn damage_and_repair(scene: &Scene, client: &LogClient, log: &Log, server: usize) {

@@ -6,8 +6,8 @@ use anabranch_registry::embedded::MemoryStore;
 use anabranch_sim::Chance;
 use anabranch_world::{DiskCopy, World};
 
+use crate::log_hazards::scene::{Scene, append, contents};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
 
 const REFUSALS: &str = "log_server_refused_its_disk";
 

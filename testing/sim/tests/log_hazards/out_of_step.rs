@@ -12,8 +12,8 @@ use anabranch_sim::{Chance, Process};
 use anabranch_world::{Conditions, Impairment, World};
 use futures::future::join_all;
 
+use crate::log_hazards::truncated_since_backup::salvage;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::truncated_since_backup::salvage;
 
 async fn commit(rig: &Rig) -> Result<()> {
     let mut transaction = rig.client.begin(AGES).await?;

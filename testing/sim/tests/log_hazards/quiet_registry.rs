@@ -7,9 +7,9 @@ use anabranch_registry::Location;
 use anabranch_registry::embedded::{MemoryStore, Store};
 use anabranch_world::World;
 
+use crate::log_hazards::scene::{Scene, append, contents};
+use crate::log_hazards::unwitnessed::{members_and_others, restore};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
-use crate::unwitnessed::{members_and_others, restore};
 
 /// Writes the backup's values over those that differ, as a script might, while the registry runs.
 async fn set_back_in_place(scene: &Scene, backup: &MemoryStore) {

@@ -7,8 +7,8 @@ use anabranch_ledger::LogSettings;
 use anabranch_sim::Process;
 use anabranch_world::{Impairment, World};
 
+use crate::log_hazards::scene::{Scene, append};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append};
 
 /// Three racks of three servers each.
 async fn start(world: &World) -> (Scene, Vec<Arc<Process>>) {

@@ -11,8 +11,8 @@ use anabranch_sim::Chance;
 use anabranch_world::{Impairment, World};
 use bytes::Bytes;
 
+use crate::log_hazards::scene::{Scene, restart};
 use crate::rig::SECOND;
-use crate::scene::{Scene, restart};
 
 const SEEDS: u64 = 150;
 const STEP: Duration = Duration::from_millis(250);

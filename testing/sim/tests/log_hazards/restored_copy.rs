@@ -6,8 +6,8 @@ use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_world::World;
 use bytes::Bytes;
 
+use crate::log_hazards::scene::{Scene, append, contents, restart};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents, restart};
 
 /// Starts a registry on the backup, and a process that can own logs by it.
 async fn start_copy(Scene { world, cluster, .. }: &Scene, name: &str, backup: MemoryStore) -> LogClient {

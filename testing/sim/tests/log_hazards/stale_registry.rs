@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anabranch_world::{Impairment, World};
 
+use crate::log_hazards::scene::{Scene, append, contents};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
 
 /// As `neither_a_takeover_nor_an_owner_goes_on_from_a_stale_registry_that_no_server_has_noticed`, with three more
 /// servers. The log's own servers take `delay` longer to answer than those.

@@ -5,8 +5,8 @@ use anabranch_registry::Location;
 use anabranch_registry::records::LogRecord;
 use anabranch_world::World;
 
+use crate::log_hazards::scene::{LOG, Scene, append};
 use crate::rig::SECOND;
-use crate::scene::{LOG, Scene, append};
 
 fn repair_with_a_spare(is_dead: bool) {
     World::run(0, async |world| {

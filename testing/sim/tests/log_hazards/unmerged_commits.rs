@@ -7,8 +7,8 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::Lack;
 use anabranch_world::World;
 
+use crate::log_hazards::truncated_since_backup::salvage;
 use crate::rig::{AGES, Rig, SECOND};
-use crate::truncated_since_backup::salvage;
 
 const KEYS: u32 = 10;
 

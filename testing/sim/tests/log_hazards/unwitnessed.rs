@@ -11,8 +11,8 @@ use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, World};
 
+use crate::log_hazards::scene::{LOG, Moment, Scene, append, contents, with_early_backups};
 use crate::rig::{AGES, Rig, SECOND};
-use crate::scene::{LOG, Moment, Scene, append, contents, with_early_backups};
 
 /// The runbook's cure must work, though some servers have run on the stale registry.
 async fn put_back(scene: &Scene, newest: &MemoryStore) {

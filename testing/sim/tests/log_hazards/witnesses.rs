@@ -15,9 +15,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 
+use crate::log_hazards::scene::{LOG, Scene, append, contents, restart, with_early_backups};
+use crate::log_hazards::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 use crate::rig::SECOND;
-use crate::scene::{LOG, Scene, append, contents, restart, with_early_backups};
-use crate::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 
 fn location(world: &World) -> Location {
     Location::Embedded(world.node("registry").address(7400))

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anabranch_world::{Impairment, World};
 
+use crate::log_hazards::scene::{Scene, append, contents};
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, contents};
 
 /// Of five servers, the first has the entry, and the second, which had it too, is lost.
 fn take_over_without_copies_at(refusing: &[usize]) {

@@ -7,7 +7,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
 
-use crate::idle_storage::count_requests;
+use crate::pipeline::idle_storage::count_requests;
 use crate::rig::{Rig, SECOND, tiering_soon};
 
 async fn set_latency(rig: &Rig, latency: Duration) {

@@ -3,7 +3,7 @@
 use anabranch_client::{Error, Event, Retention, Start, StreamSettings, Timestamp, WorkerOptions};
 use anabranch_world::World;
 
-use crate::{SECOND, back_up, promote, start};
+use crate::restores::{SECOND, back_up, promote, start};
 
 #[test]
 fn a_group_is_refused_the_time_of_an_event_that_expired_after_a_restore() {

@@ -13,8 +13,8 @@ use bank::{Bank, ORIGINS, ROLES};
 use futures::future::join_all;
 use misdeeds::Misdeeds;
 
-use crate::cluster::run_with;
 use crate::events::read;
+use crate::rig::run_with;
 use crate::{MILLISECOND, SECOND};
 
 fn require_whole_books(options: WorkerOptions) {

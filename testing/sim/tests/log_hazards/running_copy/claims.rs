@@ -4,7 +4,7 @@ use anabranch_registry::records::DeletionClaim;
 use anabranch_world::World;
 
 use super::{Copy, original, snapshots};
-use crate::continuity::unbroken_since;
+use crate::log_hazards::continuity::unbroken_since;
 use crate::rig::SECOND;
 
 #[test]

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 
 use super::{Copy, PORT, snapshots};
-use crate::continuity::{leaders_epoch, unbroken_since};
+use crate::log_hazards::continuity::{leaders_epoch, unbroken_since};
 use crate::rig::{Rig, SECOND};
 
 pub const STRAY_MUST_RESTART: &str = "stray_must_restart";

@@ -9,5 +9,3 @@ mod shared_folder;
 mod stale_registry;
 mod throttling;
 mod unmerged;
-
-const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");

@@ -5,9 +5,6 @@ mod histories;
 mod location;
 mod offline;
 mod outages;
-#[expect(dead_code, reason = "it is the rig of another target")]
-#[path = "../pipeline/rig.rs"]
-mod rig;
 mod slow_links;
 mod slow_listings;
 mod spoilt_files;

@@ -1,13 +1,6 @@
 //! The client at its edges: errors that an application carries on after, addresses that change hands, and calls that
 //! must end. Each test that is named `control_…` is its neighbour without the trigger.
 
-#[allow(dead_code)]
-#[path = "../cluster/cluster.rs"]
-mod cluster;
-#[allow(dead_code)]
-#[path = "../cluster/events.rs"]
-mod events;
-
 mod batches;
 mod blame;
 mod cancellations;
@@ -25,8 +18,3 @@ mod transactions;
 mod unfinished;
 mod unruly;
 mod workers;
-
-use std::time::Duration;
-
-const SECOND: Duration = Duration::from_secs(1);
-const MILLISECOND: Duration = Duration::from_millis(1);

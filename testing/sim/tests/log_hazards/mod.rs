@@ -24,9 +24,6 @@ mod registry_links;
 mod reserve;
 mod restore_storms;
 mod restored_copy;
-#[expect(dead_code, reason = "it is the rig of another target")]
-#[path = "../pipeline/rig.rs"]
-mod rig;
 mod running_copy;
 mod scene;
 mod stale_registry;

@@ -1,13 +1,6 @@
 //! Trouble must make clients' traffic fall. These tests count what crosses the network, in a small cluster and in a large
 //! one, since a probe or a retry that is harmless alone can swamp the one host on which all clients converge.
 
-#[allow(dead_code)]
-#[path = "../cluster/cluster.rs"]
-mod cluster;
-#[allow(dead_code)]
-#[path = "../cluster/events.rs"]
-mod events;
-
 mod backpressure;
 mod chokes;
 mod dials;
@@ -19,12 +12,9 @@ mod planned_moves;
 mod slow_owner;
 mod terminals;
 
-use std::time::Duration;
-
 use anabranch_world::{Node, Traffic, World};
 
-const SECOND: Duration = Duration::from_secs(1);
-const MILLISECOND: Duration = Duration::from_millis(1);
+use crate::SECOND;
 
 /// What a node sends, and what it is sent, in the next seconds.
 async fn traffic_of(world: &World, node: &Node, seconds: u32) -> (Traffic, Traffic) {
@@ -39,13 +29,13 @@ macro_rules! at_10_and_80_hosts {
         mod $scenario {
             #[test]
             fn at_10_hosts() {
-                crate::cluster::run_with(true, 10, 1, async |cluster| _ = super::$scenario(cluster).await);
+                crate::rig::run_with(true, 10, 1, async |cluster| _ = super::$scenario(cluster).await);
             }
 
             #[test]
             $(#[$at_80])*
             fn at_80_hosts() {
-                crate::cluster::run_with(true, 80, 1, async |cluster| _ = super::$scenario(cluster).await);
+                crate::rig::run_with(true, 80, 1, async |cluster| _ = super::$scenario(cluster).await);
             }
         }
     )*};

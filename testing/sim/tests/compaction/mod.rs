@@ -7,9 +7,6 @@ mod keyless;
 mod losses;
 mod quiet;
 mod readers;
-#[expect(dead_code, reason = "it is shared with the pipeline's tests")]
-#[path = "../pipeline/rig.rs"]
-mod rig;
 mod shares;
 mod storms;
 mod stuck;

@@ -12,5 +12,3 @@ mod salvage;
 mod stale_registry;
 mod storage;
 mod whole;
-
-const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");

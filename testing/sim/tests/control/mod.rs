@@ -16,9 +16,6 @@ mod old_segments_in_storms;
 mod raised_quotas;
 mod registry;
 mod reserve;
-#[expect(dead_code, reason = "it is shared with the pipeline's tests")]
-#[path = "../pipeline/rig.rs"]
-mod rig;
 mod survival;
 mod trial;
 mod verdicts;

@@ -3,7 +3,6 @@
 mod api;
 mod browser;
 mod crowding;
-mod curl;
 mod deploy;
 mod documents;
 mod drafts;
@@ -17,8 +16,6 @@ mod ordinary_bodies;
 mod page;
 mod passed_over;
 mod s3;
-#[path = "../commands/saved_text.rs"]
-mod saved_text;
 mod security;
 mod shares;
 mod tables;
@@ -27,7 +24,7 @@ mod uncounted;
 use anabranch_drills::Site;
 use anabranch_processes::{Plan, Role};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
+use crate::BINARY;
 
 fn site() -> Site {
     site_with(|plan| plan)

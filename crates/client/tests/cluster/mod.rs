@@ -1,6 +1,5 @@
 //! The client against real hosts, controllers and log servers, in a simulated world.
 
-mod cluster;
 mod collapses;
 mod connections;
 mod cut_off;
@@ -8,7 +7,6 @@ mod datagrams;
 mod dead_letters;
 mod eighty_hosts;
 mod errors;
-mod events;
 mod forgetting;
 mod full_window;
 mod group_start;
@@ -40,8 +38,3 @@ mod waiting;
 mod whole_starts;
 mod worker_timers;
 mod writers;
-
-use std::time::Duration;
-
-const SECOND: Duration = Duration::from_secs(1);
-const MILLISECOND: Duration = Duration::from_millis(1);

@@ -1,12 +1,5 @@
 //! What a container owes to commits and to writers, while something else is in trouble.
 
-#[allow(dead_code, reason = "these are shared with the pipeline's tests")]
-#[path = "../pipeline/raw.rs"]
-mod raw;
-#[allow(dead_code, reason = "these are shared with the pipeline's tests")]
-#[path = "../pipeline/rig.rs"]
-mod rig;
-
 mod checked_appends;
 mod failing_uploads;
 mod full_window;

@@ -7,11 +7,5 @@ mod gateway;
 mod groups;
 mod handshakes;
 mod hosts;
-#[allow(dead_code, reason = "it is the security tests' own")]
-#[path = "../security/raw.rs"]
-mod raw;
-#[allow(dead_code, reason = "it is the security tests' own")]
-#[path = "../security/rig.rs"]
-mod rig;
 mod strangers;
 mod unowned_state;

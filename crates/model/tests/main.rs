@@ -1,0 +1,6 @@
+//! The types that every part shares.
+
+mod decoding;
+mod events;
+mod flags;
+mod keys;

@@ -1,0 +1,6 @@
+//! The real platform: its sockets, threads and folders.
+
+mod handshakes;
+mod lull;
+mod overlay;
+mod threads;

@@ -1,0 +1,6 @@
+//! Each kind of long-term storage.
+
+mod conformance;
+mod file_store;
+mod mounts;
+mod slow_s3;

@@ -1,0 +1,4 @@
+//! The benchmark, against real processes.
+
+mod kafka;
+mod runs;

@@ -1,0 +1,5 @@
+//! Hostile input, and what it costs.
+
+mod costs;
+mod gateway;
+mod seeded;

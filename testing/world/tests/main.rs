@@ -1,0 +1,6 @@
+//! The simulated world itself.
+
+mod disk;
+mod executor;
+mod machines;
+mod network;
