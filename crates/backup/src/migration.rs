@@ -5,43 +5,47 @@
 
 use std::sync::LazyLock;
 
+use anabranch_model::Result;
 use anabranch_model::formats::BACKUP;
-use anabranch_model::{Level, Result};
 use anabranch_platform::{Env, not_finalised};
 use anabranch_schema::{Changes, Migration, Versions};
-use anabranch_wire::calls::backup::{AccessRecords, WriterEvent, WriterFact};
-use anabranch_wire::input_digest::EventSample;
+use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::index::Index;
 
 /// A backup is never rewritten, so the rules for every release stay.
-static VERSIONS: Versions = Versions::new(BACKUP, &[&RELEASED]);
+static VERSIONS: Versions = Versions::new(BACKUP, &[&RELEASE_0_3, &RELEASE_0_2]);
 
 /// Release 0.2.0 follows its version with those of a container's log and of objects.
 const FIRST_HEADER: [u8; 3] = [1, 7, 5];
 
-/// From release 0.2.0 to today's types.
-static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+/// From release 0.3.0 to today's types.
+static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../formats/released/backup-2.schema"))
+        .reads::<Index>("Index")
+        .reads::<AccessRecords>("list((text, bytes))")
+        .reads::<Vec<WriterEvent>>("list(WriterEvent)")
+        .build()
+});
+
+/// From release 0.2.0 to 0.3.0.
+static RELEASE_0_2: LazyLock<Migration> = LazyLock::new(|| {
     // That schema has the type of the writers' attachments, but does not list them.
     Changes::since(concat!(
         include_str!("../../../formats/released/backup-1.schema"),
         "\nvalue list(WriterEvent)\n"
     ))
+    .up_to(&RELEASE_0_3)
     .reads::<Index>("Index")
     .reads::<AccessRecords>("list((text, bytes))")
     .reads::<Vec<WriterEvent>>("list(WriterEvent)")
-    .reverted("WriterFact", "FirstEvent", |_: EventSample| Some(WriterFact::Inputs(Default::default())))
-    .build_reversible(Level(1))
+    .build()
 });
 
 pub fn encode<T: Serialize>(env: &Env, value: &T) -> Result<Vec<u8>> {
-    let mut bytes = VERSIONS.encode_as::<T>(env.level().get(), value).map_err(not_finalised)?;
-    if bytes[0] == FIRST_HEADER[0] {
-        bytes.splice(..1, FIRST_HEADER);
-    }
-    Ok(bytes)
+    VERSIONS.encode_as::<T>(env.level().get(), value).map_err(not_finalised)
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
@@ -57,6 +61,6 @@ pub fn learn_level(env: &Env, file: &[u8]) {
 }
 
 #[test]
-fn formats_of_the_last_release_can_be_read_and_written() {
-    LazyLock::force(&RELEASED);
+fn formats_of_the_last_release_can_be_read() {
+    LazyLock::force(&RELEASE_0_2);
 }

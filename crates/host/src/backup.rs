@@ -86,7 +86,6 @@ async fn access(host: &Host, GetAccess { known }: GetAccess) -> Result<Access> {
 }
 
 fn known_access(host: &Host, GetKnownAccess { known }: GetKnownAccess) -> Result<Option<KnownAccess>> {
-    host.env.level().require_finalised("a secure backup without the registry")?;
     if !host.env.is_secure() {
         return Err(Error::Invalid("the cluster has no security, so it has no tokens or quotas".into()));
     }

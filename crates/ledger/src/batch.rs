@@ -109,8 +109,9 @@ pub(crate) struct Encoder {
 
 impl Encoder {
     pub fn of<M: StateMachine>(env: &Env) -> Self {
-        let released = (!env.level().is_finalised()).then(|| M::migration(M::VERSION - 1)).flatten();
-        let released = released.filter(|migration| migration.is_written_at(env.level().get()));
+        let level = env.level().get();
+        let released = (level < env.level().build.level).then(|| M::migration(M::VERSION - 1)).flatten();
+        let released = released.filter(|migration| migration.is_written_at(level));
         Self { version: M::VERSION - u8::from(released.is_some()), released }
     }
 

@@ -221,7 +221,9 @@ impl<M: StateMachine> Replicated<M> {
 
     /// Changes to this build's own format once the upgrade has been finalised. A snapshot then retires the older entries.
     fn follow_level(&mut self) {
-        if self.encoder.version != M::VERSION && self.log.client().env.level().is_finalised() {
+        if self.encoder.version != M::VERSION
+            && Encoder::of::<M>(&self.log.client().env).version == M::VERSION
+        {
             self.flush();
             self.encoder = Encoder::of::<M>(&self.log.client().env);
             self.snapshots.has_released_entries = true;

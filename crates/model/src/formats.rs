@@ -6,25 +6,25 @@
 
 use crate::{Error, Level, Result};
 
-pub const LEVEL: Level = Level(2);
-/// The last release's, if this build can run beside that.
-pub const OLDEST_LEVEL: Level = Level(1);
+pub const LEVEL: Level = Level(3);
+/// The last release's, if this build's nodes can run beside that one's. Otherwise the servers stop for the upgrade.
+pub const OLDEST_LEVEL: Level = Level(3);
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("protocol", "the protocol", 20);
+pub const PROTOCOL: Format = Format::new("protocol", "the protocol", 21);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log-entries", "log entries", 1);
-pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 13);
-pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 8);
+pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 14);
+pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 9);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("objects", "long-term objects", 5);
 /// Every file in a log server's folder.
 pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
-pub const REGISTRY: Format = Format::new("registry", "the registry's records", 8);
+pub const REGISTRY: Format = Format::new("registry", "the registry's records", 9);
 pub const REGISTRY_FILE: Format = Format::new("registry-file", "the embedded registry's file", 1);
 pub const CUT: Format = Format::new("cut", "a cut or a position", 2);
 /// The names of a backup's files, its index and its attachments.
-pub const BACKUP: Format = Format::new("backup", "a backup", 2);
+pub const BACKUP: Format = Format::new("backup", "a backup", 3);
 
 /// What a cluster keeps beside its registry, which notes these versions when it is first used. So a node of another
 /// build stops before it has taken over a log, or changed anything else.

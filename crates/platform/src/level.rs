@@ -22,14 +22,15 @@ impl ClusterLevel {
         Level(self.level.load(SeqCst))
     }
 
-    /// Whether this build's own formats and features are in use.
-    pub fn is_finalised(&self) -> bool {
-        self.get() == self.build.level
+    /// Whether the features that came with `level` are in use. Name that level by its number, never by a constant that a
+    /// later release raises, or the feature would be off again during that upgrade.
+    pub fn is_at_least(&self, level: Level) -> bool {
+        self.get() >= level
     }
 
-    /// Whoever judges a request calls this, if the last release could not store or send what it asks for.
-    pub fn require_finalised(&self, feature: &str) -> Result<()> {
-        self.is_finalised().then_some(()).ok_or_else(|| not_finalised(feature))
+    /// Whoever judges a request calls this, if releases before `level` could not store or send what it asks for.
+    pub fn require(&self, level: Level, feature: &str) -> Result<()> {
+        self.is_at_least(level).then_some(()).ok_or_else(|| not_finalised(feature))
     }
 
     /// `level` must have come from the cluster's own registry, nodes or logs.

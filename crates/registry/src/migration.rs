@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use anabranch_model::Result;
-use anabranch_model::formats::{OLDEST_LEVEL, REGISTRY};
+use anabranch_model::formats::REGISTRY;
 use anabranch_platform::{ClusterLevel, not_finalised};
 use anabranch_schema::{Changes, Migration, Versions};
 use serde::{Deserialize, Serialize};
@@ -15,20 +15,27 @@ use crate::Record;
 use crate::kinds::{KindVisitor, visit_kinds};
 
 /// A record may never be written again, so the rules for every release stay.
-static VERSIONS: Versions = Versions::new(REGISTRY, &[&RELEASED, &RELEASE_0_1]);
+static VERSIONS: Versions = Versions::new(REGISTRY, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
-/// From release 0.2.0 to today's types.
-static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
-    reading_kinds(Changes::since(include_str!("../../../formats/released/registry-7.schema")))
-        .added("Restoration", "folder")
-        .added("Restoration", "gaps")
-        .build_reversible(OLDEST_LEVEL)
+/// From release 0.3.0 to today's types.
+static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
+    reading_kinds(Changes::since(include_str!("../../../formats/released/registry-8.schema"))).build()
+});
+
+/// From release 0.2.0 to 0.3.0.
+static RELEASE_0_2: LazyLock<Migration> = LazyLock::new(|| {
+    reading_kinds(
+        Changes::since(include_str!("../../../formats/released/registry-7.schema")).up_to(&RELEASE_0_3),
+    )
+    .added("Restoration", "folder")
+    .added("Restoration", "gaps")
+    .build()
 });
 
 /// From release 0.1.0 to 0.2.0.
 static RELEASE_0_1: LazyLock<Migration> = LazyLock::new(|| {
     reading_kinds(
-        Changes::since(include_str!("../../../formats/released/registry-6.schema")).up_to(&RELEASED),
+        Changes::since(include_str!("../../../formats/released/registry-6.schema")).up_to(&RELEASE_0_2),
     )
     .added("StorageClaim", "acceptance")
     .ignores("StorageSpares")

@@ -32,12 +32,9 @@ impl Security {
         Ok(Self::update(registry, is_on, |it| it).await?.is_on)
     }
 
-    /// The registry must have [found its cluster](Registry::find_cluster). Until an upgrade is finalised, no container
-    /// could record a change, so names are only hidden, as the last release does.
+    /// The registry must have [found its cluster](Registry::find_cluster).
     pub async fn set(registry: &Registry, is_on: bool) -> Result<()> {
-        let counts = registry.env.level().is_finalised();
-        let set = |it: Self| Self { is_on, was_on: if counts { it.was_on } else { is_on }, ..it };
-        Self::update(registry, is_on, set).await.map(drop)
+        Self::update(registry, is_on, |it| Self { is_on, ..it }).await.map(drop)
     }
 
     async fn update(registry: &Registry, is_on: bool, change: impl Fn(Self) -> Self) -> Result<Self> {

@@ -15,7 +15,6 @@ use serde::de::DeserializeOwned;
 
 use crate::calls::control::{ControlCall, OnBehalfOf};
 use crate::datagram::Datagram;
-use crate::pressure::Beacon;
 use crate::rpc::{Call, CallVisitor, Method, Service};
 
 #[derive(Clone, Copy)]
@@ -75,7 +74,8 @@ pub struct CallMatcher {
 impl CallVisitor for CallMatcher {
     fn visit<C: Call>(&mut self) {
         let number = (C::METHOD.service, C::METHOD.call);
-        if let Some(item) = self.changes.find_sample(number) {
+        if let Some(item) = self.changes.find_sample(number).filter(|item| !self.changes.is_ignored(item + 1))
+        {
             self.changes.reads_item::<C>(item + 1);
             self.changes.reads_item::<C::Reply>(item + 2);
             self.calls.insert(number, item);
@@ -83,13 +83,24 @@ impl CallVisitor for CallMatcher {
     }
 }
 
+/// A schema has each call's numbers as a sample, such as `(5, 24)`.
+fn method_in(sample: &str) -> Option<Method> {
+    let (service, call) = sample.strip_prefix('(')?.strip_suffix(')')?.split_once(", ")?;
+    Some(Method { service: service.parse().ok()?, call: call.parse().ok()? })
+}
+
 impl Translator {
-    /// For the whole protocol of the release that runs at `level`. `changes` needs only the rules.
-    pub fn new(changes: Changes, level: Level) -> Self {
+    /// For the protocol of the release that runs at `level`. A retired call is refused in either direction.
+    pub fn new(mut changes: Changes, level: Level, is_retired: fn(Method) -> bool) -> Self {
+        for (item, sample) in changes.samples() {
+            if method_in(&sample).is_some_and(is_retired) {
+                changes.ignores_item(item + 1);
+                changes.ignores_item(item + 2);
+            }
+        }
         let changes = changes
             .reads::<OnBehalfOf>("OnBehalfOf")
             .reads::<Datagram>("Datagram")
-            .reads::<Beacon>("Beacon")
             .ignores("PieceId")
             .ignores("Denial");
         Self::of_calls(changes, level, crate::calls::visit_all)

@@ -67,7 +67,6 @@ fn a_refresh_accepts_a_change_until_the_version_is_released() {
 fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
     let released = [
         // Release 0.1.0.
-        ("protocol", 18, 0x4d2352fe84d82698),
         ("log-entries", 1, 0xc18ca40a8191c3c4),
         ("controller-log", 11, 0x899e378843c4f514),
         ("container-log", 6, 0x8a2e0dfa59948d26),
@@ -77,12 +76,17 @@ fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
         ("registry-file", 1, 0x7c7230c1916d536e),
         ("cut", 2, 0x30d607114567ce69),
         // Release 0.2.0.
-        ("protocol", 19, 0xa842bf9974d5105d),
         ("controller-log", 12, 0x65085891cfdb9147),
         ("container-log", 7, 0x28160ef9a61f51fd),
         ("objects", 5, 0xea9336248fda78df),
         ("registry", 7, 0x5ee158ce666eba27),
         ("backup", 1, 0xb3bfc092a78f3194),
+        // Release 0.3.0.
+        ("protocol", 20, 0x49ee922083cfa37d),
+        ("controller-log", 13, 0xba77764a053e94b2),
+        ("container-log", 8, 0xde75392069f94f3b),
+        ("registry", 8, 0x63e8ec789c0a1044),
+        ("backup", 2, 0x1cc79133f6b4d534),
     ];
     let folder = records_folder().join("released");
     let found = released.map(|(id, version, _)| {

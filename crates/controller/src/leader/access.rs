@@ -70,11 +70,7 @@ impl Leader {
     }
 
     pub(super) fn bounds(&self) -> Bounds<'_> {
-        let mut limits = self.context.settings.limits.within(self.log_budget_bytes);
-        // The last release divides no order, and may yet have to replay this log.
-        if !self.context.env.level().is_finalised() {
-            limits.scaled_pieces = limits.pieces;
-        }
+        let limits = self.context.settings.limits.within(self.log_budget_bytes);
         let quotas = self.context.quotas.as_ref().map_or_else(Default::default, |store| store.table());
         Bounds { limits, caller: self.caller.as_ref(), quotas }
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use anabranch_model::formats::OLDEST_LEVEL;
 use anabranch_model::{Cut, Error, KeyRange, Result, StreamId};
 use anabranch_wire::calls::control::{
     BackupCut, BegunBackupCut, ControlCall, GetAncestors, GetCatalogPart, HoldForBackup, NoteBackupFolder,
@@ -102,13 +101,10 @@ pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
         return leader.waits.hold(stream, call);
     }
     leader.delayed.new_epochs.end_for_cut(leader.now);
-    // The last release's programs make the older call, and outlast the finalising.
-    let is_old = matches!(call, ControlCall::TakeBackupCut(_));
-    let catalog =
-        match state.encode_catalog(if is_old { OLDEST_LEVEL } else { leader.context.env.level().get() }) {
-            Ok(catalog) => catalog,
-            Err(error) => return leader.journal.when_confirmed(move || call.fail(&error)),
-        };
+    let catalog = match state.encode_catalog(leader.context.env.level().get()) {
+        Ok(catalog) => catalog,
+        Err(error) => return leader.journal.when_confirmed(move || call.fail(&error)),
+    };
     let streams = Vec::from_iter(state.streams.iter().map(Stream::id));
     if streams.is_empty() {
         let empty = BackupCut { cut: Cut { positions: Vec::new() }, catalog: catalog.into() };
@@ -147,9 +143,6 @@ pub(super) fn note_folder(
     leader: &mut Leader,
     Inbound { request, responder, .. }: Inbound<NoteBackupFolder>,
 ) {
-    if let Err(error) = leader.context.env.level().require_finalised("remembering a folder of backups") {
-        return leader.journal.answer(responder, Err(error));
-    }
     let folders = &leader.state().backup_folders;
     let is_known = folders.contains(request.folder);
     if request.is_used && !folders.is_latest(request.folder) {

@@ -51,9 +51,8 @@ impl Leader {
     pub(super) fn admit_free_client(&mut self, call: Inbound<FreeClient>, has_no_token: Result<()>) {
         let FreeClient { request_id, client, deletes_groups, .. } = call.request;
         let subject = Subject::Client(client.clone());
-        let passes_groups_on = self.context.env.level().is_finalised();
-        let record =
-            has_no_token.map(|()| Some(Record::FreeClient { client, deletes_groups, passes_groups_on }));
+        let record = has_no_token
+            .map(|()| Some(Record::FreeClient { client, deletes_groups, passes_groups_on: true }));
         match self
             .require_quorum()
             .and(self.journal.require_room(SpaceClass::Administration))

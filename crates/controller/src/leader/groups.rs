@@ -92,14 +92,7 @@ impl Leader {
         let subject = Subject::Group(request.group.clone(), Some(request.member.clone()));
         let admitted = match self.state().streams.get(request.stream) {
             Ok(_) => self.once(request.request_id, subject, |leader| {
-                Ok(match leader.state().admit_join_group(&request, &leader.bounds())? {
-                    Some(Record::JoinAsGuest(join, owner, _))
-                        if !leader.context.env.level().is_finalised() =>
-                    {
-                        Some(Record::JoinGroup(join, owner, false))
-                    }
-                    record => record,
-                })
+                leader.state().admit_join_group(&request, &leader.bounds())
             }),
             Err(gone) => self.refuse_for_good(request.request_id, gone),
         };
@@ -178,15 +171,13 @@ impl Leader {
     }
 
     pub(super) fn reset_group(&mut self, Inbound { request, responder, .. }: Inbound<ResetGroup>) {
-        let sets_start = self.context.env.level().is_finalised();
-        let admit =
-            |leader: &mut Self| leader.state().admit_reset(&request, sets_start, &leader.bounds()).map(Some);
+        let admit = |leader: &mut Self| leader.state().admit_reset(&request, &leader.bounds()).map(Some);
         let (id, subject) = (request.request_id, Subject::Group(request.group.clone(), None));
         let is_superseded =
             id != Default::default() && self.state().requests.require_latest(id, &subject).is_err();
         let not_applied = match request.is_dry_run {
             true if is_superseded => Err(Error::Superseded),
-            true => self.state().admit_reset(&request, sets_start, &self.bounds()).and_then(|reset| {
+            true => self.state().admit_reset(&request, &self.bounds()).and_then(|reset| {
                 loss_checks::require_no_loss(self, request.request_id, &reset).map(|()| Some(reset))
             }),
             false => self.once(id, subject, admit).map(|()| None),

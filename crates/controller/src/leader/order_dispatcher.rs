@@ -250,11 +250,7 @@ impl OrderDispatcher {
         answer: &OrdersApplied,
     ) -> (Option<Progress>, Instant) {
         let order_sender = self.order_senders.entry(container).or_default();
-        let mut progress =
-            state.queues.admit_progress(container, answer, order_sender.durable, &state.streams);
-        if let Some(progress) = progress.as_mut().filter(|_| !self.context.env.level().is_finalised()) {
-            progress.latest_times.clear();
-        }
+        let progress = state.queues.admit_progress(container, answer, order_sender.durable, &state.streams);
         order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
         order_sender.was_in_vain = progress.is_none() && state.queues.accepted(container) < order_sender.sent;
         let sent = order_sender.obeying.end(call_in_flight);

@@ -110,8 +110,7 @@ impl Leader {
         let (state, meter, env) = (self.journal.state(), &mut self.hosts.meter, &self.context.env);
         let mut groups = state.describe_groups(|_| true, |segment| meter.length(segment, &state.streams));
         meter.mark_unknown_lags(&mut groups, &state.streams);
-        let record =
-            meter.lag.follow_groups(&groups, state, env.wall_clock()).filter(|_| env.level().is_finalised());
+        let record = meter.lag.follow_groups(&groups, state, env.wall_clock());
         self.propose_any(record);
     }
 
@@ -197,7 +196,7 @@ impl Leader {
         let (state, patience) = (self.state(), self.context.settings.retention_patience);
         let Ok(stream) = state.streams.get(id) else { return };
         let mut record = state.admit_retain(stream, self.uptime, patience);
-        if record.is_none() && self.journal.is_full() && self.context.env.level().is_finalised() {
+        if record.is_none() && self.journal.is_full() {
             let time_since = |then, bytes| self.periodic_tasks.full_log.age(id, then, bytes, self.now);
             record = state.admit_retain_ahead(stream, time_since);
         }

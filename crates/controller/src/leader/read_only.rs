@@ -52,9 +52,7 @@ impl Leader {
                 Some(progress) => {
                     queues.get(container).unwrap_or(&Default::default()).lack(stream.id(), progress)
                 }
-                None if self.context.env.level().is_finalised() => Some(Lack::Report),
-                // A host of release 0.2.0 never says.
-                None => queues.has_merges(container, stream.id()).then_some(Lack::Merge),
+                None => Some(Lack::Report),
             }
         };
         self.state().placement.seats.keys().filter_map(|&it| Some((it, lack(it)?))).collect()

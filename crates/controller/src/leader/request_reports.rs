@@ -14,7 +14,6 @@ const MEMORY_PARTS: u64 = 4;
 pub fn make(leader: &Leader, subject: &Subject, effect: Option<&Record>) -> Option<RequestReport> {
     let (state, meter) = (leader.state(), &leader.hosts.meter);
     let report = match (subject, effect) {
-        _ if !leader.context.env.level().is_finalised() => return None,
         (_, Some(Record::PlanScale { stream, successors, .. })) => {
             let map = &state.streams.get(*stream).ok()?.latest;
             let mut replaced = Vec::from_iter(successors.iter().flat_map(|&(keys, _)| map.overlapping(keys)));

@@ -79,9 +79,11 @@ impl Leader {
 
     fn admit_create(&mut self, request: &CreateStream) -> Result<Record> {
         request.name.require_not_changelog("create")?;
-        let is_finalised = self.context.env.level().is_finalised();
-        let record = if is_finalised { Record::CreateTrackedStream } else { Record::CreateStream };
-        Ok(record(request.clone().into(), self.place_stream(request)?, self.bounds().client()))
+        Ok(Record::CreateTrackedStream(
+            request.clone().into(),
+            self.place_stream(request)?,
+            self.bounds().client(),
+        ))
     }
 
     pub(super) fn place_stream(&mut self, request: &CreateStream) -> Result<Vec<Site>> {
@@ -203,11 +205,7 @@ impl Leader {
         self.journal.answer(call.responder, Ok(work));
     }
 
-    pub(super) fn finish_part(&mut self, Inbound { mut request, responder, .. }: Inbound<FinishPart>) {
-        // The log would leave these out, and the next leader would come to another state.
-        if !self.context.env.level().is_finalised() {
-            (request.contents.tombstones_end, request.contents.intact_from) = (None, None);
-        }
+    pub(super) fn finish_part(&mut self, Inbound { request, responder, .. }: Inbound<FinishPart>) {
         self.propose_any(self.state().streams.admit_finish_part(request));
         self.journal.answer(responder, Ok(()));
     }

@@ -49,8 +49,8 @@ impl Leader {
 
     pub(super) fn name_part(&mut self, Inbound { request, responder, .. }: Inbound<NamePart>) {
         let txn = request.txn;
-        let result = (self.context.env.level().require_finalised("a part's name"))
-            .and_then(|()| self.enact(self.state().admit_name_part(request, &self.bounds())))
+        let result = self
+            .enact(self.state().admit_name_part(request, &self.bounds()))
             .and_then(|()| self.state().transactions.get(txn).map(drop));
         self.journal.answer(responder, result);
     }
@@ -89,10 +89,7 @@ impl Leader {
         let Commit { txn, receipt, voucher, participants } = request;
         let taken = match receipt {
             Some(receipt) => self.take_receipt(txn, receipt, voucher),
-            None if self.context.env.level().is_finalised() => {
-                self.enact(self.state().admit_counted(txn, participants))
-            }
-            None => Ok(()),
+            None => self.enact(self.state().admit_counted(txn, participants)),
         };
         if let Err(error) = taken {
             return Some(Err(error));

@@ -22,8 +22,7 @@ const TOLD_WITHIN: Duration = Duration::from_secs(5);
 
 impl Leader {
     pub(super) fn accept_losses(&mut self, Inbound { request, responder, .. }: Inbound<AcceptLosses>) {
-        let finalised = self.context.env.level().require_finalised("accepting a loss");
-        let outcome = self.enact(finalised.and_then(|()| self.state().streams.admit_accept_losses(request)));
+        let outcome = self.enact(self.state().streams.admit_accept_losses(request));
         self.journal.answer_freshly(responder, outcome);
     }
 

@@ -3,22 +3,32 @@
 use std::sync::LazyLock;
 
 use anabranch_model::KeyRange;
-use anabranch_model::formats::{CONTROLLER_LOG, OLDEST_LEVEL};
+use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions};
 
 use super::catalog::OwnedSavedState;
 use super::{Record, State};
 
-pub static VERSIONS: Versions = Versions::new(CONTROLLER_LOG, &[&RELEASED, &RELEASE_0_1]);
+pub static VERSIONS: Versions = Versions::new(CONTROLLER_LOG, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
 /// What a constant is derived from.
 #[derive(serde::Deserialize)]
 struct NoFields {}
 
-/// From release 0.2.0 to today's types.
-static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+/// From release 0.3.0 to today's types.
+static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../../formats/released/controller-log-13.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .build()
+});
+
+/// From release 0.2.0 to 0.3.0.
+static RELEASE_0_2: LazyLock<Migration> = LazyLock::new(|| {
     Changes::since(include_str!("../../../../formats/released/controller-log-12.schema"))
+        .up_to(&RELEASE_0_3)
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
@@ -27,34 +37,27 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
         .added("Request", "report")
         .added("State", "backup_folders")
         .added("Stream", "last_shared_commit")
-        // So the release's standby outlasts the finalising. Its backups then have the stream as untracked.
-        .dispensable("Stream", "last_shared_commit")
         .added("Stream", "accepted_losses")
-        .dispensable("Stream", "accepted_losses")
         .added("State", "backlogs")
         .added("PartContents", "tombstones_end")
-        .dispensable("PartContents", "tombstones_end")
         .added("PartContents", "intact_from")
-        .dispensable("PartContents", "intact_from")
         .added("Progress", "latest_times")
         .added("Retained", "latest_measured")
-        .dispensable("Retained", "latest_measured")
         .added("Milestone", "latest")
-        .dispensable("Milestone", "latest")
         .added("Record::ResetGroup", "sets_start")
         .added("Group", "is_freed")
         .added("Transaction", "parts")
         .added("Transaction", "is_counted")
         .added("Member", "guest")
         .added("Record::FreeClient", "passes_groups_on")
-        .build_reversible(OLDEST_LEVEL)
+        .build()
 });
 
 /// From release 0.1.0 to 0.2.0.
 static RELEASE_0_1: LazyLock<Migration> = LazyLock::new(|| {
     let one_id = vec![Variant("Record", "RequestIdsIssued"), Constant(vec![1]), Field("memory_bytes")];
     Changes::since(include_str!("../../../../formats/released/controller-log-11.schema"))
-        .up_to(&RELEASED)
+        .up_to(&RELEASE_0_2)
         .reads::<Record>("Record")
         .reads::<State>("State")
         .renamed("ContainerAssignment", "home", "preferred_host")

@@ -82,7 +82,7 @@ impl State {
         to_spots(spots_of(&start.unwrap_or_else(head)))
     }
 
-    pub fn admit_reset(&self, request: &ResetGroup, may_set_start: bool, bounds: &Bounds) -> Result<Record> {
+    pub fn admit_reset(&self, request: &ResetGroup, bounds: &Bounds) -> Result<Record> {
         let ResetGroup { group: name, to, state, .. } = request;
         let group = self.groups.groups.get(name).ok_or_else(|| Error::NotFound(format!("group {name}")))?;
         group.require_stopped(name)?;
@@ -96,8 +96,7 @@ impl State {
         let to: Vec<_> =
             to.iter().map(|it| self.admit_start(name, it.stream, it, bounds)).collect::<Result<_>>()?;
         to.iter().try_for_each(|position| self.streams.require_kept(position))?;
-        let sets_start =
-            may_set_start && request.is_to_head && to.iter().any(|it| self.replaces_start(group, it));
+        let sets_start = request.is_to_head && to.iter().any(|it| self.replaces_start(group, it));
         let copies = |it: &Position| 1 + usize::from(sets_start && it.stream == group.stream);
         let held =
             group.places() + group.start.as_ref().filter(|_| sets_start).map_or(0, |it| it.places.len());

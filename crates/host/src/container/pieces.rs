@@ -25,12 +25,10 @@ impl Container {
                     left_bytes = left_bytes.saturating_sub(bytes);
                     Pulled::Events { through, bytes: bytes as u32 }
                 }
-                Err(error) if self.is_unreadable(range, &error).await => {
-                    match self.latest_time_in(range).filter(|_| self.env.level().is_finalised()) {
-                        Some(latest) => Pulled::UnreadableUpTo(explain(range, error), latest),
-                        None => Pulled::Unreadable(explain(range, error)),
-                    }
-                }
+                Err(error) if self.is_unreadable(range, &error).await => match self.latest_time_in(range) {
+                    Some(latest) => Pulled::UnreadableUpTo(explain(range, error), latest),
+                    None => Pulled::Unreadable(explain(range, error)),
+                },
                 Err(_) => Pulled::Unavailable,
             });
             if left_bytes == 0 {

@@ -235,7 +235,6 @@ impl State {
                 id,
                 append,
                 limits.of(caller.client, Resource::NamedWriters),
-                limits.is_finalised,
             )?;
         }
         let events = count_events()?;

@@ -16,8 +16,6 @@ pub(crate) struct Limits {
     /// Of the fullest server that has the container's log.
     pub budget_bytes: u64,
     pub quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
-    /// Whether it may make room in ways that the last release cannot replay.
-    pub is_finalised: bool,
 }
 
 /// The limits on one resource for one client.

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::formats::{CONTAINER_LOG, OLDEST_LEVEL};
+use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{Offset, codec};
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions, fields};
@@ -12,11 +12,22 @@ use super::time_index::{TimeIndex, UNKNOWN};
 use super::{Record, State};
 use crate::backup::StreamCopy;
 
-pub(crate) static VERSIONS: Versions = Versions::new(CONTAINER_LOG, &[&RELEASED, &RELEASE_0_1]);
+pub(crate) static VERSIONS: Versions =
+    Versions::new(CONTAINER_LOG, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
-/// From release 0.2.0 to today's types.
-static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
+/// From release 0.3.0 to today's types.
+static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../../formats/released/container-log-8.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .reads::<StreamCopy>("StreamCopy")
+        .build()
+});
+
+/// From release 0.2.0 to 0.3.0.
+static RELEASE_0_2: LazyLock<Migration> = LazyLock::new(|| {
     Changes::since(include_str!("../../../../formats/released/container-log-7.schema"))
+        .up_to(&RELEASE_0_3)
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<StreamCopy>("StreamCopy")
@@ -24,20 +35,17 @@ static RELEASED: LazyLock<Migration> = LazyLock::new(|| {
             true => Displacement::Acknowledged,
             false => Displacement::Nothing,
         })
-        .reverted("MarkUpdate", "displaces_others", |new: Displacement| {
-            (new != Displacement::All).then_some(new == Displacement::Acknowledged)
-        })
         .added("TieringQueue", "holes")
         .added("NamedWriters", "restores")
         .added("NamedWriters", "security_changes")
         .added("NamedWriters", "first_events")
-        .build_reversible(OLDEST_LEVEL)
+        .build()
 });
 
 /// From release 0.1.0 to 0.2.0.
 static RELEASE_0_1: LazyLock<Migration> = LazyLock::new(|| {
     let changes = Changes::since(include_str!("../../../../formats/released/container-log-6.schema"));
-    one_store_record(changes.up_to(&RELEASED))
+    one_store_record(changes.up_to(&RELEASE_0_2))
         .reads::<Record>("Record")
         .reads::<State>("State")
         .derived("Run", "times", fields!(|length: u64| TimeIndex::unknown(length)))

@@ -117,7 +117,7 @@ pub async fn reset(State(gateway): State<Arc<Gateway>>, group: Group, id: GivenI
     let options = ResetOptions { to: ResetTo::parse(&to, gateway.env.wall_clock())?, state, dry_run };
     let (id, mut before) = (id.filter(|_| !dry_run), Some(group.describe().await?));
     let first_answer = async || -> Answer<_> {
-        let Some(RequestReport::Reset { before, after }) = report(&gateway, &group.caller, id).await? else {
+        let Some(RequestReport::Reset { before, after }) = report(&group.caller, id).await? else {
             return Ok(None);
         };
         Ok(Some(Json(group_json::reset(Some(&before), &after, false))))

@@ -50,13 +50,9 @@ impl GivenId {
     }
 }
 
-/// What the request with this id has done. There is none on record until an upgrade is finalised.
-pub async fn report(
-    gateway: &Gateway,
-    caller: &Caller,
-    id: Option<RequestId>,
-) -> Answer<Option<RequestReport>> {
-    let Some(id) = id.filter(|_| gateway.env.level().is_finalised()) else { return Ok(None) };
+/// What the request with this id has done.
+pub async fn report(caller: &Caller, id: Option<RequestId>) -> Answer<Option<RequestReport>> {
+    let Some(id) = id else { return Ok(None) };
     Ok(caller.client.request_report(id).await.map_err(Error::in_doubt)?)
 }
 

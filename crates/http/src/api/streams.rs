@@ -1,6 +1,5 @@
 //! Stream administration.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::ScalePlan;
@@ -11,12 +10,10 @@ use anabranch_wire::calls::control::{
     self, ConfigureStream, CreateStream, DeleteStream, RequestId, RequestReport, SetCompaction,
 };
 use axum::Json;
-use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::Gateway;
 use super::body::Received;
 use super::caller::{Caller, Target};
 use super::request_id::{GivenId, report};
@@ -129,18 +126,13 @@ async fn set_compaction(
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn scale(
-    State(gateway): State<Arc<Gateway>>,
-    target: Target,
-    id: GivenId,
-    body: Received,
-) -> Answer {
+pub async fn scale(target: Target, id: GivenId, body: Received) -> Answer {
     let id = id.bound_to(&body.bytes);
     let Scale { segments } = body.json()?;
     let stream = target.open().await?.id();
     let request = |request_id| control::Scale { request_id, stream, plan: ScalePlan::To(segments) };
     let map = target.caller.client.change(id, request).await?;
-    let (epoch, segments) = match report(&gateway, &target.caller, id).await? {
+    let (epoch, segments) = match report(&target.caller, id).await? {
         Some(RequestReport::Scale { epoch, segments }) => (epoch, segments as usize),
         _ => (map.epoch, map.segments.len()),
     };

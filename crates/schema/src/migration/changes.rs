@@ -121,6 +121,24 @@ impl Changes {
         self.released.items.iter().position(|item| *item == sample)
     }
 
+    /// Each sample, with its place among the schema's items.
+    pub fn samples(&self) -> Vec<(usize, String)> {
+        let text = |(index, item): (_, &Item)| match item {
+            Item::Sample(sample) => Some((index, sample.clone())),
+            Item::Value(_) => None,
+        };
+        self.released.items.iter().enumerate().filter_map(text).collect()
+    }
+
+    /// As [`Changes::ignores`], for a value that is known by its place.
+    pub fn ignores_item(&mut self, item: usize) {
+        self.roots.push((Value::Item(item), None));
+    }
+
+    pub fn is_ignored(&self, item: usize) -> bool {
+        self.roots.iter().any(|root| matches!(root, (Value::Item(it), None) if *it == item))
+    }
+
     /// One of the schema's values is no longer read.
     pub fn ignores(mut self, value: &'static str) -> Self {
         self.roots.push((Value::Named(value), None));

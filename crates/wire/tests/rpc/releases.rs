@@ -215,7 +215,7 @@ fn a_node_hears_from_any_other_nodes_call_or_reply_that_the_upgrade_is_finalised
             }
             envs[informed].level().raise(build.level);
             peer.call(&new::Refund).await.unwrap();
-            assert_eq!(envs[1 - informed].level().require_finalised("it").is_ok(), is_node);
+            assert_eq!(envs[1 - informed].level().require(build.level, "it").is_ok(), is_node);
         });
     }
 }

@@ -113,7 +113,7 @@ fn the_old_release_reads_all_that_the_new_one_logs_until_the_upgrade_is_finalise
 
         let (env, client) = start_next(&world, &cluster);
         let mut successor = own::<New<true>>(&client, 4).await;
-        assert!(env.level().is_finalised(), "its log shows that");
+        assert!(env.level().is_at_least(NEXT.level), "its log shows that");
         settle(&world, &mut successor).await;
         let later = own::<New<false>>(&client, 5).await;
         assert_eq!((later.state().is_closed, later.state().names.len()), (true, 3));

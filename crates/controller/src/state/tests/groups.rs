@@ -254,7 +254,7 @@ fn group_that_recorded_no_start_has_none_until_it_is_reset() {
             is_dry_run: false,
             is_to_head: true,
         };
-        story.apply(story.state.admit_reset(&reset, true, &story.bounds()).unwrap());
+        story.apply(story.state.admit_reset(&reset, &story.bounds()).unwrap());
         assert_eq!(start(&story), if is_head { to } else { at(stream, &[]) });
     }
 }

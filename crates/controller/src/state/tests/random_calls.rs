@@ -207,7 +207,7 @@ impl Caller {
                     is_dry_run: false,
                     is_to_head: true,
                 };
-                self.story.state.admit_reset(&reset, true, &self.story.bounds()).ok()?
+                self.story.state.admit_reset(&reset, &self.story.bounds()).ok()?
             }
         };
         self.request(record)

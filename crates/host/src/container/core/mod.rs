@@ -116,7 +116,6 @@ impl Core {
                 max_shadows: settings.max_shadows,
                 budget_bytes: room.budget_bytes,
                 quotas,
-                is_finalised: env.level().is_finalised(),
             },
             env: env.clone(),
             settings: settings.clone(),
@@ -376,9 +375,7 @@ impl Core {
             self.throttle.spend(class, events.len());
             let before_bytes = flying_bytes(&self.machine);
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
-            if self.env.level().is_finalised()
-                && let Some(records) = self.state().first_events(&append, &events)
-            {
+            if let Some(records) = self.state().first_events(&append, &events) {
                 for record in records {
                     self.propose(record, SpaceClass::Data);
                 }
@@ -453,7 +450,6 @@ impl Core {
         if progress.room.budget_bytes > 0 {
             self.limits.budget_bytes = progress.room.budget_bytes;
         }
-        self.limits.is_finalised = self.env.level().is_finalised();
 
         self.update_throttle(now, progress.room);
         self.update_overload(now, progress.acknowledged);

@@ -33,8 +33,7 @@ impl Holes {
         next: ObjectNumber,
         known: &mut Vec<Range<u64>>,
     ) {
-        if container.env.level().is_finalised()
-            && let Some(holes) = self.with_new(known, spans, next)
+        if let Some(holes) = self.with_new(known, spans, next)
             && let Ok(mut core) = container.serving()
         {
             known.clone_from(&holes);

@@ -218,7 +218,7 @@ impl NamedWriters {
         self.writers.get(&key).map(|writer| writer.old.plan_sort(since, is_of_all))
     }
 
-    /// Tells which numbers must give way to it. If all may, no append is refused for their sake, and they leave half of
+    /// Tells which numbers must give way to it. No append is refused for their sake, and they leave half of
     /// the room to enlisted containers, which cannot give way.
     pub fn require_room_for(
         &self,
@@ -226,25 +226,21 @@ impl NamedWriters {
         segment: SegmentId,
         append: &Sequenced,
         limit: Limit,
-        may_displace_all: bool,
     ) -> Result<Displacement> {
         let Some(writer) = self.writers.get(&key) else { return Ok(Displacement::Nothing) };
         if writer.marks.weight_with(segment, append) > writer.marks.weight() {
             self.held.require_room(writer.client, limit)?;
         }
         let new = append.opening.map_or(0, |opening| opening.gaps.numbers(append.first, append.last).len());
-        let (opening, limit) = (
-            append.opening.unwrap_or_default().term().opening,
-            if may_displace_all { limit.halved() } else { limit },
-        );
+        let (opening, limit) = (append.opening.unwrap_or_default().term().opening, limit.halved());
         let require_room =
             |kept| self.require_room_to_grow(writer, kept + new + writer.enlisted.len(), limit);
         if require_room(writer.used.recent_after(opening, append.acknowledged)).is_ok() {
             return Ok(Displacement::Nothing);
         }
         match require_room(writer.used.recent_above(append.acknowledged)) {
-            Err(_) if may_displace_all => Ok(Displacement::All),
-            room => room.map(|()| Displacement::Acknowledged),
+            Ok(()) => Ok(Displacement::Acknowledged),
+            Err(_) => Ok(Displacement::All),
         }
     }
 

@@ -33,7 +33,8 @@ struct Bench {
     /// Who makes the next calls.
     caller: CallerId,
     quotas: QuotaTable,
-    is_upgrading: bool,
+    /// Beyond [`MAX_HELD`].
+    extra_writers: usize,
     /// One entry for each record.
     bodies: Vec<Vec<u8>>,
     objects: BTreeMap<ObjectNumber, Vec<u8>>,
@@ -78,11 +79,10 @@ impl Bench {
     fn limits(&self) -> Limits {
         let quotas = Some(tokio::sync::watch::channel(self.quotas.clone().into()).1);
         Limits {
-            max_writers: MAX_HELD,
+            max_writers: MAX_HELD + self.extra_writers,
             max_shadows: MAX_HELD,
             budget_bytes: u64::MAX,
             quotas,
-            is_finalised: !self.is_upgrading,
         }
     }
 

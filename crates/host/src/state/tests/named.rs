@@ -231,18 +231,19 @@ fn another_openings_scattered_numbers_are_kept_unless_the_room_is_needed() {
         bench.registration(TILL).used.evicted_through()
     };
     assert_eq!(go_on(&mut bench, 1), Sequence(0));
-    // Only then can other names' numbers fill the container.
-    bench.is_upgrading = true;
+    // Other names' numbers take only half of the room, so they fill the container only if its limit is then lowered.
+    bench.extra_writers = super::MAX_HELD;
     let mut others = (1..u128::MAX).map(|name| WriterName(name.to_le_bytes()));
     others.find(|name| {
         let generation = bench.open(*name).unwrap();
         (1..=1000).any(|step| {
             let Source::Writer(append) = in_term(generation, 1, step * step) else { unreachable!() };
             let source = Source::Writer(Sequenced { writer: WriterId::Named(*name, generation), ..append });
-            bench.append(1, source, &event(b"x")).is_err()
+            bench.append(1, source, &event(b"x")).unwrap();
+            bench.registration(*name).used.evicted_through() > Sequence(0)
         })
     });
-    bench.is_upgrading = false;
+    bench.extra_writers = 0;
     assert!((2..200).map(|step| go_on(&mut bench, step)).max() > Some(Sequence(0)));
 }
 
