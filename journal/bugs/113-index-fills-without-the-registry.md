@@ -16,7 +16,7 @@ Tiering used to empty it without the registry. Now an object counts only once th
 
 The manifests stay, since the case of bug 11 that they close is worse: it divides the only copy of events between two places.
 
-Once an object has waited a second for the manifest and the index is over half full, the owner pages the index out to its own log ([state/log_pages](../../crates/host/src/state/log_pages.rs)). That needs neither the registry nor storage.
+Once an object has waited a second for the manifest and the index is over half full, the owner pages the index out to its own log ([state/log_pages](../../crates/container-state/src/log_pages.rs)). That needs neither the registry nor storage.
 One extent takes the place of 4 to 512, which an entry's body lists, and pages can list pages. Reads and tiering open them. The events stay where they are, and no object counts any sooner.
 
 A stream's backlog is joined into items of an object's size, and no page goes beyond one item. So the log is never truncated past anything that a page names, and a new owner makes objects of about the usual size.

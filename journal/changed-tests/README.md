@@ -64,7 +64,7 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 | `the_fingerprint_that_a_failure_shows_is_good_only_with_the_next_version` | Removed. `a_refresh_accepts_a_change_…` lets a version change until it is released ([why](formats.md)) | **weaker** |
 | **crates/host/src/container/core/tests.rs** | | |
 | `a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room` | Starts its own log servers, with the same budget ([why](health.md)) | as strict |
-| **crates/host/src/container/fingerprint.rs** | | |
+| **crates/container-state/src/fingerprint.rs** | | |
 | `formats_have_not_changed_without_their_versions` | Covers the new types | as strict |
 | **crates/host/src/container/tests.rs** | | |
 | `a_block_that_is_flipped_short_or_misplaced_is_damage` | Another nonce must be damage too ([why](object-identity.md)) | stricter |
@@ -74,7 +74,7 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 | `no_delay_is_held_against_a_flooded_node_that_was_not_idle_before` | Moved to `wire/src/pressure`, on a new model of a host. No longer expected to fail ([why](overloaded-nodes.md)) | stricter |
 | `a_host_is_blamed_if_its_machine_is_too_slow_for_its_usual_load_or_for_that_of_its_peers` | Moved to `wire/src/pressure`, on a new model of a host ([why](overloaded-nodes.md)) | as strict |
 | `a_flooded_observer_accuses_no_one_but_a_surge_excuses_no_slow_link` | Removed. In its two replacements, a surge does excuse a delay on most of a node's links ([why](overloaded-nodes.md)) | **weaker** |
-| **crates/host/src/state/tests/named.rs** | | |
+| **crates/container-state/src/tests/named.rs** | | |
 | `numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are` | Bounds the name's bytes at 288, and not all marks at 300 ([why](wrong-answers.md)) | as strict |
 | **crates/http/src/json.rs** | | |
 | `an_events_pieces_join_up_to_the_event` | Also parses the payload back ([why](unlisted.md)) | stricter |

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+pub use anabranch_container_state::backup::{BackupObject, Uploader, cluster_folder, open_file, seal_file};
+pub use anabranch_container_state::backup::{Copied, NewObject, StreamCopy, Wanted};
+pub use anabranch_container_state::{SavedWriter, SavedWriters, visible_stream};
 use anabranch_model::{Error, LogId, Result};
 use anabranch_registry::Tokens;
 use anabranch_wire::calls::backup::{
@@ -11,12 +14,9 @@ use anabranch_wire::calls::backup::{
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 
-pub use crate::container::backup::copy::{Copied, NewObject, StreamCopy, Wanted};
-pub use crate::container::backup::objects::{BackupObject, Uploader, cluster_folder, open_file, seal_file};
 pub use crate::container::backup::seed::{ContainerSeed, SeedContext};
 use crate::container::backup::{copy_events, follow_writers, seed};
 use crate::server::Host;
-pub use crate::state::{SavedWriter, SavedWriters, visible_stream};
 
 pub(crate) fn take_call(host: &Arc<Host>, call: BackupCall) {
     match call {

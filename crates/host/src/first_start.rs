@@ -1,15 +1,12 @@
 //! What a host does while its registry holds no cluster: it looks at long-term storage for `anabranch init`, and changes
 //! nothing there.
 
+use anabranch_container_state::backup::cluster_folder;
+use anabranch_container_state::object::CLUSTER_FOLDER_PREFIX;
 use anabranch_model::{ClusterId, LogId, NodeName, Result};
 use anabranch_registry::first_start::{AWAITING_INIT, HostAnswer, RollCall};
 use anabranch_registry::{Registry, Restoration, SeedFolder};
 use anabranch_storage::LongTerm;
-
-use crate::backup::cluster_folder;
-
-/// Each cluster's folder in long-term storage has this, and then its id, or [`Restoration::folder`].
-pub(crate) const CLUSTER_FOLDER_PREFIX: &str = "cluster-";
 
 pub(crate) async fn await_cluster(
     registry: &Registry,

@@ -20,7 +20,6 @@ mod receive_batcher;
 mod server;
 mod service;
 mod settings;
-mod state;
 mod storage_identity;
 mod tuning;
 mod wrong_registry;
@@ -31,5 +30,5 @@ pub use settings::Settings;
 
 /// Whether this build has the rules for an earlier release's version of the log.
 pub fn reads_released_log(version: u8) -> bool {
-    state::migration::VERSIONS.migration(version).is_some()
+    anabranch_container_state::migration::VERSIONS.migration(version).is_some()
 }

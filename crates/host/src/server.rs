@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
+use anabranch_container_state::State;
 use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{Address, BootId, ClientId, ClusterId, Error, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener, Task};
@@ -32,7 +33,6 @@ use crate::health_report::health_report;
 use crate::ownership::slots::ContainerSlots;
 use crate::probes::Probes;
 use crate::receive_batcher::ReceiveBatcher;
-use crate::state::State;
 use crate::storage_identity::badge::Badged;
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+pub use anabranch_container_state::tuning::SMALL_BYTES;
 use anabranch_wire::calls::events::MAX_CALL_ITEMS;
 
 // Time.
@@ -19,8 +20,6 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Bulk work goes in steps of this much: a turn, a delivery, a relayed call. One takes a fraction of a millisecond.
 pub const STEP_BYTES: u64 = 256 << 10;
-/// A read, a write or a delivery of less than this costs mostly its overhead, and so is not bulk work.
-pub const SMALL_BYTES: u64 = 16 << 10;
 /// Bulk work is not divided further than this, over time or among holders, since each part costs a call.
 pub const LEAST_DIVIDED_BYTES: u64 = 64 << 10;
 /// A turn grows with the wait for it, or an overloaded host would take events in faster than it could tier them.
@@ -43,8 +42,6 @@ pub const READERS_IN_LINE: usize = (LONGEST_TURN_BYTES / STEP_BYTES) as usize;
 pub const PIECES_PER_CALL: usize = 512;
 /// Bounds a container's report. Further unreadable pieces are shown as these are restored or given up.
 pub const MOST_UNREADABLE_REPORTED: usize = 64;
-/// An object is planned and recorded in one go, at a cost for each run, and nothing else is served meanwhile.
-pub const MOST_SHADOWS_PER_OBJECT: u32 = 4096;
 /// Without its events. A call is decoded in one go, before anything else about it is known.
 pub const MAX_EVENTS_CALL_BYTES: usize = 256 * MAX_CALL_ITEMS;
 /// The controller decodes a call in one go, and can do nothing else meanwhile. A receipt for 400,000 shadows fits.
@@ -183,8 +180,6 @@ pub const PENDING_OVERHEAD_BYTES: u64 = 1024;
 
 /// A reader that has reached the tail counts as there until it is this far behind, so a burst of writes does not put it in line.
 pub const TAIL_BYTES: u64 = 2 << 20;
-/// But one write may wake any number of readers. Once they have read this much of a container, the rest wait in line.
-pub const OUT_OF_TURN_BYTES: u64 = 16 << 20;
 /// A burst takes at most this share of the interval between ticks. Meanwhile the cache holds it and the next.
 pub const SPREAD_OVER: f64 = 0.35;
 /// However rare the ticks, a burst is delivered well before the cache drops it.
@@ -333,14 +328,6 @@ pub const SAMPLE_EVENTS: u64 = 256;
 pub const MEMORY_BYTES_PER_WRITER: u64 = 2000;
 /// A shadow is two entries in maps, and a run with an extent or more.
 pub const MEMORY_BYTES_PER_SHADOW: u64 = 1000;
-/// Each writer and shadow is in every snapshot, at some 40 to 60 bytes. A log server must keep room for two snapshots
-/// of each of its logs, so a container holds one of each kind for this much of a server's budget.
-pub const BUDGET_BYTES_PER_ENTRY: u64 = 2000;
-/// With its counters and its used numbers, a named writer may take twenty times as much of a snapshot, and its share of
-/// the allowance for bursts half as much again.
-pub const BUDGET_BYTES_PER_NAME: u64 = 24_000;
-/// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
-pub const MIN_ENTRIES: u64 = 4000;
 /// Going through all the marks is worth it this many times in their lifetime.
 pub const SCANS_PER_LIFETIME: u32 = 8;
 /// So many names, and so many owners, are remembered for checking rights. Any other is asked of the controller again.
@@ -365,17 +352,8 @@ pub const UNUSED_MAKERS_KEPT: usize = 1000;
 pub const KEPT_BADGES: u64 = 16;
 /// A sort of a name's old numbers waits for the log after so many pages, which are about a kilobyte each.
 pub const SORTED_PAGES_IN_FLIGHT: u64 = 64;
-
-/// A search by time reads one stretch of each segment. With so many in each, that is 20 MB of a stream of 20 GB at most, and
-/// a segment's index of times takes under 40 KB.
-pub const TIMED_STRETCHES: u64 = 1024;
-/// A container can have thousands of sealed segments.
-pub const TIMED_STRETCHES_ONCE_SEALED: u64 = 256;
-/// A shorter stretch would be read no sooner.
-pub const LEAST_TIMED_BYTES: u64 = 256 << 10;
 /// A sweep of the cache looks at every run while it holds the container's lock. This keeps that to about 1% of the time.
 pub const SWEEP_PAUSE_PER_RUN: Duration = Duration::from_micros(10);
-
 /// A host that is down must not hold up `anabranch status` for long. Its clients are then left out.
 pub const CLIENTS_COUNTED_WITHIN: Duration = Duration::from_millis(600);
 
@@ -383,25 +361,9 @@ pub const CLIENTS_COUNTED_WITHIN: Duration = Duration::from_millis(600);
 
 /// A reply to a backup ends at this size. It is read in steps, so it holds up no other reader.
 pub const BACKUP_REPLY_BYTES: u64 = 2 << 20;
-/// A backup writes each segment's unpaged index every time, so its pages are smaller than a container's.
-pub const BACKUP_PAGE_EXTENTS: usize = 16;
-/// For the same reason it divides a segment into only about so many stretches, each with its latest time and oldest object.
-pub const BACKUP_STRETCHES: u64 = 32;
-/// So much of a segment's end shows whether it is still the same. That usually has some event's checksum and time.
-pub const BACKUP_TAIL_BYTES: usize = 4096;
-/// So many backups can follow a container at once.
-pub const MOST_FEEDS: usize = 4;
-/// An event of a feed takes about 100 bytes. This is 15 s of a busy container's appends.
-pub const FEED_BACKLOG_EVENTS: usize = 250_000;
-/// A reply is copied under the container's lock.
-pub const FEED_REPLY_BYTES: usize = 256 << 10;
-/// A backup that comes back later than this begins a new feed.
-pub const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// How long a host goes by a changelog's name, which says who may use it. That bounds how long a freed client, if it is
 /// given a new token, can reach state that has passed to another. Each lookup names many segments, and is usually local.
 pub const CHANGELOG_NAME_LIFETIME: Duration = Duration::from_secs(10);
-
 /// Each hole among a stream's objects takes room in snapshots and manifests. So the fewest objects that are worth a new one double
 /// with every so many holes of the stream, or of the container.
 pub const HOLES_PER_DOUBLING: (usize, usize) = (128, 1024);

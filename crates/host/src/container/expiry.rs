@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use anabranch_container_state::{Expiry, Record};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{CallerId, Timestamp};
 
 use super::Container;
-use crate::state::{Expiry, Record};
 use crate::tuning::SCANS_PER_LIFETIME;
 
 pub(super) async fn expire_marks(container: Arc<Container>) {

@@ -1,10 +1,10 @@
 //! Opens the pages of the index that release 0.1.0 may have left in the log (`state::log_pages`).
 
+use anabranch_container_state::{DataLocation, Located};
 use anabranch_ledger::Progress;
 use anabranch_model::{Error, Lsn, Result};
 
 use super::Container;
-use crate::state::{DataLocation, Located};
 
 impl Container {
     /// Replaces each page that is in the log by what it says.

@@ -19,8 +19,6 @@ mod unreadable;
 mod writers;
 
 #[cfg(test)]
-mod fingerprint;
-#[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
@@ -29,6 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::{Record, State};
 use anabranch_ledger::{Progress, Replicated, SpaceClass, Stopped};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
@@ -49,8 +48,6 @@ pub(crate) use self::read::Origin;
 use self::read::cache::Cache;
 use self::read::fetch::Fetches;
 pub(crate) use self::read::select::Selection;
-#[cfg(test)]
-pub(crate) use self::read::tails::Tails;
 use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
 pub(crate) use self::tiering::outside_check::{Finding, Occasion, OutsideCheck};
@@ -58,7 +55,6 @@ pub(crate) use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
-use crate::state::{Record, State};
 use crate::storage_identity::checks::StorageChecks;
 use crate::storage_identity::claim::Claim;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
@@ -385,7 +381,7 @@ impl Container {
                 .state()
                 .shelves()
                 .values()
-                .map(crate::state::TieringQueue::backlog_bytes)
+                .map(anabranch_container_state::TieringQueue::backlog_bytes)
                 .sum(),
             snapshot_bytes: core.state_bytes(),
             throttled: core.is_throttled(),

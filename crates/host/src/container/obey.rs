@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use anabranch_container_state::{Record, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{OrderNumber, Result, SegmentId};
 use anabranch_wire::calls::orders::{ApplyOrders, Order, OrdersApplied};
@@ -11,7 +12,6 @@ use tokio::task::unconstrained;
 
 use super::Container;
 use super::core::Core;
-use crate::state::{Record, State};
 
 impl Container {
     /// Calls keep their order, and most are accepted before this returns. The future waits for the log.

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::{Record, SortStep, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Result, StreamId, WriterName, codec};
 
 use super::core::Core;
 use super::{Container, Origin};
-use crate::state::{Record, SortStep, State};
 use crate::tuning::{POLL_INTERVAL, SORTED_PAGES_IN_FLIGHT};
 
 type Key = (StreamId, WriterName);

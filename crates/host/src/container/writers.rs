@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use anabranch_container_state::{NumberPage, Record};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Offset, Resource, Result, Segment, SegmentId, codec};
 use anabranch_registry::records::Salvage;
@@ -13,7 +14,6 @@ use anabranch_wire::calls::events::{
 
 use super::core::Core;
 use super::{Container, Origin};
-use crate::state::{NumberPage, Record};
 
 impl Container {
     pub async fn marks(

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::{Holdings, State};
 use anabranch_model::{Address, ClientId, ClusterId, Error, OwnerEpoch, Result};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
@@ -21,7 +22,6 @@ use super::datagram_answers::{AnswerQueue, AnswerSender, Reply, Request, Sender}
 use super::tickets::Bearer;
 use super::write::{Relaying, record_latency, require_whole, with_their_events};
 use crate::server::Host;
-use crate::state::{Holdings, State};
 use crate::tuning::{DATAGRAM_BATCHES_PER_TURN, PENDING_OVERHEAD_BYTES, SUCCESSORS_PER_ANSWER};
 
 /// Without security a client chooses these ids, so the hash has a random key. Nothing depends on their order.

@@ -9,6 +9,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_container_state::Holdings;
 use anabranch_model::{CallerId, ClientId, Error, Principal, Result, TokenId};
 use anabranch_platform::Env;
 use anabranch_wire::access_log::{AccessLog, Who};
@@ -27,7 +28,6 @@ use siphasher::sip::SipHasher13;
 
 use super::access::Access;
 use crate::server::Host;
-use crate::state::Holdings;
 use crate::tuning::{REQUEST_WINDOW_WORDS, TICKETS_PER_CONNECTION};
 
 pub(crate) struct Tickets {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::unchecked;
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result};
 use anabranch_platform::{Env, Timing};
 use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, WriteAtOnce, Written};
@@ -12,7 +13,6 @@ use bytes::Bytes;
 use super::relay::not_keeping_up;
 use crate::container::{Answer, Pending, Slot};
 use crate::server::Host;
-use crate::state::unchecked;
 use crate::tuning::SMALL_BYTES;
 
 /// Whether an append for another host's container may be passed on to it.

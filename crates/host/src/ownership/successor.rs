@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use anabranch_container_state::State;
 use anabranch_ledger::Preload;
 use anabranch_model::{ContainerId, LogId};
 use anabranch_platform::{Backoff, Task};
@@ -11,7 +12,6 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 
 use crate::server::Host;
-use crate::state::State;
 use crate::tuning::POLL_INTERVAL;
 
 /// One that has been ready for long is waiting for a log server. It pauses for one part in this many of that time.

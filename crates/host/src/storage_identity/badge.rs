@@ -26,6 +26,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use anabranch_container_state::object::CLUSTER_FOLDER_PREFIX;
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::Badge;
@@ -41,7 +42,6 @@ use tokio::sync::{Notify, SetOnce, watch};
 pub(crate) use self::challenge::{Answer, Challenge};
 use self::failed_puts::FailedPuts;
 use super::probe_schedule::ProbeSchedule;
-use crate::first_start::CLUSTER_FOLDER_PREFIX;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
 const BADGES: &str = "badges/";

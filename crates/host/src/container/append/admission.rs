@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use anabranch_container_state::State;
 use anabranch_model::{ContainerId, Error, Participant, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Source};
@@ -14,7 +15,6 @@ use bytes::Bytes;
 
 use super::fair_queue::FairQueue;
 use crate::container::Pending;
-use crate::state::State;
 use crate::tuning::{PULL_WEIGHT, PULL_WEIGHT_PER_RIVAL};
 
 /// One sender's appends to one stream, which stay in order.

@@ -15,12 +15,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::{CheckedEvents, ObjectNumber};
 use anabranch_model::{Lsn, Participant, SegmentId, ShadowId, StreamId, TxnId, WriterId};
 use anabranch_wire::calls::events::PieceId;
 use bytes::Bytes;
 
 use crate::container::Pending;
-use crate::state::{CheckedEvents, ObjectNumber};
 use crate::tuning::{LEAST_WAIT_SHARE, LONGEST_COUNTED_UPLOAD, UPLOAD_SLACK, UPLOADS_AVERAGED};
 
 /// One sender's appends to one stream. They stay in order, so they take the log all together or not at all.

@@ -1,13 +1,12 @@
-//! A container's part in a backup: it is read, and nothing else. `copy` lays out what was read as the container's own
-//! objects would be, and `seed` makes a container of that.
+//! A container's part in a backup: it is read, and nothing else. `seed` makes a container of what the backup has kept.
 
-pub mod copy;
-pub mod objects;
 pub mod seed;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use anabranch_container_state::backup::has_gone_back;
+use anabranch_container_state::{is_hidden, visible_stream};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Checksum, ClientId, Error, Offset, Result, StreamId, Timestamp};
 use anabranch_wire::calls::backup::{CopiedEvents, CopyEvents, FollowWriters, TailDigest, WriterNews};
@@ -15,7 +14,6 @@ use anabranch_wire::calls::events::Stretch;
 use bytes::Bytes;
 
 use super::{Container, Origin, Selection};
-use crate::state::{is_hidden, visible_stream};
 use crate::tuning::{BACKUP_REPLY_BYTES, STEP_BYTES};
 
 /// Backups take their turns to read as this client, so together they get no more than any other.
@@ -99,12 +97,4 @@ async fn require_tail(
         chunks.iter().for_each(|it| tail.extend_from_slice(&it.bytes));
     }
     (Checksum::of(&tail) == digest.checksum).then_some(()).ok_or_else(has_gone_back)
-}
-
-pub(crate) fn has_gone_back() -> Error {
-    Error::Invalid(
-        "the cluster lacks events that its last backup here has, as after a start from old disks; keep that backup, \
-         and give the next another location"
-            .into(),
-    )
 }

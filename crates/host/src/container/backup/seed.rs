@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_container_state::backup::{StreamCopy, Uploader, open_file};
+use anabranch_container_state::migration::VERSIONS;
+use anabranch_container_state::{MakerNumber, Makers, SavedWriters, State, is_hidden};
 use anabranch_ledger::{Replicated, Stopped};
 use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{ClusterId, ContainerId, Error, LogId, Result, SegmentId, StreamId, codec};
@@ -10,11 +13,7 @@ use anabranch_registry::Restoration;
 use anabranch_wire::calls::control::CatalogSegment;
 use bytes::Bytes;
 
-use super::copy::StreamCopy;
-use super::objects::{Uploader, open_file};
 use crate::container::ContainerContext;
-use crate::state::migration::VERSIONS;
-use crate::state::{MakerNumber, Makers, SavedWriters, State, is_hidden};
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
 
 #[derive(Default)]

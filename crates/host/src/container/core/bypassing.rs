@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anabranch_container_state::{AppendDecision, DETOURS, Record, Tiered};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, EventHeader, Lsn, StreamId};
 use anabranch_wire::calls::events::{Append, Source, Write};
@@ -10,7 +11,6 @@ use super::{Core, load_of};
 use crate::container::Pending;
 use crate::container::append::admission::Class;
 use crate::container::append::bypass::{Held, Party, Sender};
-use crate::state::{AppendDecision, DETOURS, Record, Tiered};
 use crate::tuning::{
     GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_BYPASS_SHARE,
     SMALLEST_OBJECT_SHARE_WHEN_BEHIND,

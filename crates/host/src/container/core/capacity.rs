@@ -1,5 +1,6 @@
 //! Whether an append whose turn it is may go into the log now.
 
+use anabranch_container_state::{Limits, State};
 use anabranch_ledger::Replicated;
 use anabranch_wire::calls::events::Append;
 
@@ -8,7 +9,6 @@ use crate::container::append::admission::Class;
 use crate::container::append::throttle::Throttle;
 use crate::container::append::window::Window;
 use crate::container::append::writers_share::WritersShare;
-use crate::state::{Limits, State};
 
 pub(super) struct Capacity<'a> {
     pub machine: &'a Replicated<State>,

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::{AppendDecision, Limits, Record, State, Tails};
 use anabranch_ledger::{LogSpace, Progress, Replicated, SpaceClass};
 use anabranch_model::{
     ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, StreamId,
@@ -33,14 +34,12 @@ use super::append::throttle::{Throttle, Wanted};
 use super::append::window::Window;
 use super::load::Load;
 use super::read::cache::Cache;
-use super::read::tails::Tails;
 use super::tiering::listings::Listings;
 use crate::Settings;
 use crate::beat::{Beat, SnapshotTimer};
 use crate::container::append::overload::OverloadDetector;
 use crate::container::append::writers_share::WritersShare;
 use crate::container::{Pending, Slot};
-use crate::state::{AppendDecision, Limits, Record, State};
 use crate::tuning::POLL_INTERVAL;
 
 pub(super) struct Core {

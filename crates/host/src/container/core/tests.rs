@@ -6,6 +6,7 @@ mod wake_ups;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_container_state::{ObjectNumber, Record, State};
 use anabranch_ledger::{IfMissing, Init, Log, LogClient, LogSettings, Node, Replicated, SpaceClass};
 use anabranch_log_server::Settings;
 use anabranch_model::{
@@ -20,7 +21,6 @@ use anabranch_world::World;
 use tokio::sync::watch;
 
 use super::Core;
-use crate::state::{ObjectNumber, Record, State};
 
 const BUDGET_BYTES: u64 = 256 << 10;
 const STREAM: StreamId = StreamId(1);
@@ -93,7 +93,8 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         );
         let shadow =
             ShadowId { txn: TxnId(1), origin: SEGMENT.id, participant: Participant(0), part: ShadowPart(0) };
-        let append = crate::state::Target::Shadow { shadow, client: Default::default() }.in_log();
+        let append =
+            anabranch_container_state::Target::Shadow { shadow, client: Default::default() }.in_log();
         let body = core.machine.propose_with(append, &[0; 100], SpaceClass::Data);
         write_through(&mut core, body).await;
         assert_eq!(core.oldest_body, body);
@@ -101,7 +102,7 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         let plan = core.state().plan(
             STREAM,
             &(body..body.next()),
-            (ObjectNumber(0), crate::state::MakerNumber(1)),
+            (ObjectNumber(0), anabranch_container_state::MakerNumber(1)),
             None,
             false,
         );

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::object::{BLOCK_BYTES, blocks_of};
+use anabranch_container_state::{DataLocation, Located, ObjectNumber};
 use anabranch_model::{Lsn, StreamId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
-use crate::container::tiering::object::{BLOCK_BYTES, blocks_of};
-use crate::state::{DataLocation, Located, ObjectNumber};
 use crate::tuning::{FETCHED_SHARE, MAX_BLOCKS_PER_READ, SPARE_BLOCKS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

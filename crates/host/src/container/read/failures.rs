@@ -7,13 +7,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use anabranch_container_state::ObjectNumber;
 use anabranch_model::{Error, Result, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::BLOCK_BYTES;
 use crate::container::Container;
-use crate::state::ObjectNumber;
 use crate::tuning::{READ_FAILURE_CHECK_INTERVAL, READ_FAILURE_LOG_INTERVAL, READ_FAILURE_SHOWN_FOR};
 
 type Block = (StreamId, ObjectNumber, u64);

@@ -1,10 +1,10 @@
 //! Finds where a commit begins in a segment. Extents carry their commits' numbers, so only the index is read.
 
+use anabranch_container_state::{DataLocation, Located, locate_in};
 use anabranch_model::{ClientId, CommitNumber, Error, Result, StreamId};
 use anabranch_wire::calls::events::{FindCommit, FoundCommit};
 
 use crate::container::{Container, Origin};
-use crate::state::{DataLocation, Located, locate_in};
 
 impl Container {
     pub async fn find_commit(&self, request: &FindCommit) -> Result<Option<FoundCommit>> {

@@ -12,13 +12,14 @@ pub mod object_turns;
 pub mod read_ahead;
 pub mod reader_lines;
 pub mod select;
-pub mod tails;
 pub mod unread;
 
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use anabranch_container_state::object::{BLOCK_BYTES, ObjectName, blocks_of};
+use anabranch_container_state::{DataLocation, Located, ObjectNumber, Page, PageRef, State, locate_in};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{
     ClientId, CommitNumber, Error, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec,
@@ -31,8 +32,6 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::cache::{Block, BlockId};
 use super::Container;
-use super::tiering::object::{BLOCK_BYTES, ObjectName, blocks_of};
-use crate::state::{DataLocation, Located, ObjectNumber, Page, PageRef, State, locate_in};
 use crate::tuning::{BLOCKS_PER_FETCH, SLOW_OBJECT_WAIT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use anabranch_container_state::ObjectNumber;
 use anabranch_model::StreamId;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::state::ObjectNumber;
 use crate::tuning::FETCHES_PER_OBJECT;
 
 #[derive(Default)]

@@ -5,13 +5,13 @@
 
 use std::sync::Arc;
 
+use anabranch_container_state::Holder;
+use anabranch_container_state::object::blocks_of;
 use rustc_hash::FxHashSet;
 
 use super::cache::BlockId;
 use crate::container::Container;
 use crate::container::core::Core;
-use crate::container::tiering::object::blocks_of;
-use crate::state::Holder;
 use crate::tuning::{SWEEP_PAUSE_PER_RUN, SWEEPS_PER_UPKEEP};
 
 pub(crate) async fn drop_read_blocks(container: Arc<Container>) {

@@ -8,16 +8,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_container_state::object::ObjectName;
+use anabranch_container_state::{Acceptance, Provenance, Record, Series, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Lsn, Result};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use super::object::ObjectName;
-use super::sizes::{Listed, header_if_whole};
+use super::sizes::{Listed, header_if_whole, list_objects};
 use crate::container::Container;
-use crate::state::{Acceptance, Provenance, Record, Series, State};
 use crate::tuning::BLOCK_FETCHES;
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl ForeignObjects {
     /// Lists the container's objects in the order of their names, and leaves out all that are not known to be this history's.
     pub async fn list_own(&self, container: &Container) -> Result<Vec<Listed>> {
         let acceptance = container.claim.acceptance();
-        let mut listed = ObjectName::list(&*container.storage, container.id).await?;
+        let mut listed = list_objects(&*container.storage, container.id).await?;
         let mut foreign = Vec::new();
         if container.settings.looks_for_copies {
             foreign = self.examine(container, container.inspect(|state| suspects(state, &listed))).await?;

@@ -14,17 +14,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use anabranch_container_state::object::ObjectName;
+use anabranch_container_state::object_set::ObjectSet;
+use anabranch_container_state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
 use anabranch_ledger::{ReserveBackoff, SpaceClass};
 use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
 
 use super::foreign::pending_acceptance;
 use super::holes::Holes;
-use super::object::ObjectName;
 use super::object_check::unlisted;
-use super::object_set::ObjectSet;
 use super::sizes::Listed;
 use crate::container::Container;
-use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
 use crate::tuning::{
     LONGEST_SEARCH_FOR_HOLES, OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, PUT_OFF_SHOWN_AFTER,
     ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT,

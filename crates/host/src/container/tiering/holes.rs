@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
+use anabranch_container_state::object_set::ObjectSet;
+use anabranch_container_state::{ObjectNumber, Record, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::StreamId;
 
 use super::gc::gaps;
-use super::object_set::ObjectSet;
 use crate::container::Container;
-use crate::state::{ObjectNumber, Record, State};
 use crate::tuning::HOLES_PER_DOUBLING;
 
 pub(super) struct Holes {

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_container_state::object::ObjectName;
+use anabranch_container_state::{Maker, MakerNumber, ObjectNumber, visible_stream};
 use anabranch_model::StreamId;
 
-use super::object::ObjectName;
-use crate::state::{Maker, MakerNumber, ObjectNumber, visible_stream};
 use crate::tuning::OLDEST_KEPT;
 
 #[derive(Default)]

@@ -10,14 +10,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use anabranch_container_state::Record;
+use anabranch_container_state::object::ObjectName;
+use anabranch_container_state::object_set::ObjectId;
 use anabranch_ledger::{Log, SpaceClass};
 use anabranch_model::Lsn;
 use anabranch_platform::Backoff;
 
-use super::object::ObjectName;
-use super::object_set::ObjectId;
 use crate::container::Container;
-use crate::state::Record;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, SWAP_GRACE};
 
 pub(crate) struct Listings {

@@ -10,12 +10,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_container_state::object_set::ObjectSet;
 use anabranch_model::codec;
 use anabranch_registry::records::ObjectManifest;
 use anabranch_registry::{Swap, Versioned};
 use tokio::sync::{Notify, watch};
 
-use super::object_set::ObjectSet;
 use crate::container::Container;
 use crate::tuning::{
     LEAST_MANIFEST_PAUSE, MANIFEST_BURST, MANIFEST_BYTES_PER_S, MANIFEST_DELAY, MANIFEST_HURRIED_BELOW,

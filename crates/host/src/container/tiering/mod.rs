@@ -12,9 +12,7 @@ mod holes;
 pub mod inventory;
 pub mod listings;
 pub mod manifest;
-pub mod object;
 pub mod object_check;
-pub mod object_set;
 pub mod outside_check;
 pub mod own_makers;
 pub mod sizes;
@@ -26,6 +24,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
+use anabranch_container_state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use anabranch_ledger::Progress;
 use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
 use anabranch_platform::{Backoff, Env, Task};
@@ -33,13 +33,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 
-use self::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
 use self::uploads::Uploads;
 use super::Container;
 use super::core::Core;
 use super::read::cache::BlockId;
 use crate::Settings;
-use crate::state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SPOT_CHECK_LASTS,
     STORAGE_STALLED_AFTER,

@@ -15,6 +15,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Instant;
 
+use anabranch_container_state::State;
+use anabranch_container_state::object::{ObjectName, is_cut_short};
+use anabranch_container_state::object_set::{ObjectId, ObjectSet};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Result};
 use anabranch_platform::Backoff;
@@ -24,11 +27,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::object::{ObjectName, is_cut_short};
-use super::object_set::{ObjectId, ObjectSet};
 use super::sizes::{Listed, Survey, find_cut_short, survey};
 use crate::container::Container;
-use crate::state::State;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
 
 pub(crate) async fn check_objects(container: Arc<Container>) {

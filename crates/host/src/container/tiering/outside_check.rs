@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_container_state::object::{ObjectName, is_cut_short};
+use anabranch_container_state::object_set::{ObjectId, ObjectSet};
+use anabranch_container_state::{Record, State};
 use anabranch_ledger::{LogClient, LogTail};
 use anabranch_model::{ContainerId, Error, LogId, Lsn, Result};
 use anabranch_platform::{Backoff, Env};
@@ -10,10 +13,7 @@ use anabranch_registry::records::ObjectManifest;
 use anabranch_storage::LongTerm;
 use parking_lot::Mutex;
 
-use super::object::{ObjectName, is_cut_short};
-use super::object_set::{ObjectId, ObjectSet};
-use super::sizes::{self, Survey, survey};
-use crate::state::{Record, State};
+use super::sizes::{self, Survey, list_objects, survey};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, MOST_MANIFEST_RANGES, POLL_INTERVAL,
 };
@@ -65,7 +65,7 @@ impl OutsideCheck<'_> {
         if wanted.is_empty() {
             return Ok(all_found);
         }
-        let mut listed = ObjectName::list(self.storage, id).await?;
+        let mut listed = list_objects(self.storage, id).await?;
         let is_foreign = |name: &ObjectName| {
             name.maker
                 .nonce
@@ -123,7 +123,7 @@ impl OutsideCheck<'_> {
                 if failure.is_none() || !cut_short.is_empty() {
                     return Ok(Some(cut_short));
                 }
-                ObjectName::list(self.storage, id).await?;
+                list_objects(self.storage, id).await?;
                 if self.env.now() - began > LONGEST_WAIT_FOR_CHECK {
                     return Ok(None);
                 }
@@ -135,7 +135,7 @@ impl OutsideCheck<'_> {
                 let before = *steps.lock();
                 self.env.sleep(LONGEST_WAIT_FOR_CHECK).await;
                 if before == *steps.lock() {
-                    ObjectName::list(self.storage, id).await?;
+                    list_objects(self.storage, id).await?;
                     // The whole storage may have stood still until now.
                     self.env.sleep(LONGEST_STORAGE_RETRY_PAUSE).await;
                 }

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use anabranch_container_state::{Maker, MakerNumber, NewMaker, Provenance, Record, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Lsn, OwnerEpoch, Result};
 use anabranch_platform::Env;
@@ -17,7 +18,6 @@ use tokio::sync::watch;
 
 use crate::container::Container;
 use crate::container::core::Core;
-use crate::state::{Maker, MakerNumber, NewMaker, Provenance, Record, State};
 
 /// Gives the place of the storage that a host's new objects should go to, if they should not be spread.
 pub(crate) type ChoosePlace = Arc<dyn Fn() -> Option<u16> + Send + Sync>;

@@ -3,12 +3,14 @@
 //! A header also says how many bytes its maker had put for the stream before. So two headers give the total size of all
 //! the objects between them, and the others are read only if a listing does not add up to that.
 
-use anabranch_model::{Error, Result};
+use anabranch_container_state::object::{
+    HEADER_BYTES, Header, ObjectName, begins_like_an_object, is_cut_short,
+};
+use anabranch_model::{ContainerId, Error, Result};
 use anabranch_storage::{LongTerm, UNKNOWN_SIZE};
 use futures::StreamExt;
 use futures::future::join;
 
-use super::object::{HEADER_BYTES, Header, ObjectName, begins_like_an_object, is_cut_short};
 use crate::tuning::BLOCK_FETCHES;
 
 const MOST_FAILED_SERIES: usize = 4;
@@ -136,4 +138,10 @@ async fn read_start(storage: &dyn LongTerm, (name, listed_bytes): &Listed) -> Re
     } else {
         Start::Other
     })
+}
+
+/// A container's objects and their sizes, in the order of their names.
+pub async fn list_objects(storage: &dyn LongTerm, container: ContainerId) -> Result<Vec<Listed>> {
+    let listing = storage.list(&ObjectName::folder(container)).await?.into_iter();
+    Ok(listing.filter_map(|(name, bytes)| Some((ObjectName::parse(container, &name)?, bytes))).collect())
 }

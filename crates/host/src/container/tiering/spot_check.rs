@@ -9,13 +9,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use anabranch_container_state::ObjectNumber;
+use anabranch_container_state::object_set::{ObjectId, ObjectSet};
 use anabranch_model::{Error, Result, StreamId};
 use futures::StreamExt;
 
 use super::object_check::unlisted;
-use super::object_set::{ObjectId, ObjectSet};
 use crate::container::Container;
-use crate::state::ObjectNumber;
 use crate::tuning::{
     BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK, OBJECTS_LISTED_FREELY,
     PLACES_ASKED_FREELY,

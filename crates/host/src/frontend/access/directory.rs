@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use anabranch_container_state::unchecked;
 use anabranch_model::{ClientId, ClientName, ContainerId, Error, Result, SegmentId, StreamName, TxnId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{GetOwner, Identified, Identify};
@@ -22,7 +23,6 @@ use rustc_hash::FxHashMap;
 
 use super::fair_lock::FairLock;
 use crate::server::Host;
-use crate::state::unchecked;
 use crate::tuning::{CHANGELOG_NAME_LIFETIME, DIRECTORY_ENTRIES};
 
 /// The controller is asked too if a container takes longer than this.

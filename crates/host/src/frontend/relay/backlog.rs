@@ -11,10 +11,10 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_container_state::Holdings;
 use anabranch_model::{ClientId, SegmentId};
 
 use super::Way;
-use crate::state::Holdings;
 use crate::tuning::{MAX_RELAY_LANE_BYTES, RELAY_OVERDRAFT, SMALL_BYTES};
 
 /// Appends that wait for the same things, and count against the same client.

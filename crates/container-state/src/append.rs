@@ -1,0 +1,364 @@
+//! Whether an append is stored, and what its sender is told.
+//!
+//! | source | stored if | the answer |
+//! | --- | --- | --- |
+//! | a writer | the segment is open, no higher term has begun, and `previous <= mark < first` | the mark, stale, fenced or forgotten |
+//! | a shadow or a detour | the transaction is open, and the offset is the shadow's length | that length |
+//! | a pulled piece | `from` is as far as the piece has come | nothing that anyone needs |
+
+use std::cmp::Ordering;
+
+use anabranch_model::{
+    CallerId, ClientId, Error, Event, EventHeader, KeyHash, KeyRange, Offset, Resource, Result, SegmentId,
+    Sequence, ShadowId, StreamId, Timestamp, WriterId,
+};
+use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
+use anabranch_wire::input_digest::EventSample;
+use anabranch_wire::voucher::Voucher;
+use bytes::Bytes;
+
+use super::run::{Extent, ObjectNumber, Run, RunId};
+use super::writers::{Displacement, MarkUpdate, Marks};
+use super::{DETOURS, Limits, Record, SegmentState, Shadow, State, Target};
+
+/// So many take about as much memory as is allowed for a shadow.
+const EXTENTS_PER_WEIGHT: usize = 32;
+
+pub struct AppendDecision {
+    /// `None` if the append is not stored.
+    pub record: Option<Record>,
+    /// True once the record, or else a barrier, is durable.
+    pub outcome: Outcome,
+}
+
+impl AppendDecision {
+    fn timed(mut self, time: Option<Timestamp>) -> Self {
+        if let Some(Record::Store { latest, .. }) = &mut self.record {
+            *latest = time.unwrap_or_default();
+        }
+        self
+    }
+}
+
+/// What is kept of an append's events once they have been checked.
+#[derive(Default)]
+pub struct CheckedEvents {
+    pub keys: Vec<KeyHash>,
+    latest: Option<Timestamp>,
+}
+
+fn as_loss_marker(events: &[u8]) -> Option<EventHeader> {
+    EventHeader::peek(events).filter(|header| events.len() == EventHeader::BYTES && header.is_loss_marker())
+}
+
+pub fn unchecked() -> Error {
+    Error::Unavailable(
+        "rights cannot be checked, since neither the container nor the controller answers".into(),
+    )
+}
+
+impl State {
+    /// The stream that an append counts as part of, and the keys that its events may have.
+    pub fn destination(&self, append: &Append) -> Result<(StreamId, KeyRange)> {
+        match append.source {
+            Source::Detour { part, .. } if part.0 == 0 => {
+                Err(Error::Invalid("a detour cannot be part 0".into()))
+            }
+            Source::Unchecked => Err(unchecked()),
+            Source::Detour { keys, .. } => {
+                match append.shadow().and_then(|(it, _)| self.detour_keys.get(&it.into())) {
+                    Some(first) if *first != keys => {
+                        Err(Error::Invalid("a detour keeps the keys that it was begun with".into()))
+                    }
+                    _ => Ok((DETOURS, keys)),
+                }
+            }
+            _ => {
+                let &SegmentState { stream, range, .. } = self.segment(append.segment)?;
+                // A changelog is never opened, so a writer would wait for ever.
+                if matches!(append.source, Source::Writer(_)) && self.is_closed(stream) {
+                    self.stream_names
+                        .get(&stream)
+                        .map_or(Ok(()), |name| name.require_not_changelog("write to"))?;
+                }
+                Ok((stream, range))
+            }
+        }
+    }
+
+    /// `saw` is given the key of each event that is to be stored.
+    pub fn judge(
+        &self,
+        append: &Append,
+        events: &[u8],
+        limits: &Limits,
+        mut saw: impl FnMut(KeyHash),
+    ) -> Result<AppendDecision> {
+        let mut latest = None;
+        let decision = self.judge_untimed(append, events, limits, |header| {
+            saw(header.key_hash);
+            latest = latest.max(Some(header.time));
+        })?;
+        Ok(decision.timed(as_loss_marker(events).map(|marker| marker.time).or(latest)))
+    }
+
+    fn judge_untimed(
+        &self,
+        append: &Append,
+        events: &[u8],
+        limits: &Limits,
+        saw: impl FnMut(&EventHeader),
+    ) -> Result<AppendDecision> {
+        let (id, (_, keys)) = (append.segment, self.destination(append)?);
+        let verdict = match append.source {
+            Source::Pulled { piece, from, to } => {
+                let verdict = self.judge_pulled(piece, from, to);
+                if as_loss_marker(events).is_some() {
+                    return Ok(verdict);
+                }
+                verdict
+            }
+            Source::Unchecked => return Err(unchecked()),
+            _ if append.bytes == 0 => return Err(Error::Invalid("an append must not be empty".into())),
+            Source::Writer(sequenced) => {
+                let count_events = || check_events(events, keys, saw);
+                return self.judge_writer(id, append.caller, &sequenced, limits, count_events);
+            }
+            Source::Shadow { .. } | Source::Detour { .. } => self.judge_shadow(append),
+        };
+        if verdict.record.is_some() {
+            self.require_room_for_shadow(append, limits)?;
+            check_events(events, keys, saw)?;
+        }
+        Ok(verdict)
+    }
+
+    /// The records that go with an append which is to be stored, if it has some of a generation's first events here.
+    pub fn first_events(&self, append: &Append, events: &Bytes) -> Option<Vec<Record>> {
+        let Source::Writer(Sequenced { writer: WriterId::Named(name, _), first, last, opening, .. }) =
+            append.source
+        else {
+            return None;
+        };
+        let stream = self.segment(append.segment).ok()?.stream;
+        let lacking = Some(self.marks.named.lacking_first_events((stream, name))).filter(|it| *it > 0)?;
+        let mut events = events.clone();
+        let record = |number| {
+            let sample = EventSample::of(number, &Event::split_from(&mut events).ok()?);
+            Some(Record::FirstEvent { stream, name, sample })
+        };
+        let numbers = opening?.gaps.numbers(first, last).into_iter().flat_map(|series| series.numbers());
+        numbers.take(lacking).map(record).collect()
+    }
+
+    /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions
+    /// that each hold a part of the room.
+    pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
+        let Some((shadow, _)) = append.shadow() else { return Ok(()) };
+        let found = self.shadows.get(&shadow.into());
+        if found.is_some_and(|shadow| weight_once_longer(self.runs.get(shadow.run)) <= shadow.weight) {
+            return Ok(());
+        }
+        let client = append.caller.client;
+        self.shadows_held.require_room(client, limits.of(client, Resource::Shadows))
+    }
+
+    /// The keys of an append's events, unless it has none, or any that could not be stored.
+    pub fn keys(&self, append: &Append, events: &[u8]) -> Option<CheckedEvents> {
+        let mut checked = CheckedEvents::default();
+        let note = |header: &EventHeader| {
+            checked.keys.push(header.key_hash);
+            checked.latest = checked.latest.max(Some(header.time));
+        };
+        (check_events(events, self.destination(append).ok()?.1, note).ok()? > 0).then_some(checked)
+    }
+
+    /// For an append whose [`State::keys`] were sound, and which lies `at` this place in an object that has been
+    /// recorded. `None` means that it must take the log, where its earlier events still are, or be answered from there.
+    pub fn judge_bypassing(
+        &self,
+        append: &Append,
+        checked: &CheckedEvents,
+        (within, at): (ObjectNumber, u32),
+        limits: &Limits,
+    ) -> Option<AppendDecision> {
+        self.destination(append).ok()?;
+        let (decision, run) = match append.source {
+            Source::Pulled { piece, from, to } => {
+                (self.judge_pulled(piece, from, to), self.run_pulled_to(piece, from))
+            }
+            Source::Writer(sequenced) => {
+                let count_events = || Ok(checked.keys.len() as u64);
+                (
+                    self.judge_writer(append.segment, append.caller, &sequenced, limits, count_events)
+                        .ok()?,
+                    None,
+                )
+            }
+            _ => {
+                self.require_room_for_shadow(append, limits).ok()?;
+                (self.judge_shadow(append), self.shadow(append.shadow()?.0))
+            }
+        };
+        let Some(Record::Store { target, .. }) = decision.record else { return None };
+        let extent = Extent { start: run.map_or(0, |run| run.length), bytes: append.bytes, within, at };
+        let decision = AppendDecision { record: Some(target.in_object(extent)), outcome: decision.outcome };
+        run.is_none_or(|run| run.logged.is_empty()).then_some(decision.timed(checked.latest))
+    }
+
+    fn judge_pulled(&self, piece: PieceId, from: Offset, through: Offset) -> AppendDecision {
+        let record = self.is_pulled_to(piece, from).then(|| Target::Piece { piece, through }.in_log());
+        AppendDecision { record, outcome: shadow_outcome(through, false) }
+    }
+
+    /// `count_events` checks the events, and is called only if they are to be stored.
+    fn judge_writer(
+        &self,
+        id: SegmentId,
+        caller: CallerId,
+        append: &Sequenced,
+        limits: &Limits,
+        count_events: impl FnOnce() -> Result<u64>,
+    ) -> Result<AppendDecision> {
+        let segment = self.segment(id)?;
+        let (named, stream, sealed) = (&self.marks.named, segment.stream, segment.is_sealed());
+        let counter = match self.outcome_unless_stored((stream, id), sealed, caller, append)? {
+            Outcome::Mark(mark) if !sealed && (append.previous..append.first).contains(&mark.sequence) => {
+                mark.counter
+            }
+            outcome => return Ok(AppendDecision { record: None, outcome }),
+        };
+        let mut displaces_others = Displacement::Nothing;
+        if let WriterId::Named(name, _) = append.writer {
+            displaces_others = named.require_room_for(
+                (stream, name),
+                id,
+                append,
+                limits.of(caller.client, Resource::NamedWriters),
+            )?;
+        }
+        let events = count_events()?;
+        let mut mark = MarkUpdate::new(caller, append, events);
+        mark.displaces_others = displaces_others;
+        let record = Target::Segment { segment: id, mark }.in_log();
+        let counter = counter.map(|before| Counter { stored: before.stored + events, ..before });
+        let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter });
+        Ok(AppendDecision { record: Some(record), outcome })
+    }
+
+    pub(super) fn outcome_unless_stored(
+        &self,
+        (stream, id): (StreamId, SegmentId),
+        sealed: bool,
+        caller: CallerId,
+        append: &Sequenced,
+    ) -> Result<Outcome> {
+        if append.previous.max(append.acknowledged) >= append.first || append.first > append.last {
+            return Err(Error::Invalid("an append's sequence numbers must rise".into()));
+        }
+        let Marks { anonymous, named } = &self.marks;
+        let mark = match append.writer {
+            WriterId::Named(name, generation) => {
+                let (mark, term) =
+                    (named.mark_for((stream, name), generation, id)?, named.term((stream, name)));
+                match append.opening.unwrap_or_default().term().cmp(&term) {
+                    Ordering::Less => return Ok(Outcome::Fenced(term)),
+                    Ordering::Equal if term == Term::default() => {
+                        let shared = named.shared_mark((stream, name), id, sealed, append);
+                        let Some(mark) = shared else { return Ok(Outcome::Fenced(term)) };
+                        mark
+                    }
+                    Ordering::Equal => mark,
+                    // The term has enlisted this container itself, so no earlier one can have written here.
+                    Ordering::Greater => Sequence(0),
+                }
+            }
+            WriterId::Anonymous(writer) => match anonymous.mark_for(caller, (stream, writer), id, append) {
+                Some(mark) => mark,
+                None if anonymous.fresh_stamp(caller).is_none() => {
+                    return Err(Error::Invalid(
+                        "this token has sent the last stamp that there is; use another".into(),
+                    ));
+                }
+                None => return Ok(Outcome::Stale),
+            },
+        };
+        let counter = match (append.writer, append.opening) {
+            (WriterId::Named(name, _), Some(opening)) => named.counter((stream, name), opening.id),
+            _ => None,
+        };
+        // What the writer has seen acknowledged is stored, whether or not this container has been told before.
+        Ok(Outcome::Mark(Mark { sequence: mark.max(append.acknowledged), sealed, stored: false, counter }))
+    }
+
+    fn judge_shadow(&self, append: &Append) -> AppendDecision {
+        let (shadow, offset) = append.shadow().expect("it is a shadow's append");
+        if self.open_transactions.has_ended(shadow.txn) {
+            return AppendDecision { record: None, outcome: Outcome::Ended };
+        }
+        let length = Offset(self.shadow(shadow).map_or(0, |run| run.length));
+        let sealed = self.segments.get(&shadow.origin).is_some_and(SegmentState::is_sealed);
+        if length != offset {
+            return AppendDecision { record: None, outcome: shadow_outcome(length, sealed) };
+        }
+        let client = append.caller.client;
+        let record = match append.source {
+            Source::Detour { keys, .. } if length == Offset(0) => {
+                Target::Detour { shadow, client, keys }.in_log()
+            }
+            _ => Target::Shadow { shadow, client }.in_log(),
+        };
+        AppendDecision { record: Some(record), outcome: shadow_outcome(length + append.bytes.into(), sealed) }
+    }
+
+    pub(super) fn grow_shadow(&mut self, id: ShadowId, client: ClientId) -> RunId {
+        let shadow = self.shadows.entry(id.into()).or_insert_with(|| {
+            let stream = if id.is_detour() { DETOURS } else { self.segments[&id.origin].stream };
+            Shadow { client, weight: 0, run: self.runs.create(stream, id.origin) }
+        });
+        let weight = weight_once_longer(self.runs.get(shadow.run));
+        self.shadows_held.change(shadow.client, shadow.weight, weight);
+        shadow.weight = weight;
+        shadow.run
+    }
+
+    /// What a participant has written for a segment, if it has written anything and it has not been merged.
+    pub fn shadow(&self, shadow: ShadowId) -> Option<&Run> {
+        self.shadows.get(&shadow.into()).map(|shadow| self.runs.get(shadow.run))
+    }
+}
+
+/// The container adds what the state does not know.
+fn shadow_outcome(mark: Offset, sealed: bool) -> Outcome {
+    Outcome::Shadow {
+        mark,
+        sealed,
+        throttled: false,
+        behind: false,
+        voucher: Voucher::default(),
+        obeyed: Default::default(),
+    }
+}
+
+/// How many shadows this one counts as, after one more append. Its index stays in memory until it is merged.
+fn weight_once_longer(run: &Run) -> u64 {
+    (run.tiered.len() + run.logged.len() + 1).div_ceil(EXTENTS_PER_WEIGHT) as u64
+}
+
+/// A bad event would be met by every reader, and could hide those behind it, so none is let in. Gives their number.
+fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(&EventHeader)) -> Result<u64> {
+    let mut count = 0;
+    while !events.is_empty() {
+        let header = EventHeader::verify(events)?;
+        // Everything after this goes by the hash alone, so a false one would give a key to two workers.
+        if KeyHash::of(header.key(events)) != header.key_hash {
+            return Err(Error::Invalid("an event's header does not have the hash of its key".into()));
+        }
+        if !range.contains(header.key_hash) {
+            return Err(Error::Invalid(format!("an event's key is outside its segment's range, {range}")));
+        }
+        saw(&header);
+        (events, count) = (&events[header.event_bytes()..], count + 1);
+    }
+    Ok(count)
+}
