@@ -14,7 +14,7 @@ pub(crate) const MOST_SHADOWS_PER_OBJECT: u32 = 4096;
 
 // Reading.
 
-/// But one write may wake any number of readers. Once they have read this much of a container, the rest wait in line.
+/// One write may wake any number of readers. Once they have read this much of a container, the rest wait in line.
 pub(crate) const OUT_OF_TURN_BYTES: u64 = 16 << 20;
 
 // Memory.

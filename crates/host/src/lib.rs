@@ -20,7 +20,6 @@ mod receive_batcher;
 mod server;
 mod service;
 mod settings;
-mod storage_identity;
 mod tuning;
 mod wrong_registry;
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use anabranch_model::{Address, BootId, NodeName, Result};
 use anabranch_platform::{Env, Task};
+use anabranch_storage_guard::badge::Badged;
+use anabranch_storage_guard::probe_schedule::ProbeSchedule;
 use anabranch_wire::calls::health::{
     Component, HealthCall, Observation, Observe, PROBE_PADDING, RoutesSummary, TimedProbe, USUAL_FACTOR,
 };
@@ -24,8 +26,6 @@ use parking_lot::Mutex;
 use crate::frontend::forward::Forwarder;
 use crate::frontend::routes::RouteTable;
 use crate::server::Host;
-use crate::storage_identity::badge::Badged;
-use crate::storage_identity::probe_schedule::ProbeSchedule;
 use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
 
 pub(crate) struct Probes {

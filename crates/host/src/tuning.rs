@@ -6,15 +6,16 @@
 use std::time::Duration;
 
 pub use anabranch_container_state::tuning::SMALL_BYTES;
+pub use anabranch_storage_guard::tuning::{
+    BLOCK_FETCHES, LISTING_SHARE, LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, MOST_MANIFEST_RANGES,
+    PLACES_ASKED_FREELY, POLL_INTERVAL, STORAGE_PROBE_INTERVAL, SWAP_GRACE,
+};
 use anabranch_wire::calls::events::MAX_CALL_ITEMS;
 
 // Time.
 
 /// Timers are no finer than this, so nothing shorter is waited for.
 pub const TIMER_GRAIN: Duration = Duration::from_millis(2);
-/// What changes without notice is looked at this often: a backlog, a throttle's rate, and a log that a successor follows.
-/// In this time a busy container takes a few megabytes at most. A throttle saves up what it earns between two looks.
-pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 // Sharing the thread.
 
@@ -198,8 +199,6 @@ pub const MAX_READ_AHEAD_BYTES: u64 = 32 << 20;
 pub const READ_AHEAD_LASTS: Duration = Duration::from_secs(2);
 /// Consecutive blocks share a request. S3 sends so many in about a third of the time that it takes to begin.
 pub const BLOCKS_PER_FETCH: usize = 4;
-/// So many requests for blocks are made at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
-pub const BLOCK_FETCHES: usize = 32;
 /// A request that hangs keeps its turn, and one of the storage's. So three objects of which every read hangs leave some.
 pub const FETCHES_PER_OBJECT: usize = BLOCK_FETCHES / 4;
 /// A read that has waited so long for one object gives up its turn. That is fifty times what S3 takes.
@@ -242,8 +241,6 @@ pub const UPLOADS_AVERAGED: u32 = 4;
 pub const LONGEST_COUNTED_UPLOAD: Duration = Duration::from_secs(2);
 /// An event that had no room in the log takes it after all, if room has come and no object has stored the event in this time.
 pub const LARGE_EVENT_PATIENCE: Duration = Duration::from_secs(5);
-/// Storage that has failed is tried again at least this often, so the log starts to drain soon after it is back.
-pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Storage is listed once in this many rounds of collection, for what earlier owners have left there. A listing may be charged for.
 pub const ROUNDS_PER_LISTING: u32 = 120;
 /// S3 lists so many at a time. A listing that takes more requests is made that much less often.
@@ -252,19 +249,8 @@ pub const OBJECTS_PER_LIST_REQUEST: usize = 1000;
 pub const OBJECTS_PER_DELETION: usize = 1000;
 /// A page of the index whose read hangs must not stop collection. In this time S3 gives about two thousand.
 pub const LONGEST_SEARCH_FOR_HOLES: Duration = Duration::from_secs(60);
-/// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
-/// `node wait` waits as long for a check that the storage does not answer.
-pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
-/// A container's puts wait for listings for at most one part in this many of the time.
-pub const LISTING_SHARE: u32 = 50;
 /// That does not hold for a container with so few objects, whose listing takes as long as any other request.
 pub const OBJECTS_LISTED_FREELY: usize = 100;
-/// A host looks for another container's objects once their owner has not vouched for them for this long, and this often.
-pub const STAND_IN_INTERVAL: Duration = Duration::from_secs(5);
-/// It lists the objects of so many containers at a time. A restarted host then gets through 80 before its own come back.
-pub const CONTAINERS_CHECKED_AT_ONCE: usize = 8;
-/// A manifest has a range of objects for each stream, of about ten bytes. This many fit any registry's records.
-pub const MOST_MANIFEST_RANGES: usize = 10_000;
 /// The objects that are put meanwhile share the next write of the manifest.
 pub const LEAST_MANIFEST_PAUSE: Duration = Duration::from_millis(100);
 /// New objects share a write of the manifest this long after the first. A host that checks them reads that much of the log.
@@ -284,8 +270,6 @@ pub const MANIFEST_BURST: Duration = Duration::from_secs(30);
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.
 pub const SPOT_CHECK_LASTS: Duration = Duration::from_secs(1);
-/// Nearly every object has been listed this long after its put began. Any other costs one more read.
-pub const SWAP_GRACE: Duration = Duration::from_secs(4);
 /// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
 /// it leaves only the sum, so that memory does not grow with a stream's history.
 pub const OLDEST_KEPT: usize = 4096;
@@ -308,17 +292,6 @@ pub const READ_FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 pub const READ_FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Thousands of readers may be failing at once.
 pub const READ_FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// Each look at long-term storage may be charged for.
-pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// A probe asks so many places of the storage, and a listing of so many counts as one request. There may be as many places
-/// as hosts, so asking them all would cost the square of that.
-pub const PLACES_ASKED_FREELY: usize = 2;
-/// A place that has answered one host for this long has had time to answer every other, even if it has only just returned.
-pub const PLACE_PROVEN_AFTER: Duration = STORAGE_PROBE_INTERVAL.saturating_mul(3);
-/// For each further place, the badge is renewed so much less often. Renewals then cost a cluster eight requests a second at most.
-pub const RENEWAL_PAUSE_PER_PLACE: Duration = Duration::from_millis(250);
-/// A host that does not use the storage looks only this often, so that a lost mount is still noticed before it is needed.
-pub const IDLE_STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.
 pub const SAMPLE_EVENTS: u64 = 256;
 
@@ -339,17 +312,8 @@ pub const TICKETS_PER_CONNECTION: u64 = 4;
 /// The storage's badge is renewed about this often while objects are put, or as often as they are if that is sooner.
 /// A copy of the storage is known to be old only from then on.
 pub const BADGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// A challenge announces a host in the storage so often, and so many times.
-pub const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
-pub const CHALLENGES: u32 = 10;
-/// So many hosts of a cluster look for another's challenge, however many there are. One or two may be paused or cut off.
-pub const CHALLENGE_READERS: usize = 3;
-/// Each has two chances to object to a challenge. Every look may be charged for.
-pub const CHALLENGE_READ_INTERVAL: Duration = Duration::from_secs(4);
 /// A container remembers so many makers that have no objects. A put that comes later than so many takeovers is never deleted.
 pub const UNUSED_MAKERS_KEPT: usize = 1000;
-/// A host that is more generations behind than this must list the badges before each put.
-pub const KEPT_BADGES: u64 = 16;
 /// A sort of a name's old numbers waits for the log after so many pages, which are about a kilobyte each.
 pub const SORTED_PAGES_IN_FLIGHT: u64 = 64;
 /// A sweep of the cache looks at every run while it holds the container's lock. This keeps that to about 1% of the time.

@@ -34,6 +34,8 @@ use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::{CheckBudget, LongTerm};
+use anabranch_storage_guard::checks::StorageChecks;
+use anabranch_storage_guard::claim::Claim;
 use anabranch_wire::calls::events::{Append, Source};
 use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
@@ -50,13 +52,10 @@ use self::read::fetch::Fetches;
 pub(crate) use self::read::select::Selection;
 use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
-pub(crate) use self::tiering::outside_check::{Finding, Occasion, OutsideCheck};
 pub(crate) use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;
 use crate::Settings;
 use crate::receive_batcher::ReceiveBatcher;
-use crate::storage_identity::checks::StorageChecks;
-use crate::storage_identity::claim::Claim;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
 
 /// What a host gives each of its containers.

@@ -12,11 +12,11 @@ use anabranch_container_state::object::ObjectName;
 use anabranch_container_state::{Acceptance, Provenance, Record, Series, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Lsn, Result};
+use anabranch_storage_guard::sizes::{Listed, header_if_whole, list_objects};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use super::sizes::{Listed, header_if_whole, list_objects};
 use crate::container::Container;
 use crate::tuning::BLOCK_FETCHES;
 

@@ -19,11 +19,11 @@ use anabranch_container_state::object_set::ObjectSet;
 use anabranch_container_state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
 use anabranch_ledger::{ReserveBackoff, SpaceClass};
 use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
+use anabranch_storage_guard::sizes::Listed;
 
 use super::foreign::pending_acceptance;
 use super::holes::Holes;
 use super::object_check::unlisted;
-use super::sizes::Listed;
 use crate::container::Container;
 use crate::tuning::{
     LONGEST_SEARCH_FOR_HOLES, OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, PUT_OFF_SHOWN_AFTER,

@@ -13,9 +13,7 @@ pub mod inventory;
 pub mod listings;
 pub mod manifest;
 pub mod object_check;
-pub mod outside_check;
 pub mod own_makers;
-pub mod sizes;
 pub mod spot_check;
 pub mod uploads;
 

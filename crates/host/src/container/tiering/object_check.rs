@@ -22,12 +22,12 @@ use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::StorageVerdict;
+use anabranch_storage_guard::sizes::{Listed, Survey, find_cut_short, survey};
 use anabranch_wire::calls::orders::ObjectCheck;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::sizes::{Listed, Survey, find_cut_short, survey};
 use crate::container::Container;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
 

@@ -3,6 +3,9 @@
 use anabranch_model::{BootId, CommitNumber, Offset, OrderNumber};
 use anabranch_registry::records::ObjectManifest;
 use anabranch_storage::file_store::FileStore;
+use anabranch_storage_guard::badge::Badged;
+use anabranch_storage_guard::checks::StorageChecks;
+use anabranch_storage_guard::claim::Claim;
 use anabranch_wire::calls::orders::{ApplyOrders, Piece};
 use futures::task::ArcWake;
 use parking_lot::Mutex;
@@ -11,9 +14,6 @@ use super::*;
 use crate::container::tiering::manifest::publish_manifests;
 use crate::container::{BulkScheduler, Container, ContainerContext};
 use crate::receive_batcher::ReceiveBatcher;
-use crate::storage_identity::badge::Badged;
-use crate::storage_identity::checks::StorageChecks;
-use crate::storage_identity::claim::Claim;
 
 pub async fn container(world: &World) -> Container {
     let (machine, env) = (take_over(world).await, world.env());

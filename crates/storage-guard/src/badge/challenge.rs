@@ -25,7 +25,7 @@ const RECEIPT: &str = "receipt";
 const SLOT_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Answer {
+pub enum Answer {
     Silence,
     /// A host that lacks its registry is running on the storage. It may be of this cluster, or of another.
     Doubt,
@@ -33,7 +33,7 @@ pub(crate) enum Answer {
 }
 
 /// One host's challenge, and how far it has come.
-pub(crate) struct Challenge<'a> {
+pub struct Challenge<'a> {
     storage: &'a Badged,
     registry: &'a Registry,
     boot: BootId,

@@ -3,4 +3,7 @@
 pub mod badge;
 pub mod checks;
 pub mod claim;
+mod outside_check;
 pub mod probe_schedule;
+pub mod sizes;
+pub mod tuning;

@@ -22,7 +22,7 @@ use crate::tuning::{
 };
 
 #[derive(Default)]
-pub(crate) struct ProbeSchedule {
+pub struct ProbeSchedule {
     places: Mutex<Places>,
     wanted: Notify,
     due: Notify,

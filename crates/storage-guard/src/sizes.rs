@@ -16,10 +16,10 @@ use crate::tuning::BLOCK_FETCHES;
 const MOST_FAILED_SERIES: usize = 4;
 
 /// An object, and its size in a listing.
-pub(crate) type Listed = (ObjectName, u64);
+pub type Listed = (ObjectName, u64);
 
 #[derive(Default)]
-pub(crate) struct Survey {
+pub struct Survey {
     /// With any that have gone since the listing.
     pub cut_short: Vec<ObjectName>,
     /// A header could not be read, so there may be more.
@@ -27,17 +27,13 @@ pub(crate) struct Survey {
 }
 
 /// Fails if the survey is incomplete.
-pub(crate) async fn find_cut_short(storage: &dyn LongTerm, listed: &[Listed]) -> Result<Vec<ObjectName>> {
+pub async fn find_cut_short(storage: &dyn LongTerm, listed: &[Listed]) -> Result<Vec<ObjectName>> {
     let Survey { cut_short, failure } = survey(storage, listed, &|| ()).await;
     failure.map_or(Ok(cut_short), Err)
 }
 
 /// Goes on past a few series with failed reads. Any more mean an outage. `listed` is in the order of the names.
-pub(crate) async fn survey(
-    storage: &dyn LongTerm,
-    listed: &[Listed],
-    on_progress: &(impl Fn() + Sync),
-) -> Survey {
+pub async fn survey(storage: &dyn LongTerm, listed: &[Listed], on_progress: &(impl Fn() + Sync)) -> Survey {
     let follows = |(a, _): &Listed, (b, _): &Listed| {
         (a.stream, a.maker, a.number.0.checked_add(1)) == (b.stream, b.maker, Some(b.number.0))
     };
@@ -90,7 +86,7 @@ async fn search(storage: &dyn LongTerm, series: &[Listed], on_progress: &(impl F
 }
 
 /// `None` for a file that is half written, or is no object at all.
-pub(crate) async fn header_if_whole(storage: &dyn LongTerm, listed: &Listed) -> Result<Option<Header>> {
+pub async fn header_if_whole(storage: &dyn LongTerm, listed: &Listed) -> Result<Option<Header>> {
     Ok(match read_start(storage, listed).await? {
         Start::Header(header) if [header.object_bytes, UNKNOWN_SIZE].contains(&listed.1) => Some(header),
         _ => None,

@@ -25,7 +25,7 @@ use tokio::sync::{SetOnce, watch};
 use super::badge::{Answer, Badged, Challenge, SLOT_PLACE};
 use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_READ_INTERVAL, CHALLENGE_READERS, POLL_INTERVAL};
 
-pub(crate) struct Claim {
+pub struct Claim {
     env: Env,
     registry: Registry,
     storage: Arc<Badged>,

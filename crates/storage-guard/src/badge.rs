@@ -39,7 +39,7 @@ use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
-pub(crate) use self::challenge::{Answer, Challenge};
+pub use self::challenge::{Answer, Challenge};
 use self::failed_puts::FailedPuts;
 use super::probe_schedule::ProbeSchedule;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
@@ -50,7 +50,7 @@ pub(super) const SLOT_PLACE: usize = 0;
 /// Only a badge's name counts.
 const CONTENTS: Bytes = Bytes::from_static(b"anabranch badge\n");
 
-pub(crate) struct Badged {
+pub struct Badged {
     env: Env,
     storage: Arc<dyn LongTerm>,
     folder: String,
@@ -67,7 +67,7 @@ pub(crate) struct Badged {
     /// By place.
     volumes: Vec<Mutex<Option<VolumeId>>>,
     swaps: watch::Sender<u64>,
-    /// See [`crate::Settings::looks_for_copies`].
+    /// See the host's setting `looks_for_copies`.
     pub looks_for_copies: bool,
     pub probe_schedule: Arc<ProbeSchedule>,
 }

@@ -1,11 +1,11 @@
 //! Tells every container when any has missed an object, so that none goes on in an incomplete copy of the storage.
 //!
-//! Each owner writes the outcome of its check of objects (`container::object_check`) to the registry, and every host
+//! Each owner writes the outcome of its check of objects (the container's `object_check`) to the registry, and every host
 //! follows those records. No put waits for a write. A new owner waits a while for the verdicts of the other owners.
 //! A verdict also says whether the owner has found another cluster's objects (`foreign`), which stops deletions too.
 //!
 //! No host has to rely on an owner, though. Unless a container's present owner says that all is well, every host looks for
-//! that container's objects itself (`container::outside_check`), and goes by what it finds.
+//! that container's objects itself (`outside_check`), and goes by what it finds.
 //! When its storage has been replaced, no owner's word holds, so it looks for every container's.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,13 +24,13 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{SetOnce, watch};
 
 use super::badge::Badged;
-use crate::container::{Finding, Occasion, OutsideCheck};
+use crate::outside_check::{Finding, Occasion, OutsideCheck};
 use crate::tuning::{
     CONTAINERS_CHECKED_AT_ONCE, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL, STAND_IN_INTERVAL,
     SWAP_GRACE,
 };
 
-pub(crate) struct StorageChecks {
+pub struct StorageChecks {
     registry: Registry,
     view: watch::Sender<View>,
     /// How often the storage has been replaced.
