@@ -200,7 +200,7 @@ That run had slow storage from 45 to 75 s, and was stopped at 120 s, unjudged. T
 | detoured and pulled appends | 5, 13 | 236, 204 | 119, 139 | none |
 | cores busy, of 3 | 1.56 | 1.94 | 1.70 | 1.51 |
 
-Slow storage sends the stages' output through the log. That made 68 of the 77 containers fall [behind](../crates/host/src/container/append/overload.rs) at some time, and one that is behind waits for storage to spare its log. Its workers then detour, and it pulls the same bytes through its log after all: up to 180 MB in 24 s.
+Slow storage sends the stages' output through the log. That made 68 of the 77 containers fall [behind](../crates/container/src/append/overload.rs) at some time, and one that is behind waits for storage to spare its log. Its workers then detour, and it pulls the same bytes through its log after all: up to 180 MB in 24 s.
 Not waiting for slow storage would save the detours, but such hosts' logs took 15 to 30 ms already, and terminals would pay. It was not tried.
 
 ## The release

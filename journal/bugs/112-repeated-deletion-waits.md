@@ -12,7 +12,7 @@ Only carrying a deletion out was allowed to use the reserve, so the entry that t
 
 ## Fix
 
-A call that repeats an accepted deletion may use the reserve too ([obey](../../crates/host/src/container/obey.rs)).
+A call that repeats an accepted deletion may use the reserve too ([obey](../../crates/container/src/obey.rs)).
 
 ## Tests
 

@@ -14,7 +14,7 @@ They need not be in the same container, since logs share their servers. So no or
 
 ## Fix
 
-When its turn comes, an append whose first event does not fit a busy log goes straight into an object, as a pulled event does (`hold_large`, in [core/bypassing](../../crates/host/src/container/core/bypassing.rs)).
+When its turn comes, an append whose first event does not fit a busy log goes straight into an object, as a pulled event does (`hold_large`, in [core/bypassing](../../crates/container/src/core/bypassing.rs)).
 That holds for writers, shadows and detours. It is judged again once the object counts, so a copy that was stored meanwhile is not stored twice. Its object takes its turn among the streams' backlogs by age.
 If no object has stored it in 5 s and the log now has room, it takes the log after all. So an outage of storage holds up nothing that the log could take.
 

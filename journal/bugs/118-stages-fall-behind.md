@@ -44,7 +44,7 @@ This load has no stages, pulls or faults. So it does not show that the wait is w
 
 ## Fix
 
-1. All the streams that hold the log back are tiered together, oldest first ([tiering](../../crates/host/src/container/tiering/mod.rs)). Their objects then share writes of the manifest, and each still waits for one.
+1. All the streams that hold the log back are tiered together, oldest first ([tiering](../../crates/container/src/tiering/mod.rs)). Their objects then share writes of the manifest, and each still waits for one.
 2. While servers that are over half full keep asking for more to be truncated, an owner asks them ten times a second ([upkeep](../../crates/ledger/src/maintenance.rs)). That ends 3 s after their last new request, so a log that stays full is asked no more often than before.
 
 | in the simulator | before | with the first | with both |

@@ -28,7 +28,7 @@ Whether that is all that happened in the audit's run is not known, since it has 
 
 ## Fix
 
-While a pull is waiting, it may have half of a throttled log's rate, and writers and transactions share the other half as usual ([throttle](../../crates/host/src/container/append/throttle.rs)).
+While a pull is waiting, it may have half of a throttled log's rate, and writers and transactions share the other half as usual ([throttle](../../crates/container/src/append/throttle.rs)).
 A stream's pulls get sixteen times the share of its transactions, or four times that of all streams' transactions together if that is more. A small transaction still goes ahead of both.
 A large event that is pulled [no longer waits for room](43-large-event-never-pulled.md#attempt-to-break-it) in a throttled log.
 

@@ -62,11 +62,11 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 | `an_administrator_gets_through_when_only_the_log_servers_reserve_is_left` | Fills the reserve with deletions, and listings must then be answered ([why](reads-without-entries.md)) | as strict |
 | **testing/fingerprint/src/tests.rs** | | |
 | `the_fingerprint_that_a_failure_shows_is_good_only_with_the_next_version` | Removed. `a_refresh_accepts_a_change_…` lets a version change until it is released ([why](formats.md)) | **weaker** |
-| **crates/host/src/container/core/tests.rs** | | |
+| **crates/container/src/core/tests.rs** | | |
 | `a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room` | Starts its own log servers, with the same budget ([why](health.md)) | as strict |
 | **crates/container-state/src/fingerprint.rs** | | |
 | `formats_have_not_changed_without_their_versions` | Covers the new types | as strict |
-| **crates/host/src/container/tests.rs** | | |
+| **crates/container/src/tests.rs** | | |
 | `a_block_that_is_flipped_short_or_misplaced_is_damage` | Another nonce must be damage too ([why](object-identity.md)) | stricter |
 | **crates/host/src/probes.rs** | | |
 | `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` | Moved to `wire/src/pressure`, on a new model of a host ([why](overloaded-nodes.md)) | as strict |

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+pub use anabranch_container::backup::seed::{ContainerSeed, SeedContext};
+use anabranch_container::backup::{copy_events, follow_writers, seed};
 pub use anabranch_container_state::backup::{BackupObject, Uploader, cluster_folder, open_file, seal_file};
 pub use anabranch_container_state::backup::{Copied, NewObject, StreamCopy, Wanted};
 pub use anabranch_container_state::{SavedWriter, SavedWriters, visible_stream};
@@ -14,8 +16,6 @@ use anabranch_wire::calls::backup::{
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 
-pub use crate::container::backup::seed::{ContainerSeed, SeedContext};
-use crate::container::backup::{copy_events, follow_writers, seed};
 use crate::server::Host;
 
 pub(crate) fn take_call(host: &Arc<Host>, call: BackupCall) {

@@ -5,27 +5,22 @@
 //! log describes, without I/O. Those last two know nothing of the first three.
 
 pub mod backup;
-mod beat;
-mod container;
 mod continuity;
 mod first_start;
-mod flush_timer;
 mod frontend;
 mod health_report;
 mod offline;
 mod ownership;
 mod probes;
 mod pull;
-mod receive_batcher;
 mod server;
 mod service;
-mod settings;
 mod tuning;
 mod wrong_registry;
 
+pub use anabranch_container::Settings;
 pub use offline::oldest_needed_entry;
 pub use server::run;
-pub use settings::Settings;
 
 /// Whether this build has the rules for an earlier release's version of the log.
 pub fn reads_released_log(version: u8) -> bool {

@@ -11,6 +11,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_container::Container;
 use anabranch_container_state::State;
 use anabranch_model::{
     Address, CallerId, ContainerId, Error, Result, SegmentId, ShadowPart, StreamId, Timestamp,
@@ -25,7 +26,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 
-use crate::container::Container;
 use crate::frontend::write::Relaying;
 use crate::server::Host;
 use crate::tuning::{LEAST_DIVIDED_BYTES, PIECES_PER_CALL};

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
+use anabranch_container::{BulkScheduler, ChoosePlace, ContainerContext, ReceiveBatcher};
 use anabranch_container_state::State;
 use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{Address, BootId, ClientId, ClusterId, Error, NodeName, Resource, Result};
@@ -22,8 +23,6 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::container::ChoosePlace;
-use crate::container::{BulkScheduler, ContainerContext};
 use crate::frontend::access::Access;
 use crate::frontend::datagrams::Datagrams;
 use crate::frontend::forward::Forwarder;
@@ -35,7 +34,6 @@ use crate::frontend::unsent::Unsent;
 use crate::health_report::health_report;
 use crate::ownership::slots::ContainerSlots;
 use crate::probes::Probes;
-use crate::receive_batcher::ReceiveBatcher;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
 use crate::wrong_registry::{record_log_servers, require_own_registry};
 use crate::{Settings, continuity, first_start};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anabranch_container::Container;
 use anabranch_model::{ContainerId, Error, Result, Right};
 use anabranch_wire::calls::events::{
     ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetSeals,
@@ -9,7 +10,6 @@ use anabranch_wire::calls::events::{
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
-use crate::container::Container;
 use crate::frontend::access::HeldRight;
 use crate::server::Host;
 

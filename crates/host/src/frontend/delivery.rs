@@ -5,9 +5,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use anabranch_container::{Container, Origin, Selection};
 use anabranch_model::{KeyRange, Offset, Result};
 
-use crate::container::{Container, Origin, Selection};
 use crate::tuning::READS_PER_REPLY;
 
 pub(crate) struct DeliveryBuilder {

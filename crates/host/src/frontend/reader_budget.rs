@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container::Beat;
 use parking_lot::Mutex;
 
-use crate::beat::Beat;
 use crate::tuning::PROMPT_DELIVERIES_PER_S;
 
 pub(crate) struct ReaderBudget {

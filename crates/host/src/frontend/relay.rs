@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
+use anabranch_container::{Pending, Slot};
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, WriteAtOnce, Written};
@@ -28,7 +29,6 @@ use tokio::sync::Notify;
 use self::backlog::{Backlog, Flow, Room};
 use super::relay_timer::RelayTimer;
 use super::write::Relaying;
-use crate::container::{Pending, Slot};
 use crate::server::Host;
 use crate::tuning::{DOWN_HOST_CALLED_FOR, LEAST_LINK_CHECK_PAUSE, PENDING_OVERHEAD_BYTES, STEP_BYTES};
 

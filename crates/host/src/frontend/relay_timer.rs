@@ -7,11 +7,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container::{Beat, FlushTimer};
 use anabranch_platform::Env;
 
 use crate::Settings;
-use crate::beat::Beat;
-use crate::flush_timer::FlushTimer;
 use crate::tuning::{HASTY_CALLS_PER_BEAT, HASTY_FOR, LATE_DEBT, MOST_DEBT, RELAY_LEADS_PER_BEAT};
 
 pub(crate) struct RelayTimer {

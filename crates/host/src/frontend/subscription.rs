@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_container::{Container, Origin, Selection};
 use anabranch_model::{ClientId, Error, Offset, Result, Right, codec};
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::{Inbound, Peer, Responder};
@@ -13,7 +14,6 @@ use futures::{FutureExt, StreamExt};
 use super::access::HeldRight;
 use super::delivery::DeliveryBuilder;
 use super::delivery_pacer::DeliveryPacer;
-use crate::container::{Container, Origin, Selection};
 use crate::server::Host;
 use crate::tuning::{SMALL_BYTES, STEP_BYTES, TAIL_BYTES, TIMER_GRAIN};
 

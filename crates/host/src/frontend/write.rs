@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anabranch_container::{Answer, Pending, Slot};
 use anabranch_container_state::unchecked;
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result};
 use anabranch_platform::{Env, Timing};
@@ -11,7 +12,6 @@ use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 
 use super::relay::not_keeping_up;
-use crate::container::{Answer, Pending, Slot};
 use crate::server::Host;
 use crate::tuning::SMALL_BYTES;
 

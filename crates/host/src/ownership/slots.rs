@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anabranch_container::Container;
+use anabranch_container::backup::seed;
 use anabranch_ledger::{IfMissing, Log, Preload, Replicated, Stopped, Wait};
 use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
@@ -20,8 +22,6 @@ use rustc_hash::FxHashMap;
 use super::lost_leader::LastLeader;
 use super::successor::{Readiness, Successor};
 use super::takeover_buffer::TakeoverBuffer;
-use crate::container::Container;
-use crate::container::backup::seed;
 use crate::server::Host;
 use crate::tuning::{BLOCKED_TAKEOVER_AWAITED_FOR, TIMER_GRAIN};
 

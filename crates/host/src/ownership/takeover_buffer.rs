@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use anabranch_container::Pending;
 use anabranch_model::{ContainerId, OwnerEpoch};
 use bytes::Bytes;
 
-use crate::container::Pending;
 use crate::server::Host;
 
 #[derive(Default)]

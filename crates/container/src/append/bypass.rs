@@ -1,0 +1,224 @@
+//! Holds transactions' appends that are in no hurry, so that they can go straight into an object.
+//!
+//! A long transaction's events are tiered, and gone from the log, well before its commit. Writing them there three
+//! times would protect nothing that had been promised. What is held here has been neither applied nor answered, so it
+//! may be lost, or be sent through the log after all. That is done if an object would be small. It is also done if an
+//! object would be late, unless the container is [behind](super::overload): the sender then waits.
+//!
+//! A pulled event that is too large for the log, since that is throttled or budgets have been lowered, goes the same way. It
+//! has been committed and has no other way, so it waits for its object however long that takes.
+//!
+//! So does any other event for which a busy log has no room. Other containers share that room and take all that tiering
+//! frees, so waiting for more would not help. It takes the log after all if its object is late and room has come.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anabranch_container_state::{CheckedEvents, ObjectNumber};
+use anabranch_model::{Lsn, Participant, SegmentId, ShadowId, StreamId, TxnId, WriterId};
+use anabranch_wire::calls::events::PieceId;
+use bytes::Bytes;
+
+use crate::Pending;
+use crate::tuning::{LEAST_WAIT_SHARE, LONGEST_COUNTED_UPLOAD, UPLOAD_SLACK, UPLOADS_AVERAGED};
+
+/// One sender's appends to one stream. They stay in order, so they take the log all together or not at all.
+pub(crate) type Party = (StreamId, Sender);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sender {
+    Participant(TxnId, Participant),
+    Piece(PieceId),
+    /// These two have one append here, which is too large for the log.
+    LargeWrite(SegmentId, WriterId),
+    LargeShadow(ShadowId),
+}
+
+pub struct Held {
+    pub pending: Pending,
+    /// Of its events, which have been checked.
+    pub keys: CheckedEvents,
+    /// When its upload must begin.
+    pub ripe_at: Instant,
+    /// When it must be on its way to the log, if it is not in an object by then.
+    pub due: Instant,
+    /// How far the log was durable when it came. Its object takes turns with those of the log's backlogs by this.
+    pub arrived: Lsn,
+    /// It cannot take the log.
+    pub needs_object: bool,
+    /// The object that is being made of it, and where it is in that.
+    pub place: Option<(ObjectNumber, u32)>,
+}
+
+/// What a stream has that is in no object yet.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Waiting {
+    pub bytes: u64,
+    /// Some of it can wait no longer for company.
+    pub is_ripe: bool,
+    pub arrived: Option<Lsn>,
+    /// Some of it cannot take the log, and so needs an object however small that is.
+    pub needs_object: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Bypass {
+    parties: BTreeMap<Party, VecDeque<Held>>,
+    held_bytes: u64,
+    usual_upload_time: Duration,
+    has_large_news: bool,
+    pub is_storage_stalled: bool,
+}
+
+impl Bypass {
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    /// Whether anything that cannot take the log has come since this was last asked.
+    pub fn take_has_large_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_large_news)
+    }
+
+    pub fn holds(&self, party: Party) -> bool {
+        self.parties.contains_key(&party)
+    }
+
+    /// Whether some sender has waited for longer than it wanted to.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.parties.values().any(|all| all[0].due.min(all[all.len() - 1].due) <= now)
+    }
+
+    /// The participants whose appends should be in an upload by now, and of which none is.
+    pub fn passed_over(&self, now: Instant) -> Vec<Party> {
+        let is_passed_over = |(party, all): &(&Party, &VecDeque<Held>)| {
+            matches!(party.1, Sender::Participant(..))
+                && all[0].place.is_none()
+                && all.iter().any(|held| held.ripe_at <= now)
+        };
+        self.parties.iter().filter(is_passed_over).map(|(party, _)| *party).collect()
+    }
+
+    /// How long an append may wait for company before its upload begins, unless that would be late anyway.
+    pub fn time_to_ripen(&self, max_defer: Duration) -> Option<Duration> {
+        let (spare, least) = (
+            max_defer.checked_sub(self.usual_upload_time + UPLOAD_SLACK)?,
+            max_defer.mul_f64(LEAST_WAIT_SHARE),
+        );
+        (spare >= least).then(|| spare.saturating_sub(self.usual_upload_time).max(least))
+    }
+
+    pub fn note_upload_time(&mut self, took: Duration) {
+        let earlier = self.usual_upload_time * (UPLOADS_AVERAGED - 1);
+        self.usual_upload_time = (earlier + took.min(LONGEST_COUNTED_UPLOAD)) / UPLOADS_AVERAGED;
+    }
+
+    pub fn hold(&mut self, party: Party, mut held: Held) {
+        // It would otherwise keep all of its connection's read buffer, which may be thousands of times its size.
+        held.pending.events = Bytes::copy_from_slice(&held.pending.events);
+        self.held_bytes += held.pending.held_bytes();
+        self.has_large_news |= held.needs_object;
+        self.parties.entry(party).or_default().push_back(held);
+    }
+
+    pub fn waiting(&self, stream: StreamId, now: Instant) -> Waiting {
+        let of_stream = self.parties.range(parties_of(stream)).flat_map(|(_, all)| all);
+        of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
+            bytes: sum.bytes + held.pending.events.len() as u64,
+            is_ripe: sum.is_ripe || held.ripe_at <= now,
+            arrived: sum.arrived.into_iter().chain([held.arrived]).min(),
+            needs_object: sum.needs_object || held.needs_object,
+        })
+    }
+
+    /// Gives a stream's waiting appends places in `object`, from `at` on, by segment, and gives their events.
+    pub fn place(
+        &mut self,
+        stream: StreamId,
+        object: ObjectNumber,
+        mut at: u32,
+        limit_bytes: u64,
+    ) -> Vec<Bytes> {
+        let of_stream = self.parties.range_mut(parties_of(stream));
+        let mut taken: Vec<(SegmentId, &mut Held)> = Vec::new();
+        let mut taken_bytes = 0;
+        for held in of_stream.flat_map(|(_, all)| all).filter(|held| held.place.is_none()) {
+            if taken_bytes >= limit_bytes {
+                break;
+            }
+            taken_bytes += held.pending.events.len() as u64;
+            taken.push((held.pending.append.segment, held));
+        }
+        taken.sort_by_key(|(segment, _)| *segment);
+        let place = |(_, held): (_, &mut Held)| {
+            held.place = Some((object, at));
+            at += held.pending.append.bytes;
+            held.pending.events.clone()
+        };
+        taken.into_iter().map(place).collect()
+    }
+
+    /// Takes out what is still held of an object that has become durable.
+    pub fn take_stored(&mut self, stream: StreamId, object: ObjectNumber) -> Vec<Held> {
+        let mut stored = Vec::new();
+        let is_in_it = |held: &mut Held| held.place.is_some_and(|(it, _)| it == object);
+        let emptied = self.parties.extract_if(parties_of(stream), |_, all| {
+            stored.extend(std::iter::from_fn(|| all.pop_front_if(is_in_it)));
+            all.is_empty()
+        });
+        emptied.for_each(drop);
+        self.held_bytes -= stored.iter().map(|held| held.pending.held_bytes()).sum::<u64>();
+        stored
+    }
+
+    /// The parties whose object is too late. A piece is given back only if its stream is gone, and so is a participant
+    /// that `must_wait`. A large event is given back only if it is within `room_bytes`.
+    pub fn overdue(
+        &self,
+        now: Instant,
+        must_wait: bool,
+        room_bytes: u64,
+        exists: impl Fn(StreamId) -> bool,
+    ) -> Vec<Party> {
+        let is_overdue = |(stream, sender): Party, all: &VecDeque<Held>| match sender {
+            Sender::Participant(..) if must_wait => !exists(stream),
+            Sender::Participant(..) => all.iter().any(|held| held.due <= now),
+            Sender::Piece(_) => !exists(stream),
+            Sender::LargeWrite(..) | Sender::LargeShadow(_) => {
+                !exists(stream) || (all[0].due <= now && all[0].pending.events.len() as u64 <= room_bytes)
+            }
+        };
+        self.parties.iter().filter(|(party, all)| is_overdue(**party, all)).map(|(party, _)| *party).collect()
+    }
+
+    pub fn release(&mut self, party: Party) -> impl Iterator<Item = Pending> + use<> {
+        let all = self.parties.remove(&party).unwrap_or_default();
+        self.held_bytes -= all.iter().map(|held| held.pending.held_bytes()).sum::<u64>();
+        all.into_iter().map(|held| held.pending)
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
+        self.held_bytes = 0;
+        std::mem::take(&mut self.parties).into_values().flatten().map(|held| held.pending)
+    }
+}
+
+fn parties_of(stream: StreamId) -> Range<Party> {
+    let first = Sender::Participant(TxnId(0), Participant(0));
+    (stream, first)..(stream.next(), first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_slower_uploads_are_the_sooner_they_begin_but_not_before_there_is_company() {
+        let waits_ms = [0, 200, 500, 800, 900].map(|upload_ms| {
+            let bypass = Bypass { usual_upload_time: Duration::from_millis(upload_ms), ..Bypass::default() };
+            bypass.time_to_ripen(Duration::from_millis(1600)).map(|wait| wait.as_millis())
+        });
+        assert_eq!(waits_ms, [Some(1500), Some(1100), Some(640), Some(640), None]);
+    }
+}

@@ -1,0 +1,253 @@
+//! The path of an append that bypasses the log: held, put in an object, and only then judged, applied and answered.
+
+use std::time::Duration;
+
+use anabranch_container_state::{AppendDecision, DETOURS, Record, Tiered};
+use anabranch_ledger::SpaceClass;
+use anabranch_model::{Error, EventHeader, Lsn, StreamId};
+use anabranch_wire::calls::events::{Append, Source, Write};
+
+use super::{Core, load_of};
+use crate::Pending;
+use crate::append::admission::Class;
+use crate::append::bypass::{Held, Party, Sender};
+use crate::tuning::{
+    GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_BYPASS_SHARE,
+    SMALLEST_OBJECT_SHARE_WHEN_BEHIND,
+};
+
+impl Core {
+    /// Keeps an append for an object, or gives it back if it should take the log.
+    pub(super) fn hold(&mut self, party: Party, pending: Pending, max_defer: Duration) -> Option<Pending> {
+        if let (_, Sender::Piece(_)) = party {
+            return self.hold_pulled(party, pending);
+        }
+        if max_defer == Write::LOG_ONLY {
+            return Some(pending);
+        }
+        let avoids_log = self.avoids_log();
+        let is_small = (pending.events.len() as u64) < LEAST_DIVIDED_BYTES;
+        let has_company = || self.bypass.holds(party) || self.gathers_small_appends(party.0);
+        if max_defer.is_zero()
+            && !(avoids_log && (pending.events.len() as u64 >= SMALL_BYTES || has_company()))
+        {
+            return Some(pending);
+        }
+        // It may use the memory in which it would otherwise have waited for the log.
+        if avoids_log
+            && self.bypass.held_bytes() >= self.settings.bypass_bytes() + self.settings.queue_bytes()
+        {
+            self.env.count("append_turned_away");
+            pending.slot.fail(Error::Throttled);
+            return None;
+        }
+        let (now, arrived) = (self.env.now(), self.durable());
+        let least_wait = if is_small { GATHERING_WHEN_BEHIND } else { Duration::ZERO };
+        let wait =
+            self.bypass.time_to_ripen(max_defer).max(avoids_log.then(|| least_wait.max(max_defer / 2)));
+        let has_time = self.bypass.holds(party) || wait.is_some();
+        let has_room = avoids_log
+            || (!self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes());
+        // The answer is how a participant hears of a seal.
+        let is_unsealed =
+            self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
+        let is_allowed = self.state().require_room_for_shadow(&pending.append, &self.limits).is_ok();
+        let may_wait = self.is_serving() && is_unsealed && is_allowed && has_time && has_room;
+        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
+        else {
+            return Some(pending);
+        };
+        let (ripe_at, due) = (now + wait.unwrap_or_default(), now + max_defer);
+        self.bypass
+            .hold(party, Held { pending, keys, ripe_at, due, arrived, needs_object: false, place: None });
+        None
+    }
+
+    /// Whether transactions' appends wait for their objects however late those are. An event must not cost more just when
+    /// there is least to spare.
+    fn avoids_log(&self) -> bool {
+        self.overload.is_behind() && !self.bypass.is_storage_stalled && !self.throttle.is_stopped()
+    }
+
+    /// Whether a transaction's append, which has just come and is in a hurry, waits under a throttle that its detour
+    /// would meet too. A host that is only behind lets its senders go round it, or it would hold up every wide commit.
+    pub fn has_backpressure_for(&self, append: &Append) -> bool {
+        let is_held = match (append.source, self.state().segment(append.segment)) {
+            (Source::Shadow { txn, participant, .. }, Ok(segment)) => {
+                self.bypass.holds((segment.stream, Sender::Participant(txn, participant)))
+            }
+            _ => false,
+        };
+        let is_queued = self.admission.next(Class::Bulk).is_some();
+        self.throttle.is_limiting() && (is_held || is_queued)
+    }
+
+    /// Whether a stream's transactions make an object in a moment, however little each of them has, as those of
+    /// thousands of workers do. Their commits then wait longer, so this ends as soon as the worst is over.
+    fn gathers_small_appends(&self, stream: StreamId) -> bool {
+        let gathered_bytes =
+            self.writers_share.transactions_bytes_per_s(stream) * GATHERING_WHEN_BEHIND.as_secs_f64();
+        self.overload.is_acute() && gathered_bytes > self.smallest_object_bytes() as f64
+    }
+
+    /// Held appends that come to less take the log.
+    pub fn smallest_object_bytes(&self) -> u64 {
+        let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_BYPASS_SHARE };
+        self.settings.object_bytes / share
+    }
+
+    /// If it is given back, the log refuses it, and it is pulled again.
+    fn hold_pulled(&mut self, party: Party, pending: Pending) -> Option<Pending> {
+        // A cluster that is being salvaged puts no objects.
+        let may_wait = self.is_serving()
+            && self.machine.log().salvage().is_none()
+            && self.bypass.held_bytes() < self.settings.bypass_bytes();
+        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
+        else {
+            return Some(pending);
+        };
+        let now = self.env.now();
+        self.bypass.hold(
+            party,
+            Held { pending, keys, ripe_at: now, due: now, arrived: Lsn(0), needs_object: true, place: None },
+        );
+        None
+    }
+
+    /// Keeps an append whose turn has come, if no cutting down would make it fit a busy log. Otherwise gives it back.
+    pub(super) fn hold_large(&mut self, pending: Pending) -> Option<Pending> {
+        let Pending { append, events, .. } = &pending;
+        let sender = match (append.source, append.shadow()) {
+            (Source::Writer(sequenced), _) => Sender::LargeWrite(append.segment, sequenced.writer),
+            (_, Some((shadow, _))) => Sender::LargeShadow(shadow),
+            _ => return Some(pending),
+        };
+        let Ok((stream, _)) = self.state().destination(append) else { return Some(pending) };
+        let first_bytes = EventHeader::peek(events).map_or(0, |header| header.event_bytes() as u64);
+        // Half of the memory is left for pulls.
+        let may_wait = self.room_of_a_busy_log().is_some_and(|room_bytes| first_bytes > room_bytes)
+            && !self.bypass.holds((stream, sender))
+            && self.bypass.held_bytes() < self.settings.bypass_bytes() / 2;
+        let Some(keys) = may_wait.then(|| self.state().keys(append, events)).flatten() else {
+            return Some(pending);
+        };
+        if stream == DETOURS && !self.state().shelves().contains_key(&DETOURS) {
+            self.propose(Record::ExpectDetours, SpaceClass::Data);
+        }
+        self.env.count("large_event_held");
+        let (now, arrived) = (self.env.now(), self.durable());
+        let held = Held {
+            pending,
+            keys,
+            ripe_at: now,
+            due: now + LARGE_EVENT_PATIENCE,
+            arrived,
+            needs_object: true,
+            place: None,
+        };
+        self.bypass.hold((stream, sender), held);
+        None
+    }
+
+    /// The largest append that the log would take now.
+    pub fn room_bytes(&self) -> u64 {
+        self.machine.allowance().unwrap_or(0)
+    }
+
+    /// `None` if the append can only take the log.
+    pub(super) fn party(&self, Pending { append, events, .. }: &Pending) -> Option<Party> {
+        let sender = match append.source {
+            Source::Shadow { txn, participant, .. } => Sender::Participant(txn, participant),
+            Source::Pulled { piece, .. } if has_event_beyond(events, self.largest_pulled_event_bytes()?) => {
+                Sender::Piece(piece)
+            }
+            _ => return None,
+        };
+        Some((self.state().segment(append.segment).ok()?.stream, sender))
+    }
+
+    fn largest_pulled_event_bytes(&self) -> Option<u64> {
+        self.largest_event_bytes.into_iter().chain(self.room_of_a_busy_log()).min()
+    }
+
+    /// A log is over half full for as long as others want all that tiering frees, and that may be for ever.
+    /// If snapshots take much of it, it need not be throttled meanwhile.
+    fn room_of_a_busy_log(&self) -> Option<u64> {
+        let room = self.machine.log().progress().room;
+        let is_short = self.throttle.is_limiting() || room.free_bytes < room.total_bytes / 2;
+        self.machine.allowance().filter(|_| is_short).map(|it| it.max(SMALL_BYTES))
+    }
+
+    /// Sends through the log what is too little for an object, or cannot wait for one. Gives whether there was anything.
+    pub fn divert_overdue(&mut self, could_upload: bool) -> bool {
+        let (now, must_wait) = (self.env.now(), self.avoids_log());
+        let exists = |stream| self.state().shelves().contains_key(&stream);
+        let mut parties = self.bypass.overdue(now, must_wait, self.room_bytes(), exists);
+        if could_upload || !must_wait {
+            parties.extend(self.bypass.passed_over(now));
+        }
+        parties.iter().for_each(|party| _ = self.divert(*party));
+        !parties.is_empty()
+    }
+
+    /// Transactions and pulls earn writers their share.
+    pub(super) fn record_bulk_stored(&mut self, append: &Append) {
+        if let Ok((stream, _)) = self.state().destination(append) {
+            self.writers_share.on_transaction_stored(
+                stream,
+                append.bytes.into(),
+                self.admission.streams(Class::Writers),
+            );
+        }
+    }
+
+    /// Sends what a party has held through the log. Gives whether there was anything.
+    pub fn divert(&mut self, party: Party) -> bool {
+        let was_held = self.bypass.holds(party);
+        if was_held {
+            self.env.count("bypass_given_up");
+            self.bypass.release(party).for_each(|pending| _ = self.take_in(pending));
+        }
+        was_held
+    }
+
+    /// Records an object that has become durable, and the held appends that are in it.
+    pub fn note_tiered(&mut self, tiered: Tiered) {
+        let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
+        let lsn = self.propose(Record::Tiered(tiered), SpaceClass::Reclaim);
+        // The room must be freed by this entry alone, since the next may be waiting for it.
+        self.expect_oldest_body(lsn.next(), lsn);
+        for Held { pending, keys, needs_object, place, .. } in stored.into_iter().flatten() {
+            let place = place.expect("it is in the object");
+            let verdict = self.state().judge_bypassing(&pending.append, &keys, place, &self.limits);
+            let has_room = if needs_object || self.avoids_log() {
+                self.machine.allowance().is_some()
+            } else {
+                !self.throttle.is_limiting()
+            };
+            let Some(AppendDecision { record: Some(record), outcome }) = verdict.filter(|_| has_room) else {
+                self.take_in(pending);
+                continue;
+            };
+            self.env.count("log_bypassed");
+            self.record_bulk_stored(&pending.append);
+            if let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append) {
+                keys.keys.into_iter().for_each(|key| load.note_event(key));
+                load.note_bytes(pending.append.bytes);
+            }
+            let lsn = self.propose(record, SpaceClass::Data);
+            self.answer_at(lsn, &pending.append, pending.slot, outcome);
+        }
+    }
+}
+
+/// Not only the first is looked at, since a holder gives a large event together with the small ones before it.
+fn has_event_beyond(mut events: &[u8], limit_bytes: u64) -> bool {
+    while let Some(header) = EventHeader::peek(events).filter(|_| events.len() as u64 > limit_bytes) {
+        if header.event_bytes() as u64 > limit_bytes {
+            return true;
+        }
+        events = events.get(header.event_bytes()..).unwrap_or_default();
+    }
+    false
+}

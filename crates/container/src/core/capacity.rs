@@ -1,0 +1,51 @@
+//! Whether an append whose turn it is may go into the log now.
+
+use anabranch_container_state::{Limits, State};
+use anabranch_ledger::Replicated;
+use anabranch_wire::calls::events::Append;
+
+use crate::Pending;
+use crate::append::admission::Class;
+use crate::append::throttle::Throttle;
+use crate::append::window::Window;
+use crate::append::writers_share::WritersShare;
+
+pub(super) struct Capacity<'a> {
+    pub machine: &'a Replicated<State>,
+    pub throttle: &'a Throttle,
+    pub window: &'a Window,
+    pub writers_share: &'a WritersShare,
+    pub limits: &'a Limits,
+}
+
+impl Capacity<'_> {
+    pub fn has_room_for(&self, class: Class, pending: &Pending) -> bool {
+        let fits = match class {
+            Class::Writers => {
+                self.writers_share.allows_writers() && flying_bytes(self.machine) < self.window.direct_bytes()
+            }
+            Class::Bulk => self.window.has_room(flying_bytes(self.machine)),
+        };
+        fits && self
+            .machine
+            .allowance()
+            .is_some_and(|limit_bytes| self.is_paid_for(class, pending, limit_bytes))
+    }
+
+    /// Nothing is saved up for an append that will not be stored, since its sender needs the answer to go on.
+    fn is_paid_for(&self, class: Class, Pending { append, events, .. }: &Pending, limit_bytes: u64) -> bool {
+        let bytes = events.len() as u64;
+        let would_be_stored = || bytes <= limit_bytes && self.would_store(append);
+        self.throttle.allows(class, bytes) || (!self.throttle.is_stopped() && !would_be_stored())
+    }
+
+    /// Provided that its events are sound.
+    pub fn would_store(&self, append: &Append) -> bool {
+        let verdict = self.machine.state().judge(append, &[], self.limits, drop);
+        verdict.is_ok_and(|verdict| verdict.record.is_some())
+    }
+}
+
+pub(super) fn flying_bytes(machine: &Replicated<State>) -> u64 {
+    machine.log().unacknowledged_bytes() + machine.open_bytes() as u64
+}

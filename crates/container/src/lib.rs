@@ -1,0 +1,407 @@
+//! A container at work: its state on its log, its cache, and its objects.
+//!
+//! Requests change the state at once, under one lock (`core`). Their answers, and what readers may see, are held
+//! back until the log has caught up.
+
+mod append;
+pub mod backup;
+mod beat;
+mod bulk_scheduler;
+mod core;
+mod expiry;
+mod flush_timer;
+mod load;
+mod log_pages;
+mod obey;
+mod page_sorts;
+mod pieces;
+mod read;
+mod receive_batcher;
+mod settings;
+mod tiering;
+pub mod tuning;
+mod unreadable;
+mod writers;
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use anabranch_container_state::{Record, State};
+use anabranch_ledger::{Progress, Replicated, SpaceClass, Stopped};
+use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
+use anabranch_platform::Env;
+use anabranch_registry::Registry;
+use anabranch_registry::records::Salvage;
+use anabranch_storage::{CheckBudget, LongTerm};
+use anabranch_storage_guard::checks::StorageChecks;
+use anabranch_storage_guard::claim::Claim;
+use anabranch_wire::calls::events::{Append, Source};
+use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
+use anabranch_wire::voucher::VoucherKey;
+use futures::future::OptionFuture;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, Semaphore, SetOnce, oneshot, watch};
+
+pub use self::append::pending::{Answer, Pending, Slot};
+pub use self::beat::Beat;
+pub use self::bulk_scheduler::BulkScheduler;
+use self::core::{Core, News};
+pub use self::flush_timer::FlushTimer;
+pub use self::read::Origin;
+use self::read::cache::Cache;
+use self::read::fetch::Fetches;
+pub use self::read::select::Selection;
+pub use self::receive_batcher::ReceiveBatcher;
+pub use self::settings::Settings;
+use self::tiering::foreign::ForeignObjects;
+use self::tiering::inventory::Inventory;
+pub use self::tiering::own_makers::ChoosePlace;
+use self::tiering::own_makers::OwnMakers;
+use self::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
+
+/// What a host gives each of its containers.
+#[derive(Clone)]
+pub struct ContainerContext {
+    pub env: Env,
+    pub settings: Arc<Settings>,
+    pub registry: Registry,
+    pub storage: Arc<dyn LongTerm>,
+    pub choose_place: ChoosePlace,
+    pub verdicts: Arc<StorageChecks>,
+    pub claim: Arc<Claim>,
+    /// Each container's share, which changes with their number.
+    pub cache_bytes: Arc<AtomicU64>,
+    pub turns: Arc<BulkScheduler>,
+    pub rounds: Arc<ReceiveBatcher>,
+    pub voucher_key: watch::Sender<VoucherKey>,
+    /// It names the leader before any of its assignments or orders is acted on.
+    pub continuity: watch::Sender<Continuity>,
+    /// Has the host report to the controller now.
+    pub report_due: Arc<Notify>,
+    /// Only a secure cluster has any.
+    pub quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
+}
+
+pub struct Container {
+    pub id: ContainerId,
+    pub epoch: OwnerEpoch,
+    /// It then takes nothing from clients, and leaves long-term storage as it is.
+    pub is_read_only: bool,
+    env: Env,
+    settings: Arc<Settings>,
+    registry: Registry,
+    storage: Arc<dyn LongTerm>,
+    verdicts: Arc<StorageChecks>,
+    claim: Arc<Claim>,
+    turns: Arc<BulkScheduler>,
+    /// Its own, since it must keep up however many readers are behind.
+    tiering_turns: BulkScheduler,
+    rounds: Arc<ReceiveBatcher>,
+    core: Mutex<Core>,
+    /// Tells the driver that there may be something to do.
+    work: Notify,
+    is_closed: SetOnce<()>,
+    /// Tells tiering that appends have begun to wait to bypass the log.
+    held: Notify,
+    /// Tells the host that there may be new pieces to pull.
+    pub merges_accepted: Notify,
+    /// The holders that did not answer the last pull from them.
+    pub silent_holders: Mutex<BTreeSet<ContainerId>>,
+    /// An answer to orders that has been durable.
+    obeyed: Mutex<Option<OrdersApplied>>,
+    /// Held by the call whose orders are being accepted.
+    order_turn: Arc<tokio::sync::Mutex<()>>,
+    report_due: Arc<Notify>,
+    progress: watch::Receiver<Progress>,
+    cache: Mutex<Cache>,
+    inventory: Mutex<Inventory>,
+    makers: OwnMakers,
+    foreign: ForeignObjects,
+    /// Of the latest try at an upload.
+    tiering_error: Mutex<Option<String>>,
+    /// Of the latest round of collection.
+    collection_error: Mutex<Option<String>>,
+    /// The controller has sent orders urgently since the collector's round began.
+    has_urgent_orders: AtomicBool,
+    read_failures: read::failures::ReadFailures,
+    object_check: Mutex<ObjectCheck>,
+    /// Whether long-term storage has shown that it has the container's objects.
+    may_put: watch::Sender<bool>,
+    /// Whether objects are missing, once this owner knows.
+    verdict: watch::Sender<Option<bool>>,
+    /// The other containers have given their verdicts since the takeover, or have had their time for that.
+    has_heard_others: SetOnce<()>,
+    /// When a put next has to wait for a listing.
+    next_listing: tokio::sync::Mutex<Instant>,
+    check_budget: Mutex<CheckBudget>,
+    manifest_updates: tiering::manifest::Updates,
+    floors: Mutex<tiering::gc::Floors>,
+    sample: Mutex<tiering::spot_check::Sample>,
+    unreadable: Mutex<unreadable::Unreadable>,
+    fetches: Fetches,
+    read_ahead: Mutex<read::read_ahead::ReadAhead>,
+    block_fetches: Arc<Semaphore>,
+    object_turns: read::object_turns::ObjectTurns,
+    cold_reads: Arc<Semaphore>,
+    cold_readers: read::reader_lines::ReaderLines,
+}
+
+impl Container {
+    pub fn new(id: ContainerId, machine: Replicated<State>, context: ContainerContext) -> Self {
+        let ContainerContext {
+            env,
+            settings,
+            registry,
+            storage,
+            choose_place,
+            verdicts,
+            claim,
+            cache_bytes,
+            turns,
+            rounds,
+            voucher_key,
+            report_due,
+            quotas,
+            continuity,
+        } = context;
+        let is_read_only = machine.log().salvage().is_some();
+        let object_check = match is_read_only || !tiering::gc::has_objects(machine.state()) {
+            true => ObjectCheck::NoneKnownMissing,
+            false => ObjectCheck::UnderWay,
+        };
+        let (epoch, obeyed, log) = (machine.log().epoch(), machine.state().results(), machine.log());
+        let (progress, fetches) = (log.watch(), Fetches::new(log.reader()));
+        let mut core = Core::new(id, machine, &env, &settings, &rounds.beat, voucher_key.subscribe(), quotas);
+        if !is_read_only && core.state().marks().named.security_changes() < registry.security_changes() {
+            core.propose(Record::SecurityChanged(registry.security_changes()), SpaceClass::Reclaim);
+        }
+        Self {
+            id,
+            epoch,
+            is_read_only,
+            obeyed: Mutex::new(Some(obeyed)),
+            order_turn: Arc::default(),
+            progress,
+            fetches,
+            makers: OwnMakers::begin(
+                &env,
+                epoch,
+                continuity.subscribe(),
+                choose_place,
+                &mut core,
+                is_read_only,
+            ),
+            foreign: ForeignObjects::default(),
+            core: Mutex::new(core),
+            work: Notify::new(),
+            is_closed: SetOnce::new(),
+            held: Notify::new(),
+            merges_accepted: Notify::new(),
+            silent_holders: Mutex::default(),
+            report_due,
+            cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
+            inventory: Mutex::default(),
+            tiering_error: Mutex::default(),
+            collection_error: Mutex::default(),
+            read_failures: Default::default(),
+            object_check: Mutex::new(object_check),
+            has_urgent_orders: AtomicBool::new(false),
+            may_put: watch::Sender::new(false),
+            verdict: watch::Sender::new(None),
+            has_heard_others: SetOnce::new(),
+            next_listing: env.now().into(),
+            check_budget: CheckBudget::new(env.now()).into(),
+            manifest_updates: Default::default(),
+            floors: Mutex::default(),
+            sample: Mutex::default(),
+            unreadable: Mutex::default(),
+            read_ahead: Mutex::default(),
+            block_fetches: Arc::new(Semaphore::new(BLOCK_FETCHES)),
+            object_turns: Default::default(),
+            cold_reads: Arc::new(Semaphore::new(BLOCK_FETCHES)),
+            cold_readers: Default::default(),
+            tiering_turns: BulkScheduler::new(&env),
+            env,
+            settings,
+            registry,
+            storage,
+            verdicts,
+            claim,
+            turns,
+            rounds,
+        }
+    }
+
+    /// Works until the log has another owner, or a broken invariant has halted it.
+    pub async fn run(self: &Arc<Self>) -> Stopped {
+        let this = || self.clone();
+        let _reading = [
+            self.env.spawn(read::fetch::fetch_entries(this())),
+            self.env.spawn(read::unread::drop_read_blocks(this())),
+            self.env.spawn(read::failures::retry_failed_block(this())),
+        ];
+        let _changing = (!self.is_read_only).then(|| {
+            [
+                self.env.spawn(tiering::object_check::check_objects(this())),
+                self.env.spawn(tiering::object_check::exchange_verdicts(this())),
+                self.env.spawn(tiering::manifest::publish_manifests(this())),
+                self.env.spawn(tiering::tier(this())),
+                self.env.spawn(tiering::gc::collect(this())),
+                self.env.spawn(expiry::expire_marks(this())),
+                self.env.spawn(page_sorts::sort_pages(this())),
+            ]
+        });
+        let Err(stopped) = self.env.urgent().spawn(this().drive()).await;
+        stopped
+    }
+
+    async fn drive(self: Arc<Self>) -> Result<Infallible, Stopped> {
+        let mut progress = self.progress.clone();
+        loop {
+            let now = progress.borrow_and_update().clone();
+            let wake_at = self.core.lock().step(self.env.now(), &now, &self.cache);
+            now.stopped.map_or(Ok(()), Err)?;
+            if self.core.lock().bypass.take_has_large_news() {
+                self.held.notify_one();
+            }
+            let (beat_at, beat) = self.rounds.next_beat().unzip();
+            let write_at = self.core.lock().plan_write(beat_at);
+            if write_at.is_some_and(|at| at <= self.env.now()) {
+                self.rounds.let_in().await;
+                self.rounds.note_write(self.core.lock().write());
+                continue;
+            }
+            let write_at = write_at.filter(|at| beat_at.is_none_or(|beat_at| *at < beat_at));
+            tokio::select! {
+                biased;
+                _ = progress.changed() => {}
+                Some(()) = OptionFuture::from(beat) => {}
+                () = self.work.notified() => {}
+                Some(()) = OptionFuture::from(write_at.map(|at| self.env.sleep_exactly_until(at))) => {}
+                Some(()) = OptionFuture::from(wake_at.map(|at| self.env.sleep_until(at))) => {}
+            }
+        }
+    }
+
+    /// Turns everyone away, for good.
+    pub fn close(&self) {
+        self.core.lock().close();
+        self.fetches.clear();
+        self.is_closed.set(()).ok();
+    }
+
+    /// Whoever may wait for long must end with this, or would keep the container's state and cache in memory.
+    pub async fn closed(&self) {
+        self.is_closed.wait().await;
+    }
+
+    /// The core, unless its answers might be stale or never come.
+    fn serving(&self) -> Result<MutexGuard<'_, Core>> {
+        Some(self.core.lock()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
+    }
+
+    /// A halted container's state is empty, and its tasks run on for a moment. So whoever tells others of what it has
+    /// [inspected](Self::inspect), without a barrier, must ask this in between.
+    fn is_halted(&self) -> bool {
+        self.core.lock().is_halted()
+    }
+
+    pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(self.core.lock().state())
+    }
+
+    /// How much may be pulled in one call. A call ends only when all of it is stored, and other streams' pieces wait for that.
+    pub fn pull_bytes(&self) -> u64 {
+        self.core.lock().bytes_allowed_in(THROTTLED_PULL_TIME)
+    }
+
+    pub fn submit(&self, pending: Pending, max_defer: Duration) {
+        // What is pulled belongs to a commit that was decided before.
+        if self.is_read_only && !matches!(pending.append.source, Source::Pulled { .. }) {
+            return pending.slot.fail(Salvage::refusal());
+        }
+        match self.core.lock().submit(pending, max_defer) {
+            Some(News::Work) => self.work.notify_one(),
+            Some(News::Held) => self.held.notify_one(),
+            Some(News::Closed) => {
+                self.report_due.notify_waiters();
+                self.work.notify_one();
+            }
+            None => {}
+        }
+    }
+
+    /// Whether the append's stream is closed, or has appends waiting. A closed one is opened, though the append is not taken.
+    pub fn would_queue(&self, append: &Append) -> bool {
+        self.core.lock().would_queue(append)
+    }
+
+    pub fn has_backpressure_for(&self, append: &Append) -> bool {
+        self.core.lock().has_backpressure_for(append)
+    }
+
+    /// Runs `act` now, and gives its result once all that it saw and did is durable under this owner.
+    fn durably<T, Act: FnOnce(&mut Core) -> Result<T>>(
+        &self,
+        space_class: SpaceClass,
+        act: Act,
+    ) -> impl Future<Output = Result<T>> + use<T, Act> {
+        let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(space_class))));
+        self.after_barrier(begun)
+    }
+
+    fn after_barrier<T>(
+        &self,
+        begun: Result<(T, oneshot::Receiver<()>)>,
+    ) -> impl Future<Output = Result<T>> + use<T> {
+        self.work.notify_one();
+        async move {
+            let (result, durable) = begun?;
+            durable
+                .await
+                .map_err(|_| Error::Interrupted("the container lost its log's quorum, or moved".into()))?;
+            Ok(result)
+        }
+    }
+
+    pub fn cannot_roll(&self) -> bool {
+        self.core.lock().cannot_roll()
+    }
+
+    pub fn report(&self) -> ContainerReport {
+        let stored_bytes = self.inventory.lock().totals();
+        let held_bytes = self.inventory.lock().held_bytes;
+        let unreadable = self.unreadable_pieces();
+        let core = self.core.lock();
+        ContainerReport {
+            container: self.id,
+            epoch: self.epoch,
+            phase: if core.lacks_quorum() { Phase::WithoutQuorum } else { Phase::Serving },
+            backlog_bytes: core
+                .state()
+                .shelves()
+                .values()
+                .map(anabranch_container_state::TieringQueue::backlog_bytes)
+                .sum(),
+            snapshot_bytes: core.state_bytes(),
+            throttled: core.is_throttled(),
+            appended: core.appended(),
+            segments: core.segment_reports(),
+            to_open: core.streams_to_open(),
+            stored_bytes,
+            held_bytes,
+            tiering_error: self.tiering_error.lock().clone(),
+            collection_error: self.collection_error.lock().clone(),
+            read_error: self.read_failures.reason(self.env.now()),
+            object_check: self.object_check.lock().clone(),
+            unreadable,
+            merges: self.is_read_only.then(|| core.state().merge_progress()),
+        }
+    }
+}
