@@ -73,12 +73,12 @@ pub struct ContainerContext {
     pub registry: Registry,
     pub storage: Arc<dyn LongTerm>,
     pub choose_place: ChoosePlace,
-    pub verdicts: Arc<StorageChecks>,
+    pub storage_checks: Arc<StorageChecks>,
     pub claim: Arc<Claim>,
     /// Each container's share, which changes with their number.
     pub cache_bytes: Arc<AtomicU64>,
-    pub turns: Arc<BulkScheduler>,
-    pub rounds: Arc<ReceiveBatcher>,
+    pub bulk_scheduler: Arc<BulkScheduler>,
+    pub receive_batcher: Arc<ReceiveBatcher>,
     pub voucher_key: watch::Sender<VoucherKey>,
     /// It names the leader before any of its assignments or orders is acted on.
     pub continuity: watch::Sender<Continuity>,
@@ -97,12 +97,12 @@ pub struct Container {
     settings: Arc<Settings>,
     registry: Registry,
     storage: Arc<dyn LongTerm>,
-    verdicts: Arc<StorageChecks>,
+    storage_checks: Arc<StorageChecks>,
     claim: Arc<Claim>,
-    turns: Arc<BulkScheduler>,
+    bulk_scheduler: Arc<BulkScheduler>,
     /// Its own, since it must keep up however many readers are behind.
-    tiering_turns: BulkScheduler,
-    rounds: Arc<ReceiveBatcher>,
+    tiering_scheduler: BulkScheduler,
+    receive_batcher: Arc<ReceiveBatcher>,
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
@@ -160,11 +160,11 @@ impl Container {
             registry,
             storage,
             choose_place,
-            verdicts,
+            storage_checks,
             claim,
             cache_bytes,
-            turns,
-            rounds,
+            bulk_scheduler,
+            receive_batcher,
             voucher_key,
             report_due,
             quotas,
@@ -177,7 +177,8 @@ impl Container {
         };
         let (epoch, obeyed, log) = (machine.log().epoch(), machine.state().results(), machine.log());
         let (progress, fetches) = (log.watch(), Fetches::new(log.reader()));
-        let mut core = Core::new(id, machine, &env, &settings, &rounds.beat, voucher_key.subscribe(), quotas);
+        let mut core =
+            Core::new(id, machine, &env, &settings, &receive_batcher.beat, voucher_key.subscribe(), quotas);
         if !is_read_only && core.state().marks().named.security_changes() < registry.security_changes() {
             core.propose(Record::SecurityChanged(registry.security_changes()), SpaceClass::Reclaim);
         }
@@ -226,15 +227,15 @@ impl Container {
             object_turns: Default::default(),
             cold_reads: Arc::new(Semaphore::new(BLOCK_FETCHES)),
             cold_readers: Default::default(),
-            tiering_turns: BulkScheduler::new(&env),
+            tiering_scheduler: BulkScheduler::new(&env),
             env,
             settings,
             registry,
             storage,
-            verdicts,
+            storage_checks,
             claim,
-            turns,
-            rounds,
+            bulk_scheduler,
+            receive_batcher,
         }
     }
 
@@ -270,11 +271,11 @@ impl Container {
             if self.core.lock().bypass.take_has_large_news() {
                 self.held.notify_one();
             }
-            let (beat_at, beat) = self.rounds.next_beat().unzip();
+            let (beat_at, beat) = self.receive_batcher.next_beat().unzip();
             let write_at = self.core.lock().plan_write(beat_at);
             if write_at.is_some_and(|at| at <= self.env.now()) {
-                self.rounds.let_in().await;
-                self.rounds.note_write(self.core.lock().write());
+                self.receive_batcher.let_in().await;
+                self.receive_batcher.note_write(self.core.lock().write());
                 continue;
             }
             let write_at = write_at.filter(|at| beat_at.is_none_or(|beat_at| *at < beat_at));

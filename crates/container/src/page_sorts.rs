@@ -50,7 +50,7 @@ impl Container {
         let pages = loop {
             match sort.next_step() {
                 SortStep::Read(range) => {
-                    self.turns.wait_to_read(client, stream, range.end - range.start).await;
+                    self.bulk_scheduler.wait_to_read(client, stream, range.end - range.start).await;
                     sort.take(self.number_page(Origin::NumberPages(stream, client), range).await?);
                 }
                 SortStep::Write(page) => {

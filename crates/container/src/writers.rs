@@ -86,7 +86,7 @@ impl Container {
         let (stream, client, mut search, searched) = begin.await?;
         while let Some(range) = search.next_page() {
             let bytes = range.end - range.start + numbers.len() as u64;
-            self.turns.wait_to_read(client, stream, bytes).await;
+            self.bulk_scheduler.wait_to_read(client, stream, bytes).await;
             search.take(self.number_page(Origin::NumberPages(stream, client), range).await?);
         }
         Ok(FoundNumbers { used: search.used, searched })

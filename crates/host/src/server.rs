@@ -113,7 +113,7 @@ async fn serve(
     }
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
-    let rounds = Arc::new(ReceiveBatcher::new(env, settings.gather));
+    let receive_batcher = Arc::new(ReceiveBatcher::new(env, settings.gather));
     let (continuity, schedule) = (watch::Sender::default(), storage.probe_schedule.clone());
     let host = Arc::new(Host {
         env: env.clone(),
@@ -125,11 +125,11 @@ async fn serve(
             registry: registry.clone(),
             storage: storage.clone(),
             choose_place,
-            verdicts: Arc::new(StorageChecks::new(&registry, &storage)),
+            storage_checks: Arc::new(StorageChecks::new(&registry, &storage)),
             claim: Arc::new(Claim::new(env, &registry, &storage, boot, continuity.subscribe())),
             cache_bytes: Arc::default(),
-            turns: Arc::new(BulkScheduler::new(env)),
-            rounds: rounds.clone(),
+            bulk_scheduler: Arc::new(BulkScheduler::new(env)),
+            receive_batcher: receive_batcher.clone(),
             voucher_key: Default::default(),
             continuity,
             report_due: Arc::default(),
@@ -141,7 +141,7 @@ async fn serve(
         peers,
         datagrams: Datagrams::open(env, &listener.address(), cluster),
         unsent: Unsent::new(settings.unsent_bytes()),
-        reader_budget: ReaderBudget::new(&rounds.beat, env.now()),
+        reader_budget: ReaderBudget::new(&receive_batcher.beat, env.now()),
         settings,
         slots: Mutex::default(),
         routes,
@@ -155,13 +155,13 @@ async fn serve(
         examined.upgrade().map(|host| health_report(&host.host_report(), host.is_drained()))
     });
     let server = Access::guard(rpc_server(&host, cluster), access);
-    let _timekeeper = env.urgent().spawn(async move { rounds.keep_time().await });
+    let _timekeeper = env.urgent().spawn(async move { receive_batcher.keep_time().await });
     let _postman = env.urgent().spawn(host.clone().serve_datagrams());
     let _answers = env.urgent().spawn(host.clone().answer_datagrams());
     let _beacons = host.send_beacons();
     let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
     let is_current = || async {
-        host.context.verdicts.require_checked()?;
+        host.context.storage_checks.require_checked()?;
         host.logs.require_current_registry().await
     };
     tokio::select! {
@@ -172,7 +172,7 @@ async fn serve(
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
-        never = host.context.verdicts.run(env, &storage, &host.logs) => Ok(never),
+        never = host.context.storage_checks.run(env, &storage, &host.logs) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }
@@ -248,9 +248,9 @@ impl Host {
                 }),
             OrdersCall::CheckStorage(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {
-                    let ContainerContext { claim, verdicts, .. } = &host.context;
+                    let ContainerContext { claim, storage_checks, .. } = &host.context;
                     let failure = host.probes.check_storage(claim.storage(), request).await;
-                    let refusal = claim.require_home().and_then(|()| verdicts.require_checked()).err();
+                    let refusal = claim.require_home().and_then(|()| storage_checks.require_checked()).err();
                     Ok(failure.or(refusal.map(|it| it.to_string())))
                 })
             }

@@ -42,9 +42,9 @@ impl Container {
             match origin {
                 Origin::Segment(id, client) => {
                     let stream = self.serving()?.state().segment(id)?.stream;
-                    self.turns.wait_to_read(client, stream, bytes).await;
+                    self.bulk_scheduler.wait_to_read(client, stream, bytes).await;
                 }
-                Origin::Shadow(_) | Origin::NumberPages(..) => self.turns.wait(bytes).await,
+                Origin::Shadow(_) | Origin::NumberPages(..) => self.bulk_scheduler.wait(bytes).await,
             }
         }
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await
@@ -76,7 +76,7 @@ impl Container {
             return Ok(true);
         }
         let stream = self.serving()?.state().segment(segment)?.stream;
-        self.turns.wait_to_read(client, stream, SMALL_BYTES).await;
+        self.bulk_scheduler.wait_to_read(client, stream, SMALL_BYTES).await;
         Ok(false)
     }
 

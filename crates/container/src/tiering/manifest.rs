@@ -73,7 +73,8 @@ pub(crate) async fn publish_manifests(container: Arc<Container>) {
                 }
             };
             env.count("manifest_written");
-            paid_at = paid_at.max(env.now()) + time_to_pay(&manifest, container.verdicts.owned_containers());
+            paid_at =
+                paid_at.max(env.now()) + time_to_pay(&manifest, container.storage_checks.owned_containers());
             pause = LEAST_MANIFEST_PAUSE
                 .max(MANIFEST_PAUSE_PER_RANGE * manifest.objects.len() as u32)
                 .max((paid_at - env.now()).saturating_sub(MANIFEST_BURST));

@@ -316,7 +316,7 @@ async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft:
     let mut worked_on = async |bytes: usize| {
         bytes_since_turn += bytes as u64;
         if bytes_since_turn >= BLOCK_BYTES {
-            container.tiering_turns.wait(std::mem::take(&mut bytes_since_turn)).await;
+            container.tiering_scheduler.wait(std::mem::take(&mut bytes_since_turn)).await;
         }
     };
     let place = |copy: &Located| match copy.location {

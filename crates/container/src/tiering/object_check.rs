@@ -7,7 +7,7 @@
 //! An old copy lacks some stream's newest object, so nothing is put until each of those has been found. The older ones
 //! need a listing and their sizes (`sizes`), which may take long or fail. Puts wait a while for that too, and for as long as any is known to be missing.
 //!
-//! The containers share the storage, so each also goes by what the others have found (`verdicts`).
+//! The containers share the storage, so each also goes by what the others have found (`StorageChecks`).
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -32,7 +32,7 @@ use crate::Container;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
 
 pub(crate) async fn check_objects(container: Arc<Container>) {
-    let mut swaps = container.verdicts.swaps.clone();
+    let mut swaps = container.storage_checks.swaps.clone();
     loop {
         swaps.mark_unchanged();
         let in_use = container.surely_in_use();
@@ -66,9 +66,9 @@ pub(crate) async fn check_objects(container: Arc<Container>) {
 }
 
 pub(crate) async fn exchange_verdicts(container: Arc<Container>) {
-    let Container { id, epoch, env, verdicts, .. } = &*container;
+    let Container { id, epoch, env, storage_checks, .. } = &*container;
     let hear = async {
-        env.timeout(LONGEST_WAIT_FOR_CHECK, verdicts.await_others(*id)).await;
+        env.timeout(LONGEST_WAIT_FOR_CHECK, storage_checks.await_others(*id)).await;
         container.has_heard_others.set(()).expect("they are waited for once");
     };
     let tell = async {
@@ -86,7 +86,7 @@ pub(crate) async fn exchange_verdicts(container: Arc<Container>) {
                 has_foreign,
             });
             if let Some(verdict) = verdict.filter(|it| told.replace(*it) != Some(*it)) {
-                verdicts.publish(*id, verdict).await;
+                storage_checks.publish(*id, verdict).await;
             }
             tokio::select! {
                 biased;

@@ -88,14 +88,14 @@ impl Container {
     pub(crate) fn require_no_objection(&self) -> Result<()> {
         self.require_own_storage()?;
         self.require_none_missed()?;
-        self.verdicts.require_no_objection(self.id)
+        self.storage_checks.require_no_objection(self.id)
     }
 
     /// Fails if the storage may be another cluster's. Nothing may then be put or deleted.
     pub(crate) fn require_own_storage(&self) -> Result<()> {
         self.claim.require_home()?;
         self.foreign.require_none()?;
-        self.verdicts.require_none_foreign(self.id)
+        self.storage_checks.require_none_foreign(self.id)
     }
 
     pub(crate) async fn check_new_objects(&self) {

@@ -74,7 +74,7 @@ impl Host {
             while self.take_datagrams() {
                 tokio::task::yield_now().await;
             }
-            if let Some(look) = self.context.rounds.lull.next_look() {
+            if let Some(look) = self.context.receive_batcher.lull.next_look() {
                 arrivals = None;
                 look.await;
                 continue;

@@ -103,7 +103,7 @@ impl Host {
             let lane = Arc::new(Lane {
                 gathered: Mutex::default(),
                 begun: Notify::new(),
-                relay_timer: RelayTimer::new(&self.settings, &self.context.rounds.beat).into(),
+                relay_timer: RelayTimer::new(&self.settings, &self.context.receive_batcher.beat).into(),
             });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });

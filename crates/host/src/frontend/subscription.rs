@@ -121,7 +121,7 @@ impl Host {
             if next < length {
                 if let Some(ticks) = request.ticks {
                     self.context
-                        .rounds
+                        .receive_batcher
                         .beat
                         .on_delivered_to_stage(Duration::from_millis(ticks.every_ms.into()));
                 }

@@ -34,7 +34,7 @@ impl Host {
             responder.hold_up_no_others();
         }
         if is_a_trickle(&request, &body) {
-            responder.lull(&self.context.rounds.lull);
+            responder.lull(&self.context.receive_batcher.lull);
         }
         if request.appends.iter().any(may_follow_a_datagram) {
             self.take_datagrams();

@@ -147,7 +147,7 @@ impl Host {
         }
         // First, so that the writes that fail here are answered with their new owner.
         self.routes.publish(&assign, self.tickets.is_some());
-        self.context.verdicts.note_owners(&assign, &self.name);
+        self.context.storage_checks.note_owners(&assign, &self.name);
         self.context.claim.on_assignment(&assign, &self.name);
         self.context.voucher_key.send_replace(assign.voucher_key);
         self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));

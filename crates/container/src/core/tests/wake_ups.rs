@@ -23,11 +23,11 @@ pub async fn container(world: &World) -> Container {
     let (settings, continuity) = (Arc::<crate::Settings>::default(), watch::Sender::default());
     let context = ContainerContext {
         choose_place: Arc::new(|| None),
-        verdicts: Arc::new(StorageChecks::new(&registry, &storage)),
+        storage_checks: Arc::new(StorageChecks::new(&registry, &storage)),
         claim: Arc::new(Claim::new(&env, &registry, &storage, BootId(1), continuity.subscribe())),
         cache_bytes: Arc::default(),
-        turns: Arc::new(BulkScheduler::new(&env)),
-        rounds: Arc::new(ReceiveBatcher::new(&env, settings.gather)),
+        bulk_scheduler: Arc::new(BulkScheduler::new(&env)),
+        receive_batcher: Arc::new(ReceiveBatcher::new(&env, settings.gather)),
         voucher_key: Default::default(),
         report_due: Arc::default(),
         quotas: None,
