@@ -92,15 +92,7 @@ impl Continuity {
     }
 
     async fn confirm_end(&self, end: End, is_stalled: &AtomicBool) -> Result<()> {
-        match self.compare(&end, is_stalled).await {
-            // A host that has yet to be upgraded refuses every empty range. A read can still compare.
-            Err(Error::Invalid(_)) if matches!(self.ask(&end, None).await, Err(Error::Invalid(_))) => {
-                if end.latest.is_none() {
-                    return Ok(());
-                }
-            }
-            compared => compared?,
-        }
+        self.compare(&end, is_stalled).await?;
         self.note_confirmed(end.container, end.segment);
         Ok(())
     }

@@ -2,17 +2,11 @@
 
 use anabranch_client::Client;
 use anabranch_model::{Error, Result};
-use anabranch_wire::calls::control::{
-    BackupCut, BeginBackupCut, BegunBackupCut, GetCatalogPart, TakeBackupCut,
-};
+use anabranch_wire::calls::control::{BackupCut, BeginBackupCut, BegunBackupCut, GetCatalogPart};
 
 /// `None` if the leader has changed meanwhile.
 pub async fn take(client: &Client) -> Result<Option<BackupCut>> {
-    let BegunBackupCut { first_part, catalog_bytes, id } = match client.query(&BeginBackupCut).await {
-        // A node that has yet to be upgraded lacks that call.
-        Err(Error::Invalid(_)) => return client.query(&TakeBackupCut).await.map(Some),
-        begun => begun?,
-    };
+    let BegunBackupCut { first_part, catalog_bytes, id } = client.query(&BeginBackupCut).await?;
     let mut catalog = Vec::from(first_part.catalog);
     while (catalog.len() as u64) < catalog_bytes {
         match client.query(&GetCatalogPart { id, offset: catalog.len() as u64 }).await {

@@ -20,7 +20,7 @@ pub struct Folder {
 impl Folder {
     /// For a folder in which no run has announced itself.
     pub(crate) async fn require_new(&self, client: &Client) -> Result<()> {
-        if self.may_be_emptied || self.ask(client, false).await? != Some(true) {
+        if self.may_be_emptied || !self.ask(client, false).await? {
             return Ok(());
         }
         Err(Error::Invalid(format!(
@@ -30,21 +30,17 @@ impl Folder {
         )))
     }
 
-    /// Tells whether the cluster now remembers the folder.
-    pub(crate) async fn note_used(&self, client: &Client) -> Result<bool> {
-        Ok(self.ask(client, true).await?.is_some())
+    pub(crate) async fn note_used(&self, client: &Client) -> Result<()> {
+        self.ask(client, true).await.map(drop)
     }
 
-    /// `None` from a cluster whose upgrade has not been finalised, which remembers no folder.
-    async fn ask(&self, client: &Client, is_used: bool) -> Result<Option<bool>> {
+    /// Whether the cluster remembered the folder already.
+    async fn ask(&self, client: &Client, is_used: bool) -> Result<bool> {
         let mut is_known = false;
         for path in self.resolved.iter().filter(|it| **it != self.path).chain([&self.path]) {
             let folder = Checksum::of(PathBuf::from_iter(path.components()).as_os_str().as_encoded_bytes());
-            match client.query(&NoteBackupFolder { folder, is_used }).await {
-                Err(Error::Invalid(_)) => return Ok(None),
-                answer => is_known |= answer?,
-            }
+            is_known |= client.query(&NoteBackupFolder { folder, is_used }).await?;
         }
-        Ok(Some(is_known))
+        Ok(is_known)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anabranch_client::Client;
-use anabranch_model::{Cut, Error, Result};
+use anabranch_model::{Cut, Result};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::control::{DelayDeletions, HoldForBackup};
 
@@ -37,11 +37,7 @@ impl Holds {
         if !self.delays_deletions {
             return Ok(());
         }
-        match client.query(&DelayDeletions { is_on }).await {
-            // A node that has yet to be upgraded lacks that call.
-            Err(Error::Invalid(_)) => Ok(()),
-            outcome => outcome,
-        }
+        client.query(&DelayDeletions { is_on }).await
     }
 }
 

@@ -185,9 +185,8 @@ impl Run {
     /// If this is dropped before it ends, the run must be dropped too.
     pub async fn back_up(&mut self) -> Result<Saved> {
         assert!(self.can_go_on(), "a run ends with its first failed write");
-        if let Some(folder) = &self.unnoted
-            && folder.note_used(&self.copier.client).await?
-        {
+        if let Some(folder) = &self.unnoted {
+            folder.note_used(&self.copier.client).await?;
             self.unnoted = None;
         }
         let (mut backoff, mut holds, mut copied_bytes) = (Backoff::default(), Holds::default(), 0);

@@ -55,7 +55,7 @@ impl Stream {
     }
 }
 
-/// If the controller does not say, as one of release 0.2.0 cannot, readers stop at every gap.
+/// If the controller does not say, readers stop at every gap.
 pub async fn accepted(hosts: &Arc<Hosts>, stream: StreamId) -> Vec<Loss> {
     hosts.query(&GetAcceptedLosses { stream }).await.unwrap_or_default()
 }

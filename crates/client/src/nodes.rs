@@ -78,11 +78,10 @@ impl Client {
             if (role, change) != (NodeRole::LogServer, NodeChange::Drain) {
                 return Ok(None);
             }
-            match self.hosts.call_once(&GetLogServerRevision { name: name.clone() }, Wait::Suspicious).await {
-                // A node of the last release lacks the call.
-                Err(Error::Invalid(_)) => Ok(None),
-                revision => revision.map(Some),
-            }
+            self.hosts
+                .call_once(&GetLogServerRevision { name: name.clone() }, Wait::Suspicious)
+                .await
+                .map(Some)
         };
         let request = |request_id, seen| ChangeNode { request_id, role, name: name.clone(), change, seen };
         self.hosts.change_after(self.hosts.settings.call_deadline, read, request).await

@@ -1,7 +1,7 @@
 //! Which build a program is, and which clusters it can be part of.
 //!
-//! A cluster has a *level*, which says whose formats and features are in use. A build runs at its own level or at the last
-//! release's. Until an operator raises the level, a new build stores exactly what the old one would, so it can be rolled back.
+//! A cluster has a *level*, which says whose formats and features are in use. A build runs at its own level, and most
+//! also at the last release's. Until an operator raises the level, a new build stores exactly what the old one would, so it can be rolled back.
 
 use std::fmt;
 
@@ -53,6 +53,13 @@ impl fmt::Display for ReleaseNumber {
 /// It rises by one with each release that changes a format, and is 0 for release 0.1.0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Level(pub u8);
+
+impl Level {
+    /// The release that brought this level.
+    pub fn first_release(self) -> ReleaseNumber {
+        ReleaseNumber { major: 0, minor: self.0.saturating_add(1), patch: 0, is_final: true }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {

@@ -133,7 +133,8 @@ impl Registry {
                 });
             }
         }
-        let records = records.into_iter().map(|(_, it)| it.value);
+        // One that last ran before an upgrade with a stop can start again only with a later build.
+        let records = records.into_iter().map(|(_, it)| it.value).filter(|it| it.node.build.level >= level);
         Ok((level, records.filter(|it| !it.is_forgotten).map(|it| it.node).collect()))
     }
 

@@ -105,9 +105,10 @@ fn a_node_that_is_too_old_or_too_new_is_told_what_to_do_and_writes_nothing() {
     World::run(0, async |world| {
         old_cluster(&world).await;
         let before = backend(&world, "test").list("").await;
-        for (level, advice) in
-            [(OLD - 1, "run the release that `anabranch status` shows"), (NEW + 1, "one release at a time")]
-        {
+        for (level, advice) in [
+            (OLD - 1, "run the release that `anabranch status` shows"),
+            (NEW + 1, "Stop all its nodes, and run `anabranch upgrade`"),
+        ] {
             let node = node(&world, "stray", level);
             for refusal in [node.find_cluster().await.unwrap_err(), node.finalise().await.unwrap_err()] {
                 assert!(refusal.is_refusal() && refusal.to_string().contains(advice), "{refusal}");

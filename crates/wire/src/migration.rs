@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use anabranch_model::Level;
 use anabranch_schema::Changes;
 
+use crate::calls::control::ControlCall;
 use crate::calls::health::HealthCall;
 use crate::calls::log_server::LogServerCall;
 use crate::calls::orders::OrdersCall;
@@ -17,8 +18,10 @@ pub static RELEASED: Option<&LazyLock<Translator>> = Some(&TRANSLATOR);
 static TRANSLATOR: LazyLock<Translator> = LazyLock::new(|| Translator::new(changes(), Level(2), is_retired));
 
 /// The nodes of release 0.3.0 never run beside this build's, so the services that only nodes call need no rules.
-fn is_retired(Method { service, .. }: Method) -> bool {
+/// Its clients made `TakeBackupCut` only to nodes of 0.2.0.
+fn is_retired(Method { service, call }: Method) -> bool {
     [HealthCall::NUMBER, LogServerCall::NUMBER, OrdersCall::NUMBER, StandbyCall::NUMBER].contains(&service)
+        || (service, call) == (ControlCall::NUMBER, 90)
 }
 
 /// Since release 0.3.0.

@@ -63,7 +63,7 @@ pub enum Command {
     Backup(backup::Settings),
     /// Creates a cluster from a backup, in place of `anabranch init`
     Restore(restore::Settings),
-    /// Finalises a rolling upgrade, or hands a stopped cluster from release 0.1.0 to this one
+    /// Hands a stopped cluster from an earlier release to this one, or finalises a rolling upgrade
     Upgrade(upgrade::Settings),
     /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
     Salvage(salvage::Settings),

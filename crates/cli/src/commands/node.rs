@@ -66,7 +66,6 @@ enum Command {
     /// Lets a stopped cluster's nodes start with --certs where they had none, or the other way round
     ///
     /// Named writers then start afresh, so whatever they replay is stored again. Let them finish first.
-    /// Until an upgrade is finalised, their old numbers are kept, and return if security is changed back.
     SetSecurity {
         #[arg(value_parser = ["on", "off"])]
         setting: String,

@@ -63,7 +63,7 @@ pub struct Settings {
     #[arg(long, value_name = "LOCATION")]
     from_backup: Option<String>,
 
-    /// End the upgrade of a folder that the last release has used. That release refuses it afterwards
+    /// End a rolling upgrade of the folder, so that the last release refuses it. A folder of 0.3.0 or earlier needs none
     #[arg(long, alias = "finalize")]
     finalise: bool,
 
@@ -142,16 +142,16 @@ impl Settings {
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             let env = Env::real().with_tls(certs);
             let registry = launcher.registry.parse::<anabranch_registry::Location>()?.connect(&env);
-            match FoundCluster::in_registry(&registry).await? {
-                FoundCluster::None => {}
-                _ if self.change_security => {
-                    // That fails for a cluster of release 0.1.0, which is not finalised either.
-                    registry.find_cluster().await.ok();
-                    Security::set(&registry, self.secure).await?;
-                }
-                _ => earlier.require_same(&registry, &self.data_dir, self.secure).await?,
+            let exists = !matches!(FoundCluster::in_registry(&registry).await?, FoundCluster::None);
+            if exists && !self.change_security {
+                earlier.require_same(&registry, &self.data_dir, self.secure).await?;
             }
-            super::upgrade::upgrade_if_released(&env, &registry, launcher, self.finalise).await
+            super::upgrade::upgrade_if_released(&env, &registry, launcher, self.finalise).await?;
+            if exists && self.change_security {
+                registry.find_cluster().await?;
+                Security::set(&registry, self.secure).await?;
+            }
+            Ok(())
         })
     }
 

@@ -1,15 +1,17 @@
-//! `anabranch upgrade`, which ends a rolling upgrade, or takes a stopped cluster over from release 0.1.0.
+//! `anabranch upgrade`, which takes a stopped cluster over from an earlier release, or ends a rolling upgrade.
 //!
 //! Either takes effect by one write, so it can be interrupted and run again at any point.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anabranch_model::{Address, ClusterId, Error, LogId, NodeName, ReleaseNumber};
+use anabranch_model::{Address, ClusterId, Error, Level, LogId, NodeName, ReleaseNumber};
 use anabranch_platform::Env;
 use anabranch_processes::Launcher;
-use anabranch_registry::records::{Badge, HostRecord, LogRecord, LogServerRecord, Salvage};
+use anabranch_registry::records::{Badge, ControllerRecord, HostRecord, LogRecord, LogServerRecord, Salvage};
 use anabranch_registry::{Finalised, FoundCluster, Registry, ReleasedCluster};
 use anabranch_storage::{Location, LongTerm};
+use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result, bail, ensure};
@@ -22,16 +24,17 @@ use crate::node::RegistryArgs;
 use crate::output::{Output, joined, note};
 use crate::units;
 
-/// A node that is silent for this long counts as stopped. If it is not, it is fenced as any former owner is.
+/// A machine that is silent for this long counts as stopped. If it is not, its nodes stop once they read the registry.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 #[command(
-    after_help = "For a rolling upgrade, restart the nodes one at a time with the new program, and then run this with \
+    after_help = "To come from release 0.3.0 or earlier, first stop every host, controller and log server. Keep etcd running, or \
+                  run the embedded registry and any file stores with this program. Then run this, and start the nodes with \
+                  this program. Clients of 0.3.0 may keep running.\n\n\
+                  For a rolling upgrade, restart the nodes one at a time with the new program, and then run this with \
                   --finalise. Until then you can roll back.\n\n\
-                  To come from release 0.1.0, first stop every host, controller and log server. Keep etcd running, or run \
-                  the embedded registry and any file stores with this program. Then run this with --long-term.\n\n\
-                  Either way, the old release refuses the cluster afterwards."
+                  Either way, the old release's nodes refuse the cluster afterwards."
 )]
 pub struct Settings {
     /// Start to use this release's formats and features, once every node runs it. There is no way back
@@ -42,8 +45,8 @@ pub struct Settings {
     #[arg(long, requires = "finalise", value_delimiter = ',', value_parser = units::item::<NodeName>, value_name = "NAME,...")]
     forget: Vec<NodeName>,
 
-    /// Long-term storage, as the hosts are given it. It is only read, to check that it goes with the registry
-    #[arg(long, value_name = "LOCATION", required_unless_present = "finalise")]
+    /// For a cluster of release 0.1.0: long-term storage, as the hosts are given it. It is only read, to check that it goes with the registry
+    #[arg(long, value_name = "LOCATION")]
     long_term: Option<Location>,
 
     #[command(flatten)]
@@ -56,20 +59,25 @@ pub struct Settings {
 pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run_as_node(async |env, output| {
         let registry = settings.registry.connect(env);
-        let Some(long_term) = settings.long_term.as_ref().filter(|_| !settings.finalise) else {
+        if settings.finalise {
             return finalise(env, &registry, &settings.forget, output).await;
-        };
+        }
         let cluster = match FoundCluster::in_registry(&registry).await? {
             FoundCluster::Released(cluster) => *cluster,
             FoundCluster::None => bail!("the registry holds no cluster; check --registry"),
             FoundCluster::Current(id) => {
+                ensure!(
+                    registry.builds().await?.0 == env.level().build.level,
+                    "nothing was changed, since this upgrade needs no stop: restart each node with this program, and then add --finalise"
+                );
                 let text = format!("Cluster {id} needs no upgrade, so nothing was changed.");
                 return output.show(&json!({ "state": "current", "cluster": id.to_string() }), text);
             }
         };
-        require_stopped(env, &registry).await?;
-        let id = upgrade(cluster, &registry, &*long_term.connect(env)?).await?;
-        let text = format!("{} Start its nodes with this program.", announcement(id));
+        let id = cluster.id();
+        require_stopped(env, &registry, id).await?;
+        let done = upgrade(env, cluster, &registry, settings.long_term.as_ref()).await?;
+        let text = format!("{done} Start its nodes with this program.");
         output.confirm(&json!({ "state": "upgraded", "cluster": id.to_string() }), text)
     })
 }
@@ -105,9 +113,8 @@ pub(super) async fn upgrade_if_released(
 ) -> Result<()> {
     match FoundCluster::in_registry(registry).await? {
         FoundCluster::Released(cluster) => {
-            let storage = launcher.long_term.parse::<Location>()?.connect(env)?;
-            let upgraded = upgrade(*cluster, registry, &*storage).await;
-            note(announcement(upgraded.context("cannot upgrade the data of release 0.1.0")?));
+            let upgraded = upgrade(env, *cluster, registry, Some(&launcher.long_term.parse()?)).await;
+            note(upgraded.context("cannot upgrade the data of an earlier release")?);
         }
         FoundCluster::Current(_) if !finalises => {
             if registry.builds().await?.0 < env.level().build.level {
@@ -129,12 +136,13 @@ pub(super) async fn upgrade_if_released(
     Ok(())
 }
 
-fn announcement(id: ClusterId) -> String {
-    format!("Upgraded cluster {id} from release 0.1.0 to {}.", env!("CARGO_PKG_VERSION"))
-}
-
-/// For a cluster that is known to have stopped.
-async fn upgrade(cluster: ReleasedCluster, registry: &Registry, storage: &dyn LongTerm) -> Result<ClusterId> {
+/// For a cluster that is known to have stopped. Says what it has done.
+async fn upgrade(
+    env: &Env,
+    cluster: ReleasedCluster,
+    registry: &Registry,
+    storage: Option<&Location>,
+) -> Result<String> {
     let (controller, container) = cluster.log_versions();
     ensure!(
         anabranch_controller::reads_released_log(controller) && anabranch_host::reads_released_log(container),
@@ -142,28 +150,29 @@ async fn upgrade(cluster: ReleasedCluster, registry: &Registry, storage: &dyn Lo
         ReleaseNumber::THIS
     );
     // A cluster that is being salvaged is known to have gone back, and leaves its storage as it is.
-    if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
-        require_matching_storage(&cluster, registry, storage).await?;
+    if cluster.level() == Level(0) && registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
+        let storage =
+            storage.context("nothing was changed, since a cluster of release 0.1.0 needs --long-term")?;
+        require_matching_storage(&cluster, registry, &*storage.connect(env)?).await?;
     }
-    let id = cluster.id();
+    let (id, old) = (cluster.id(), cluster.level().first_release());
     cluster.upgrade().await?;
-    Ok(id)
+    Ok(format!("Upgraded cluster {id} from release {old} to {}.", ReleaseNumber::THIS))
 }
 
-/// A node of the old release could run on after the upgrade, but would never start again.
-async fn require_stopped(env: &Env, registry: &Registry) -> Result<()> {
+async fn require_stopped(env: &Env, registry: &Registry, cluster: ClusterId) -> Result<()> {
     let servers = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
     let hosts = registry.list_patiently::<HostRecord>().await?.entries.into_iter();
+    let controllers = registry.list_patiently::<ControllerRecord>().await?.entries.into_iter();
     let leader = registry.get_patiently::<LogRecord>(&LogId::Controller).await?.map(|it| it.value.owner);
     let nodes = servers.map(|(_, it)| (it.value.name, it.value.address));
     let nodes = nodes.chain(hosts.map(|(_, it)| (it.value.name, it.value.address)));
-    let nodes = nodes.chain(leader.map(|it| (it.node, it.address)));
+    let nodes = nodes.chain(controllers.map(|(_, it)| (it.value.name, it.value.address)));
+    let nodes = BTreeSet::from_iter(nodes.chain(leader.map(|it| (it.node, it.address))));
     let if_running = async |(name, address): (NodeName, Address)| {
-        let peer = Peer::new(env, address, PeerSettings { cluster: None, rpc_timeout: GREETING_TIMEOUT });
-        let is_running = matches!(peer.call(&Probe).await, Err(Error::WrongVersion { .. }));
-        is_running.then(|| format!("{name} at {}", peer.address()))
+        is_old_node_at(env, &address, cluster).await.then(|| format!("{name} at {address}"))
     };
-    let running = Vec::from_iter(join_all(nodes.map(if_running)).await.into_iter().flatten());
+    let running = Vec::from_iter(join_all(nodes.into_iter().map(if_running)).await.into_iter().flatten());
     ensure!(
         running.is_empty(),
         "nothing was changed, since the old release is still running: stop {}, and run this again",
@@ -172,7 +181,21 @@ async fn require_stopped(env: &Env, registry: &Registry) -> Result<()> {
     Ok(())
 }
 
-/// The release's objects do not show whether the registry is older than they are. Only its receipts do.
+/// The address may since have gone to a node of another cluster, or to this release's registry.
+async fn is_old_node_at(env: &Env, address: &Address, cluster: ClusterId) -> bool {
+    let settings = PeerSettings { cluster: Some(cluster), rpc_timeout: 2 * GREETING_TIMEOUT };
+    let peer = Peer::new(env, address.clone(), settings);
+    match env.timeout(GREETING_TIMEOUT, peer.call(&Probe)).await {
+        Some(answer) => matches!(answer, Err(Error::WrongVersion { .. })) || peer.has_older_server(),
+        // The kernel still accepts connections for a process that is paused.
+        None => matches!(
+            env.timeout(GREETING_TIMEOUT, env.clone().with_tls(None::<NodeCerts>).connect(address)).await,
+            Some(Ok(_))
+        ),
+    }
+}
+
+/// The objects of release 0.1.0 do not show whether the registry is older than they are. Only its receipts do.
 async fn require_matching_storage(
     cluster: &ReleasedCluster,
     registry: &Registry,

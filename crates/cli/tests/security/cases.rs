@@ -381,7 +381,6 @@ impl Scene {
     fn backups(&self) -> Vec<Case> {
         let (Segment { id: segment, container, .. }, range) = (self.segment, Offset(0)..Offset(0));
         vec![
-            (Request::of(TakeBackupCut), &[Root]),
             (Request::of(HoldForBackup), &[Root]),
             (Request::of(DelayDeletions { is_on: false }), &[Root]),
             (Request::of(CopyEvents { no_relay: false, container, segment, range, follows: None }), &[Root]),

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use anabranch_model::Address;
 use anabranch_processes::{Port, wait_for};
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
@@ -38,26 +39,52 @@ fn before_the_upgrade_nodes_and_commands_say_what_to_do_and_change_nothing() {
     assert!(stored(&deployment) == before);
 }
 
-#[test]
-fn a_cluster_that_the_release_is_still_running_is_not_upgraded() {
+/// Puts a host at an address of the test's, where it greets one caller in this version of the protocol.
+fn assert_refused_beside_a_host_that_speaks(version: u32) {
     let (deployment, port) = (Deployment::new(), Port::reserve().unwrap());
     let (env, address) = (deployment.env(), port.address());
-    let registry = Registry::new(&env, deployment.backend());
-    let mut listener = deployment.runtime.block_on(async {
-        let name = "host-1".parse().unwrap();
-        let host = registry.get::<HostRecord>(&name).await.unwrap().unwrap().value;
-        registry.register(&name, HostRecord { address: address.clone(), ..host }).await.unwrap();
-        env.listen(&address).await.unwrap()
-    });
+    move_host(&deployment, &address);
+    let mut listener = deployment.runtime.block_on(env.listen(&address)).unwrap();
     let old_host = deployment.runtime.spawn(async move {
         let (mut socket, _) = env.admit(listener.accept().await.unwrap()).await.unwrap();
-        let hello = [&b"anabrnch"[..], &18_u32.to_le_bytes(), &[0; 12]].concat();
+        let hello = [&b"anabrnch"[..], &version.to_le_bytes(), &[0; 12]].concat();
         socket.writer.write_all(&hello).await.unwrap();
         socket.writer.flush().await.unwrap();
         tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.ok();
     });
     assert_refused(&deployment, &format!("still running: stop host-1 at {address},"));
     deployment.runtime.block_on(old_host).unwrap();
+    deployment.upgrade().unwrap();
+}
+
+fn move_host(deployment: &Deployment, address: &Address) {
+    let registry = Registry::new(&deployment.env(), deployment.backend());
+    deployment.runtime.block_on(async {
+        let name = "host-1".parse().unwrap();
+        let host = registry.get::<HostRecord>(&name).await.unwrap().unwrap().value;
+        registry.register(&name, HostRecord { address: address.clone(), ..host }).await.unwrap();
+    });
+}
+
+#[test]
+fn a_cluster_that_the_release_is_still_running_is_not_upgraded() {
+    assert_refused_beside_a_host_that_speaks(18);
+}
+
+/// Its protocol is still spoken, for its clients.
+#[test]
+fn a_cluster_that_the_last_release_is_still_running_is_not_upgraded() {
+    assert_refused_beside_a_host_that_speaks(20);
+}
+
+#[test]
+fn a_cluster_with_a_paused_node_is_not_upgraded() {
+    let (deployment, port) = (Deployment::new(), Port::reserve().unwrap());
+    let address = port.address();
+    move_host(&deployment, &address);
+    let never_accepting = deployment.runtime.block_on(deployment.env().listen(&address)).unwrap();
+    assert_refused(&deployment, &format!("still running: stop host-1 at {address},"));
+    drop(never_accepting);
     deployment.upgrade().unwrap();
 }
 

@@ -213,7 +213,7 @@ impl Sink {
         tracing::error!(
             %error,
             "a sink has empty rows, and cannot read from where group {} started; restore the rows, or stop its workers \
-             and reset the group to the head once any upgrade is finalised, or delete it to give another start",
+             and reset the group to the head, or delete it to give another start",
             self.member.membership.group
         );
         error.clone()

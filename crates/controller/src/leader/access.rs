@@ -129,9 +129,7 @@ impl Rules<'_> {
             C::BeginBackupCut(_) | C::GetCatalogPart(_) | C::NoteBackupFolder(_) => {
                 principal.require_cluster_admin()
             }
-            C::TakeBackupCut(_) | C::HoldForBackup(_) | C::DelayDeletions(_) => {
-                principal.require_cluster_admin()
-            }
+            C::HoldForBackup(_) | C::DelayDeletions(_) => principal.require_cluster_admin(),
             C::SetCompaction(call) => self.stream(Right::Admin, call.request.stream),
             C::GetBase(call) => self.stream(Right::Read, call.request.stream),
             C::GetAcceptedLosses(call) => self.stream(Right::Read, call.request.stream),

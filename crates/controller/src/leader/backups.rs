@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use anabranch_model::{Cut, Error, KeyRange, Result, StreamId};
 use anabranch_wire::calls::control::{
-    BackupCut, BegunBackupCut, ControlCall, GetAncestors, GetCatalogPart, HoldForBackup, NoteBackupFolder,
+    BackupCut, BeginBackupCut, BegunBackupCut, ControlCall, GetAncestors, GetCatalogPart, HoldForBackup,
+    NoteBackupFolder,
 };
-use anabranch_wire::rpc::Inbound;
+use anabranch_wire::rpc::{Inbound, Responder};
 use bytes::Bytes;
 
 use super::Leader;
@@ -17,7 +18,7 @@ use crate::tuning::MOST_BACKUP_CUTS;
 #[derive(Default)]
 pub struct Backups {
     /// Each call for a cut, with its catalog.
-    waiting: BTreeMap<CutId, (ControlCall, Bytes)>,
+    waiting: BTreeMap<CutId, (Responder<BeginBackupCut>, Bytes)>,
     /// The catalogs whose later parts have yet to be fetched.
     unfetched: BTreeMap<u64, Bytes>,
     held_until: Option<Instant>,
@@ -42,28 +43,18 @@ impl Backups {
 
     /// The cut's record is durable, since containers have obeyed it, and so is all that the catalog has.
     pub fn on_cut(&mut self, id: CutId, cut: &Result<Cut>, part_bytes: usize) {
-        let Some((call, catalog)) = self.waiting.remove(&id) else { return };
+        let Some((responder, catalog)) = self.waiting.remove(&id) else { return };
         let Ok(cut) = cut else {
-            return call.fail(&Error::Unavailable(
+            return responder.fail(&Error::Unavailable(
                 "a stream was deleted, or its segments expired, during the cut".into(),
             ));
         };
         let first_part =
             BackupCut { cut: cut.clone(), catalog: catalog.slice(..part_bytes.min(catalog.len())) };
-        match call {
-            ControlCall::BeginBackupCut(call) => {
-                call.responder.reply(&BegunBackupCut {
-                    first_part,
-                    catalog_bytes: catalog.len() as u64,
-                    id: id.0,
-                });
-                self.unfetched.extend((catalog.len() > part_bytes).then_some((id.0, catalog)));
-                if self.unfetched.len() > MOST_BACKUP_CUTS {
-                    self.unfetched.pop_first();
-                }
-            }
-            ControlCall::TakeBackupCut(call) => call.responder.reply(&first_part),
-            _ => unreachable!("only those calls take a backup's cut"),
+        responder.reply(&BegunBackupCut { first_part, catalog_bytes: catalog.len() as u64, id: id.0 });
+        self.unfetched.extend((catalog.len() > part_bytes).then_some((id.0, catalog)));
+        if self.unfetched.len() > MOST_BACKUP_CUTS {
+            self.unfetched.pop_first();
         }
     }
 
@@ -88,7 +79,7 @@ impl Backups {
     }
 }
 
-pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
+pub(super) fn take_cut(leader: &mut Leader, call: Inbound<BeginBackupCut>) {
     let state = leader.journal.state();
     // A stream that is stuck keeps its place, so that it delays the others' changes only once.
     let awaited = leader.backups.awaited.take();
@@ -98,44 +89,29 @@ pub(super) fn take_cut(leader: &mut Leader, call: ControlCall) {
             leader.delayed.new_epochs.begin_for_cut(leader.now);
         }
         leader.backups.awaited = Some(stream);
-        return leader.waits.hold(stream, call);
+        return leader.waits.hold(stream, ControlCall::BeginBackupCut(call));
     }
     leader.delayed.new_epochs.end_for_cut(leader.now);
     let catalog = match state.encode_catalog(leader.context.env.level().get()) {
         Ok(catalog) => catalog,
-        Err(error) => return leader.journal.when_confirmed(move || call.fail(&error)),
+        Err(error) => return leader.journal.answer(call.responder, Err(error)),
     };
     let streams = Vec::from_iter(state.streams.iter().map(Stream::id));
     if streams.is_empty() {
         let empty = BackupCut { cut: Cut { positions: Vec::new() }, catalog: catalog.into() };
-        return match call {
-            ControlCall::BeginBackupCut(call) => {
-                let begun =
-                    BegunBackupCut { catalog_bytes: empty.catalog.len() as u64, first_part: empty, id: 0 };
-                leader.journal.answer_freshly(call.responder, Ok(begun))
-            }
-            ControlCall::TakeBackupCut(call) => leader.journal.answer_freshly(call.responder, Ok(empty)),
-            _ => unreachable!("only those calls take a backup's cut"),
-        };
+        let begun = BegunBackupCut { catalog_bytes: empty.catalog.len() as u64, first_part: empty, id: 0 };
+        return leader.journal.answer_freshly(call.responder, Ok(begun));
     }
-    let admitted = state.admit_cut_of(&streams, KeyRange::ALL, &leader.bounds()).and_then(|record| {
-        if let ControlCall::TakeBackupCut(_) = call {
-            let what =
-                "until every node and the backup's program are upgraded, a catalog of streams and groups";
-            Error::require_size(what, catalog.len(), leader.context.settings.catalog_part_bytes)?;
-        }
-        Ok((record, catalog))
-    });
-    match admitted {
-        Ok((record, catalog)) => {
+    match state.admit_cut_of(&streams, KeyRange::ALL, &leader.bounds()) {
+        Ok(record) => {
             leader.propose(record);
             let (id, waiting) = (leader.journal.state().cuts.last(), &mut leader.backups.waiting);
-            waiting.insert(id, (call, catalog.into()));
+            waiting.insert(id, (call.responder, catalog.into()));
             if waiting.len() > MOST_BACKUP_CUTS {
                 waiting.pop_first();
             }
         }
-        Err(error) => leader.journal.when_confirmed(move || call.fail(&error)),
+        Err(error) => leader.journal.answer(call.responder, Err(error)),
     }
 }
 

@@ -452,9 +452,7 @@ impl Leader {
             ControlCall::Scale(call) => self.scale(call),
             ControlCall::GetHead(call) => self.get_head(call),
             ControlCall::TakeCut(call) => self.take_cut(call),
-            call @ (ControlCall::BeginBackupCut(_) | ControlCall::TakeBackupCut(_)) => {
-                backups::take_cut(self, call)
-            }
+            ControlCall::BeginBackupCut(call) => backups::take_cut(self, call),
             ControlCall::GetCatalogPart(call) => {
                 self.backups.send_part(call, self.context.settings.catalog_part_bytes)
             }

@@ -33,8 +33,8 @@ pub struct Checked {
     subject: Subject,
     /// Whether it would change the record.
     verdict: Result<bool>,
-    /// Whether an undrain may have passed the controller by since the request began. `None` if that cannot be told.
-    is_stale: Option<bool>,
+    /// Whether an undrain may have passed the controller by since the request began.
+    is_stale: bool,
     /// Whether it may go on. A repeat may not if it has been refused since, or would undo a later request.
     reply: oneshot::Sender<Result<bool>>,
 }
@@ -84,10 +84,10 @@ impl Leader {
                 if verdict? {
                     leader.state().requests.require_latest(id, &subject)?;
                 }
-                if is_stale == Some(true) { Err(Error::Superseded) } else { Ok(None) }
+                if is_stale { Err(Error::Superseded) } else { Ok(None) }
             })
         });
-        let is_overtaken = is_stale != Some(false) || self.state().requests.is_overtaken(id, &subject);
+        let is_overtaken = is_stale || self.state().requests.is_overtaken(id, &subject);
         let may_go_on = is_first
             || match would_change {
                 Ok(would_change) => !would_change || !is_overtaken,
@@ -222,10 +222,8 @@ async fn take<R: Drainable>(
 ) -> Result<Pending> {
     let verdict = step.as_ref().map(|it| matches!(it, Step::Mark(_) | Step::Delete(_))).map_err(Error::clone);
     let is_stale = match (&step, role, change) {
-        (Ok(Step::Mark(record)), NodeRole::LogServer, NodeChange::Drain) => {
-            seen.map(|it| it != record.revision)
-        }
-        _ => Some(false),
+        (Ok(Step::Mark(record)), NodeRole::LogServer, NodeChange::Drain) => seen != Some(record.revision),
+        _ => false,
     };
     let (subject, (reply, admitted)) = (Subject::Node(role, name.clone()), oneshot::channel());
     events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, is_stale, reply })).ok();

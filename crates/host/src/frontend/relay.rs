@@ -21,7 +21,7 @@ use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, WriteAtOnc
 use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -187,11 +187,7 @@ impl Host {
             appends.into_iter().map(|pending| (pending.events, pending.slot)).unzip();
         let send = |peer: &Peer| match room {
             Room::Lane => peer.call_with(&write, &body).left_future(),
-            // An owner of the last release refuses the call itself, which must not end the writers.
-            Room::Reserve => peer
-                .call_with(&WriteAtOnce { appends: write.appends }, &body)
-                .map_err(move |error| if error.is_refusal() { not_keeping_up(way.container) } else { error })
-                .right_future(),
+            Room::Reserve => peer.call_with(&WriteAtOnce { appends: write.appends }, &body).right_future(),
         };
         let call = peer.map(|peer| (send(&peer), peer));
         let (host, sent) = (self.clone(), self.env.now());

@@ -32,7 +32,6 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         control::ChangeNode,
         control::FreeClient,
         control::RotateKey,
-        control::TakeBackupCut,
         control::HoldForBackup,
         control::DelayDeletions,
         tokens::CreateToken,

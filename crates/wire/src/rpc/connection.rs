@@ -152,6 +152,10 @@ impl Connection {
         self.connected.load(Relaxed)
     }
 
+    pub fn has_older_server(&self) -> bool {
+        matches!(self.calls.lock().version, CallingVersion::Previous(_))
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.outbox.unsent_bytes()
     }

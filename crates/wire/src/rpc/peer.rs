@@ -127,6 +127,11 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
     }
 
+    /// Whether the server has greeted its latest connection in the last release's protocol.
+    pub fn has_older_server(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_older_server())
+    }
+
     /// Whether it has an open connection, on which no call is waiting.
     pub fn is_idle(&self) -> bool {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_idle())

@@ -131,7 +131,7 @@ async fn backup(Scene { caller, segments, map, .. }: &mut Scene<'_>) -> Option<(
             let next = caller.call(follow(None)).await?.next;
             caller.call(follow(Some(next))).await;
         }
-        10..13 => drop(caller.call(TakeBackupCut).await),
+        10..13 => drop(caller.call(BeginBackupCut).await),
         13 => drop(caller.call(GetAncestors { stream: map.stream }).await),
         14 => {
             caller.call(GetAccess { known: None }).await;

@@ -35,10 +35,6 @@ pub struct NoteBackupFolder {
     pub is_used: bool,
 }
 
-/// As [`BeginBackupCut`], for a cluster in the middle of its upgrade. It is refused unless the catalog fits one reply.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TakeBackupCut;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupCut {
     pub cut: Cut,

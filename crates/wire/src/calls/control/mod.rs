@@ -89,7 +89,6 @@ crate::service! {
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,
 
-        90: TakeBackupCut -> BackupCut,
         91: HoldForBackup -> (),
         92: GetAncestors -> Vec<Ancestor>,
         93: BeginBackupCut -> BegunBackupCut,
