@@ -1,6 +1,6 @@
 //! How a backup's indexes and attachments differ from those of each release. See `formats/README.md`.
 //!
-//! They are written at the level of the cluster that is backed up, so the last release can use a location until the
+//! They are written at the level of the cluster that is backed up, so the last release can use a location until a rolling
 //! upgrade is finalised. A catalog and each token have versions of their own.
 
 use std::sync::LazyLock;

@@ -12,7 +12,7 @@
 
 use anabranch_client::{InputDigest, NamedWriter, Stream, WriteCounts};
 use anabranch_model::{Event, MAX_EVENT_BYTES, Sequence};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 /// Each batch waits for the last to be saved, and then for its digest.
 const BATCH_EVENTS: usize = 64 << 10;
@@ -76,6 +76,8 @@ pub struct Import {
     passed_over: u64,
     /// Some of its numbers were unused, but below the name's highest. No digest keeps other writers from those.
     fills_gaps: bool,
+    /// See [`crate::input::Place`].
+    pub first_blank_row: Option<u64>,
 }
 
 #[derive(Default)]
@@ -111,6 +113,7 @@ impl Import {
             written: Sequence(0),
             passed_over: 0,
             fills_gaps: false,
+            first_blank_row: None,
         })
     }
 
@@ -178,7 +181,7 @@ impl Import {
     }
 
     /// For a number that no check covers. It is not free if an earlier run may still be about to store it.
-    fn require_free(&self, sequence: Sequence) -> Result<(), CannotCompare> {
+    fn require_free(&self, sequence: Sequence) -> Result<()> {
         let highest = self.writer.highest_stored().unwrap_or_default();
         let is_taken = match sequence <= highest {
             true => !self.writer.is_known_unused(sequence),
@@ -186,7 +189,16 @@ impl Import {
         };
         if is_taken && !self.trusts_numbers {
             let last_taken = self.recorded_at_start.iter().map(|it| it.last).fold(highest, Ord::max);
-            return Err(CannotCompare { sequence, last_taken });
+            return Err(CannotCompare { sequence, last_taken }.into());
+        }
+        // The user vouches for the lines, and cannot be expected to know how each release has counted them.
+        if let Some(line) = self.first_blank_row.filter(|_| is_taken) {
+            bail!(
+                "number {sequence} may be used already, and follows line {line}, which has only separators. Release 0.2.0 \
+                 gave such a line a number and later ones do not, so --unchecked could skip the wrong event. Give only the \
+                 lines that are not stored yet, with an unused --first-sequence. If 0.2.0 had no part in this import, \
+                 just take such lines out"
+            );
         }
         Ok(())
     }

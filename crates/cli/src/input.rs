@@ -29,6 +29,13 @@ pub struct Input<'a> {
     lines_read: u64,
     /// How many records are still to be given: `record`, and the empty lines before it.
     waiting: u64,
+    first_blank_row: Option<u64>,
+}
+
+pub struct Place {
+    pub line: u64,
+    /// The first line before it that had only separators. Release 0.2.0 took that for an event, and gave it a number.
+    pub first_blank_row: Option<u64>,
 }
 
 impl<'a> Input<'a> {
@@ -45,11 +52,11 @@ impl<'a> Input<'a> {
             }
         });
         let bytes = stream::poll_fn(move |context| chunks.poll_recv(context)).boxed().into_async_read();
-        Self { format, bytes, record: Vec::new(), lines_read: 0, waiting: 0 }
+        Self { format, bytes, record: Vec::new(), lines_read: 0, waiting: 0, first_blank_row: None }
     }
 
-    /// The next record without its terminator, and the number of its line.
-    pub async fn next(&mut self) -> Result<Option<(&[u8], u64)>> {
+    /// The next record without its terminator, and where it is.
+    pub async fn next(&mut self) -> Result<Option<(&[u8], Place)>> {
         if self.waiting == 0 {
             // An empty line is known to be an event only once something has followed it.
             loop {
@@ -61,11 +68,14 @@ impl<'a> Input<'a> {
                     if !(self.format.is_text() && self.record.is_empty()) {
                         break;
                     }
+                } else if self.format.parse(&self.record).is_ok() {
+                    self.first_blank_row.get_or_insert(self.lines_read);
                 }
             }
         }
         self.waiting -= 1;
-        Ok(Some((if self.waiting == 0 { &self.record } else { &[] }, self.lines_read - self.waiting)))
+        let place = Place { line: self.lines_read - self.waiting, first_blank_row: self.first_blank_row };
+        Ok(Some((if self.waiting == 0 { &self.record } else { &[] }, place)))
     }
 
     async fn read_record(&mut self) -> Result<bool> {

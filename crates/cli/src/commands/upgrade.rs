@@ -11,7 +11,6 @@ use anabranch_processes::Launcher;
 use anabranch_registry::records::{Badge, ControllerRecord, HostRecord, LogRecord, LogServerRecord, Salvage};
 use anabranch_registry::{Finalised, FoundCluster, Registry, ReleasedCluster};
 use anabranch_storage::{Location, LongTerm};
-use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result, bail, ensure};
@@ -187,11 +186,8 @@ async fn is_old_node_at(env: &Env, address: &Address, cluster: ClusterId) -> boo
     let peer = Peer::new(env, address.clone(), settings);
     match env.timeout(GREETING_TIMEOUT, peer.call(&Probe)).await {
         Some(answer) => matches!(answer, Err(Error::WrongVersion { .. })) || peer.has_older_server(),
-        // The kernel still accepts connections for a process that is paused.
-        None => matches!(
-            env.timeout(GREETING_TIMEOUT, env.clone().with_tls(None::<NodeCerts>).connect(address)).await,
-            Some(Ok(_))
-        ),
+        // The kernel still accepts connections for a process that is paused, though no TLS handshake would end.
+        None => matches!(env.timeout(GREETING_TIMEOUT, Env::real().connect(address)).await, Some(Ok(_))),
     }
 }
 

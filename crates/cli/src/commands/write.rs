@@ -17,7 +17,7 @@ use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
 use crate::exit::PartlyDone;
 use crate::import::{CannotCompare, Import, InputChanged, UsedNumbers};
-use crate::input::Input;
+use crate::input::{Input, Place};
 use crate::output::Output;
 use crate::units;
 
@@ -187,7 +187,10 @@ async fn copy(
     let format = settings.format.format(settings.client.json);
     let (mut input, mut buffer) = (Input::stdin(&format), BytesMut::new());
     let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
-    while let Some((record, line)) = sink.wait_for(input.next()).await? {
+    while let Some((record, Place { line, first_blank_row })) = sink.wait_for(input.next()).await? {
+        if let Sink::Named(import) = sink {
+            import.first_blank_row = first_blank_row;
+        }
         let mut given = format.parse(record).with_context(|| format!("line {line}"))?;
         ensure!(given.sequence.is_none() || settings.writer.is_some(), "`sequence` needs --writer");
         last = given

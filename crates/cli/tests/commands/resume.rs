@@ -113,6 +113,24 @@ fn a_line_that_fills_a_gap_does_not_hide_changes_to_the_others() {
     assert_eq!(shell.run("read s"), "a\nc\nb");
 }
 
+/// The first run stores what release 0.2.0 did for the lines `a,1`, `b,2`, `,` and `c,3`.
+#[test]
+fn an_import_that_gave_a_blank_row_a_number_is_refused_and_loses_no_later_line() {
+    let (shell, resume) = (Shell::with_streams(&["s"]), format!("{RESUME} --key-separator , --unchecked"));
+    let line = |(key, data): (&str, &str)| format!("{{\"key\":\"{key}\",\"data\":\"{data}\"}}\n");
+    let stored = String::from_iter([("a", "1"), ("b", "2"), ("", ""), ("c", "3")].map(line));
+    shell.pipe(stored, "write s --writer w --json");
+
+    shell.fails_with(&[1], "a,1\nb,2\n,\nc,3\nd,4\n", &resume, "the input has changed");
+    let from_line_two = format!("{resume} --first-sequence 2");
+    shell.fails_with(&[1, 4], "b,2\n,\nc,3\nd,4\ne,5\n", &from_line_two, "line 2, which has only separators");
+    shell.pipe("d,4\n,\ne,5\n", &format!("{resume} --first-sequence 5"));
+    let read = shell.run("read s");
+    let mut read = Vec::from_iter(read.split_whitespace());
+    read.sort_unstable();
+    assert_eq!(read, ["1", "2", "3", "4", "5"]);
+}
+
 #[tokio::test]
 async fn numbers_that_another_program_has_used_are_refused_unless_the_user_vouches_for_them() {
     let shell = Shell::with_streams(&["s"]);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anabranch_client::*;
-use anabranch_model::Token;
+use anabranch_model::{Build, Token};
 use anabranch_platform::Env;
 use anabranch_tls::CA_FILE;
 use serde::Deserialize;
@@ -21,6 +21,9 @@ type Events = BTreeMap<String, Vec<String>>;
 pub struct Expected {
     #[serde(skip)]
     folder: PathBuf,
+    /// What its clients pose as, if not this build.
+    #[serde(skip)]
+    pub build: Option<Build>,
     cluster: ClusterId,
     /// By stream.
     events: BTreeMap<String, Events>,
@@ -79,7 +82,7 @@ impl Expected {
         let deadline = Some(Duration::from_secs(120));
         let settings =
             Settings { credentials, call_deadline: deadline, write_deadline: deadline, ..Default::default() };
-        Client::connect_with(&Env::real(), hosts, settings).await
+        Client::connect_with(&Env::real().as_build(self.build.unwrap_or(Build::THIS)), hosts, settings).await
     }
 
     /// Checks all that is stored, goes on with all that was begun, and checks again.

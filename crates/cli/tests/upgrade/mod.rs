@@ -4,6 +4,7 @@ mod checks;
 mod crashes;
 mod deployed;
 mod fixture;
+mod old_clients;
 mod refusals;
 mod storage;
 mod up;

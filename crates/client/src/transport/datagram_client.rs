@@ -108,12 +108,13 @@ impl Expected {
 impl DatagramClient {
     pub fn new(env: &Env) -> Self {
         let (awaited, endpoints, udp) = Default::default();
-        let version = Protocol::of_this_build().version.into();
+        let version = Protocol::of_this_build().version_at(env.level().build.level).into();
         Self { env: env.clone(), encryption: Encryption::new(env), version, awaited, endpoints, udp }
     }
 
     pub fn set_level(&self, level: Level) {
-        self.version.store(Protocol::of_this_build().version_at(level), Relaxed);
+        self.version
+            .store(Protocol::of_this_build().version_at(level.min(self.env.level().build.level)), Relaxed);
     }
 
     /// `None` for a write if too many are unanswered.

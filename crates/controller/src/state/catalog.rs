@@ -67,7 +67,7 @@ impl State {
             last_transaction: transactions.last_ids(),
         };
         VERSIONS.encode_as::<OwnedSavedState>(level, &saved).map_err(|what| {
-            Error::Invalid(format!("the last release cannot back up {what}; upgrade the backup's program"))
+            Error::Invalid(format!("{what} cannot be backed up until the upgrade is finalised"))
         })
     }
 

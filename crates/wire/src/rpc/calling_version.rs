@@ -3,7 +3,7 @@
 //! Calls leave before the server's hello has come, which saves every connection a round trip. So a caller that could meet an
 //! older server keeps them until then. Such a server acts on none of them, and they are sent again in order, in its version.
 
-use anabranch_model::{Result, codec};
+use anabranch_model::{Build, Result, codec};
 use anabranch_platform::not_finalised;
 use anabranch_schema::Direction::{FromRelease, ToRelease};
 use bytes::Bytes;
@@ -25,12 +25,23 @@ pub(super) enum CallingVersion {
 }
 
 impl CallingVersion {
-    pub fn new(protocol: Protocol) -> Self {
-        protocol.previous.map_or(Self::Own, |_| Self::Unknown(Vec::new()))
+    /// Also gives what its hello offers. A test can pose as the last release's build, which has only the older version.
+    pub fn new(protocol: Protocol, build: Build) -> (Self, Protocol) {
+        let version = protocol.version_at(build.level);
+        match protocol.previous {
+            None => (Self::Own, protocol),
+            Some(previous) if version < protocol.version => {
+                (Self::Previous(previous), Protocol { version, previous: None })
+            }
+            Some(_) => (Self::Unknown(Vec::new()), protocol),
+        }
     }
 
     /// Gives the calls that the server has passed over.
     pub fn agree(&mut self, ours: Protocol, servers_version: u8) -> Vec<SentCall> {
+        if matches!(self, Self::Previous(_)) {
+            return Vec::new();
+        }
         let previous = ours.previous.filter(|_| servers_version < ours.version);
         match std::mem::replace(self, previous.map_or(Self::Own, |it| Self::Previous(it))) {
             Self::Unknown(sent) if previous.is_some() => sent,

@@ -113,12 +113,13 @@ impl Connection {
         let (heartbeat, cluster) = (settings.rpc_timeout / TICKS_PER_TIMEOUT, settings.cluster);
         let registration = if let CallerRole::Node(registration) = caller { registration } else { None };
         let (names_caller, is_from_node) = (registration.is_some(), matches!(caller, CallerRole::Node(_)));
+        let (version, protocol) = CallingVersion::new(protocol, env.level().build);
         let plain = Hello::new(protocol, env.level().build.release, cluster);
         let mut hello = Hello { heartbeat, boot, names_caller, is_from_node, ..plain }.encode();
         registration.into_iter().for_each(|it| it.encode_into(&mut hello));
         let connection = Arc::new(Self {
             outbox: Outbox::starting_with(&hello, None),
-            calls: Mutex::new(Calls { version: CallingVersion::new(protocol), ..Calls::default() }),
+            calls: Mutex::new(Calls { version, ..Calls::default() }),
             called: Notify::new(),
             ticker: Ticker::default(),
             heard: AtomicBool::new(false),
