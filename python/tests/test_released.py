@@ -1,4 +1,4 @@
-"""Today's build opens what the real release 0.2.0 stored. formats/fixtures/0.2.0/make_site.py wrote it."""
+"""Today's build opens what the real releases stored. Each one's make_site.py in formats/fixtures wrote it."""
 
 import json
 import shutil
@@ -16,12 +16,13 @@ from cluster import ROOT, TARGET, up
 import anabranch
 
 YEAR_2100 = 4_102_444_800
+BACKUP_VERSION = 3
 
 
-@pytest.fixture(autouse=True)
-def site(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+@pytest.fixture(autouse=True, params=["0.2.0", "0.3.0"])
+def site(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     monkeypatch.chdir(tmp_path)
-    subprocess.run(["tar", "-xJf", ROOT / "formats/fixtures/0.2.0/site.tar.xz"], check=True)
+    subprocess.run(["tar", "-xJf", ROOT / f"formats/fixtures/{request.param}/site.tar.xz"], check=True)
     yield
     shutil.rmtree(tmp_path)
 
@@ -92,17 +93,17 @@ def back_up(location: str) -> set[int]:
     return {file.read_bytes()[0] for file in set(Path(location).rglob("*index-*")) - before}
 
 
-def test_a_killed_cluster_is_whole_and_is_backed_up_before_and_after_finalising() -> None:
+def test_a_killed_cluster_is_whole_and_its_backups_go_on_at_the_same_locations() -> None:
     with running("cluster") as client:
         check(client, 100)
         go_on(client, 110)
-        assert back_up("backup") == {1}, "until it is finalised, the release must be able to read it"
-    with running("cluster", "--finalise") as client:
+        assert back_up("backup") == {BACKUP_VERSION}
+    with running("cluster") as client:
         client.commit(told("transaction"), participants=1)
         client.wait_until_readable(told("transaction"))
         assert [it.data for it in client.reader("pending", until="tail")] == [b"undecided"]
         go_on(client, 120)
-        assert back_up("standby") == {2}
+        assert back_up("standby") == {BACKUP_VERSION}
     for location, last in [("backup", 110), ("standby", 120)]:
         with running(f"from-{location}", f"--from-backup={location}") as client:
             check(client, last)
@@ -115,6 +116,20 @@ def test_the_releases_backups_are_restored(location: str) -> None:
         go_on(client, 110)
 
 
+@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("flags", [["cluster"], ["restored", "--from-backup=backup"]])
+def test_a_writers_generation_and_the_gaps_between_its_numbers_are_kept(flags: list[str]) -> None:
+    with running(*flags) as client:
+        with client.named_writer("payments", "till", generation=told("generation")) as till:
+            till.write(100, "card-0", "100")
+        check(client, 100)
+        with client.named_writer("orders", "scattered") as scattered:
+            for number in range(1, 41):
+                scattered.write(number * number, "key", str(number * number))
+        assert [int(it.data) for it in client.reader("orders", until="tail")] == [n * n for n in range(1, 41)]
+
+
+@pytest.mark.parametrize("site", ["0.2.0"], indirect=True)
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1043: the release kept no hashes")
 def test_a_later_use_of_a_name_is_not_taken_for_one_that_began_under_the_release() -> None:
     with running("restored", "--from-backup=backup") as client:
@@ -123,16 +138,14 @@ def test_a_later_use_of_a_name_is_not_taken_for_one_that_began_under_the_release
             till.write(1, "card-1", "of another day").wait()
 
 
-def test_a_standby_goes_on_through_an_upgrade_and_each_stage_of_it_is_restored() -> None:
-    """Until the finalising, nodes restart as for a roll back, and only the release's formats are saved."""
+def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_stage_is_restored() -> None:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         listen = f"--listen=127.0.0.2:{probe.getsockname()[1]}"
-    stages = [(110, [], 1), (120, [], 1), (130, ["--finalise"], 2)]
     command = [str(TARGET / "debug/anabranch"), "backup", "--follow", "--to=standby"]
     with ExitStack() as stack:
         standby = None
-        for last, flags, version in stages:
-            with running("cluster", listen, *flags) as client:
+        for last in [110, 120, 130]:
+            with running("cluster", listen) as client:
                 if standby is None:
                     standby = stack.enter_context(subprocess.Popen(command))
                     stack.callback(standby.kill)
@@ -143,6 +156,6 @@ def test_a_standby_goes_on_through_an_upgrade_and_each_stage_of_it_is_restored()
                     assert standby.poll() is None
                     time.sleep(0.1)
                     new = set(Path("standby").rglob("*index-*-standby-*")) - before
-            assert sorted(new)[1].read_bytes()[0] == version
+            assert sorted(new)[1].read_bytes()[0] == BACKUP_VERSION
             with running(f"from-{last}", "--from-backup=standby") as client:
                 check(client, last)
