@@ -118,6 +118,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [migration](migration.md): opening what release 0.1.0 stored, through its frozen schemas.
 - [versioned-formats](versioned-formats.md): a design for rolling upgrades, with rollback.
 - [rolling-upgrades](rolling-upgrades.md): building that design, and upgrading between two real builds under load.
+- [upgrade-with-a-stop](upgrade-with-a-stop.md): why the servers stop once for 0.4.0, and how long clients wait.
 - [renewing-credentials](renewing-credentials.md): replacing tokens and certificates without a restart, and the access log.
 
 ## Checking it

@@ -18,4 +18,4 @@ The controller refuses it too, once the upgrade is finalised. A repeat is still 
 
 ## Cost
 
-Old clients must give `--writes` or `participants`, as their manual's examples do. Until the upgrade is finalised they are as they were, so that they keep running.
+Old clients must give `--writes` or `participants`, as their manual's examples do. Release 0.3.0 left them as they were until its upgrade was finalised. Since [0.4.0](../upgrade-with-a-stop.md) the controller always checks.

@@ -15,7 +15,7 @@ Requests are ordered by the ids that the leader issues. A direct undrain has non
 With each request id, the sender of a log server's drain reads the revision of that server's record. No copy sets the flag once the record has another. A sender that is still waiting takes a new id, as it does when any other change comes first.
 That replaces the revision which the controller logged for bug 1242.
 
-A drain that passes through a node or client of 0.2.0 has no revision. Only its first copy may set the flag, so it still has this bug.
+A drain that passes through a node or client of 0.2.0 had no revision, and kept this bug. [Release 0.4.0](../upgrade-with-a-stop.md) refuses those nodes and clients, and takes any drain without a revision for stale.
 
 ## Test
 

@@ -6,7 +6,7 @@
 
 **Fix.** The primary container chooses the generation as it registers it. Refusing a stale choice was rejected, since busy names would starve each other.
 
-A name that is opened by a client of 0.2.0, or through one of its hosts, still gets the client's choice. That request looks just like a registration with a further container.
+A name that is opened by a client of 0.2.0, or through one of its hosts, still got the client's choice, since that request looks just like a registration with a further container. [Release 0.4.0](../upgrade-with-a-stop.md) refuses those clients and hosts.
 
 **Test.** `a_use_that_was_being_opened_during_the_backup_is_not_called_forgotten`. The model of one till had missed it.
 

@@ -14,7 +14,7 @@ An independent test tried the next release on a folder once. The earlier release
 
 ## Tests
 
-`test_a_killed_cluster_is_whole_and_is_backed_up_before_and_after_finalising`.
+It had one with the fixture of 0.2.0. [Release 0.4.0](../upgrade-with-a-stop.md) cannot run at an earlier level, so its `up` upgrades an old folder at once and says so, as for 0.1.0. The flag is for later upgrades, and has no test until there is one.
 
 ## Cost
 

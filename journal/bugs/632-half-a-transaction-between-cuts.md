@@ -23,7 +23,7 @@ Refusing every start that a pass has overtaken needed no new field, but would ha
 The cost is that a program which brings a copy of a table from a position to a named cut is now refused once it has fallen behind a pass. A position does not say whether it is a cut, so it cannot be told from a replay.
 A base that was written before the upgrade was finalised has no record, so every such read that starts in it is refused.
 A read in pages from the head to a named cut is refused if a pass ends in between, and each page asks the controller for the head. A group's position in a base does not name the base, nor does that of a time which lies before a tombstone that has gone. So those are refused even before the next pass.
-A client of release 0.2.0 takes a marked place for one that needs no tombstone, so it must not be given a time's position that a newer client saved long ago.
+A client of release 0.2.0 took a marked place for one that needs no tombstone. [Release 0.4.0](../upgrade-with-a-stop.md) refuses those clients.
 
 ## Tests
 
