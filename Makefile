@@ -1,27 +1,41 @@
-.PHONY: build build-kafka profile check demo dist test test-real test-simulated test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
 
+# Link-time optimisation and debug information are left to the guided build, since they take minutes.
+QUICKLY = CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_DEBUG=false
+BUILD = $(QUICKLY) cargo build --release --locked --bin anabranch
+
+# Leaves anabranch and anabranch-bench in target/release.
 build:
+	$(BUILD) --bin anabranch-bench
+
+build-audit:
+	$(BUILD) --bin anabranch-audit
+
+# The same two programs, fully optimised, for releases and for figures that are compared. It takes several times as long.
+build-guided:
 	scripts/guided-build
 
 # Records the profile that guides the compiler. It takes about fifteen minutes.
 profile:
 	scripts/train-profile
 
-# As `build`, with a benchmark that can also run Kafka, which this fetches. It needs JDK 17 and Maven.
+# As `build-guided`, with a benchmark that can also run Kafka, which this fetches. It needs JDK 17 and Maven.
 build-kafka:
 	rm -rf target/kafka
 	mvn -B -q -f testing/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"
 	scripts/guided-build --features anabranch-bench/kafka
 
 # What users install, in target/dist: an archive of the programs, and a Python wheel.
-dist: build
+dist:
+	scripts/guided-build --bin anabranch-demo
 	scripts/dist
 
 # The fraud pipeline in examples/, through a scale-up, a crash and a scale-down, to its audit.
-demo: build
+demo:
+	$(BUILD) --bin anabranch-demo
 	target/release/anabranch-demo
 
 # The quick checks: formatting, clippy, unit tests, formats, the mutants' fit, the tests that documents cite, and a few seeds.
@@ -30,22 +44,28 @@ check: lint
 	cargo nextest run --workspace --locked --lib --bin anabranch-mutants --test guarantees --test sim \
 		-E 'not binary(sim) or test(one_seed_twice)'
 
-# Everything is built first, since a build would replace programs that other tests are running.
-# With enough cores, the simulated tests run beside those of real processes, at the lowest priority.
-test: tools lint lint-python
-	scripts/licences >/dev/null
+# Every check. The targets from here to `test-audit` are its stages, with `tools`, `lint` and `lint-python`.
+test:
+	@scripts/test
+
+test-programs:
 	cargo build --workspace --locked --bins --tests --examples
+
+test-docs:
+	scripts/licences >/dev/null
 	cargo test --workspace --locked --doc
-	$(MAKE) --keep-going --output-sync --jobs=$$(($$(nproc) < 16 ? 1 : 2)) test-simulated test-real
 
 test-simulated:
-	nice -n 19 cargo nextest run --workspace --locked --profile simulated
+	cargo nextest run --workspace --locked --profile simulated
 
 test-real:
-	umask 022; failed=0; \
-	cargo nextest run --workspace --locked --profile real || failed=1; \
-	(cd python && $(VENV)/pytest) || failed=1; \
-	target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6 && exit $$failed
+	umask 022; cargo nextest run --workspace --locked --profile real
+
+test-pytest:
+	umask 022; cd python && $(VENV)/pytest --numprocesses auto $(PYTEST)
+
+test-audit:
+	umask 022; target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
 test-python: lint-python
@@ -61,14 +81,14 @@ lint-python:
 
 # Runs the runbook's rolling upgrade, roll back, upgrade and finalising under the audit's load, from this build to the example
 # in formats/example. It fails if anything is lost, or if a write waits over 250 ms. It needs root, and a quiet machine.
-test-upgrade: build
+test-upgrade: build-audit
 	@scripts/require etcd curl jq ip nft
-	scripts/build-next-release --release
+	$(QUICKLY) scripts/build-next-release --release
 	target/release/anabranch-audit scenarios rolling-upgrade rough-upgrade --clusters 1 --next-build target/next-release/anabranch
 
 # Breaks real clusters under load, and judges what their clients saw: first at random, and then by script, whatever came of
 # that. AUDIT may give flags for the first, such as --seed 7, and SCENARIOS may name some of the second.
-audit: build tools
+audit: build-audit tools
 	@python/tools/install dev
 	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT); storms=$$?; \
 		target/release/anabranch-audit run --light --clusters 4 $(AUDIT) || storms=1; \
@@ -79,7 +99,7 @@ audit: build tools
 # Without FIRST_SEED, the simulator starts at 0 and the audit draws its own. Under 100,000 SEEDS need not reach the rarest paths.
 SEEDS ?= 100000
 FROM_SEED = $(FIRST_SEED:%=--seed %)
-soak: build tools
+soak: build-audit tools
 	cargo run --profile sim --locked -p anabranch-sim -- ledger $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- pipeline $(FROM_SEED) --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- redelivery $(FROM_SEED) --seeds $(SEEDS)
@@ -128,12 +148,12 @@ squeeze: build
 
 # Offers the pipeline 1, 2, 4 and 10 times what two cores carry. It fails if the far end gets under 90% of its best rate, a log
 # changes hands, or latency is not normal 10 s after the backlog. It takes ten minutes, and 15 GB under TMPDIR. BENCH may give flags.
-bench-overload: build
+bench-overload: build-guided
 	@scripts/require etcd
 	scripts/bench-overload $(BENCH)
 
 # What one host carries with 1, 2, 4 and 8 cores. It needs 24 more, five minutes, and 25 GB under TMPDIR. BENCH may give flags.
-bench-ceiling: build
+bench-ceiling: build-guided
 	@scripts/require etcd
 	scripts/bench-ceiling $(BENCH)
 
@@ -158,12 +178,12 @@ bench-state-kafka:
 	scripts/bench-kafka-streams $(KEYS) $(UPDATES)
 
 # Reads through HTTP and Python. With BENCH=search, a start from a time in 20 GB, and with BENCH=compaction, a million keys.
-bench-readers: build
+bench-readers: build-guided
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/readers.py $(or $(BENCH),interfaces)
 
 # A write, a read and a stage through Rust, the command, HTTP, Python and asyncio. BENCH=HTTP times only those rows.
-bench-interfaces: build
+bench-interfaces: build-guided
 	@python/tools/install release
 	cargo build --release -p anabranch-client --example timed
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/interfaces.py $(BENCH)
@@ -175,13 +195,13 @@ bench-restart:
 
 # One container against MinIO, 30 to 100 ms away. It fails under 200 MB/s of tiering or 100 MB/s of cold reading, over two requests
 # an object, or if retention falls behind. It takes four minutes, and 6 GB under TMPDIR. BENCH may give flags.
-bench-s3: build
+bench-s3: build-guided
 	@scripts/require minio
 	scripts/bench-s3 $(BENCH)
 
 # A standby 100 ms from its target. It fails over 5 s of lag at p99, 15% of the pipeline's score, or 30 s to promote 1 GB or 20.
 # It takes six minutes, and 50 GB under TMPDIR. BENCH may give flags.
-bench-standby: build
+bench-standby: build-guided
 	@scripts/require etcd
 	scripts/bench-standby $(BENCH)
 
