@@ -156,6 +156,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
 - [advisories](advisories.md): the dependencies, checked against a public database.
 - [cost-since-0.2.0](cost-since-0.2.0.md): what the fixes since that release cost.
+- [whole-or-refused](whole-or-refused.md): what evidence a read from a time, and a lag of 0, must have.
 - [changes-that-need-force](changes-that-need-force.md): one judge of all that a request would take from groups.
 - [unruly-applications](unruly-applications.md): programs that misuse the client at random, and what they find in release 0.2.0.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.

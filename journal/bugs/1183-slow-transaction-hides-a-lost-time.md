@@ -35,3 +35,5 @@ The controller's log and the protocol have new fields. Each of retention's cuts 
 Cuts and seals from before an upgrade from 0.2.0 was finalised have no times. Only the first two checks cover their events.
 
 `a_group_is_refused_the_time_of_an_event_that_expired_after_a_restore` passes without the times from the backup's index, so no test needs that step yet.
+
+The first two checks have since [been deleted](../whole-or-refused.md), and a head without a recorded time refuses every time.

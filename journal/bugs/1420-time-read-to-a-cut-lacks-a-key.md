@@ -20,9 +20,10 @@ A reader from a time, or from a time's position in a base, now makes the same ch
 
 ## Cost
 
-Every read from a time that has an end asks the controller once more. As from the head, any later event in the base refuses the read, even one that has replaced nothing.
+Every read that starts past its end, for some keys, asks the controller once more. As from the head, any later event in the base refuses the read, even one that has replaced nothing.
 
-## What is left
+## A time's position
 
-An independent test of this fix found that a time's position is not checked if the base has no event of that time or later. It then lies in the live segments, and looks like any other position.
-That happens when the replacing event is dated before the time, as a slow transaction's is. `a_times_position_leaves_out_no_key_that_an_event_of_an_earlier_time_has_replaced` is expected to fail. No fix has been tried.
+An independent test of this fix found that a time's position was not checked if the base had no event of that time or later. It then lies in the live segments, and looks like any other position.
+That happens when the replacing event is dated before the time, as a slow transaction's is. So the check [no longer asks how a start was made](../whole-or-refused.md).
+`a_times_position_leaves_out_no_key_that_an_event_of_an_earlier_time_has_replaced` and `a_read_from_any_time_up_to_any_cut_is_whole_or_refused` test that.

@@ -197,8 +197,17 @@ impl Client {
         key: &[u8],
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Option<KeyState>> {
-        let Some(changelog) = self.group(group).await?.changelog else { return Ok(None) };
-        state::look_up(&self.stream(changelog.as_str()).await?, key, allowance).await
+        let mut missed = None;
+        while let Some(name) = self.group(group).await?.changelog {
+            let changelog = self.stream(name.as_str()).await;
+            let id = changelog.as_ref().ok().map(Stream::id);
+            match async { state::look_up(&changelog?, key, allowance.clone()).await }.await {
+                // A reset has cleared the state meanwhile, and the group may have a new changelog by now.
+                Err(Error::NotFound(_) | Error::UnknownStream(_)) if missed.replace(id) != Some(id) => {}
+                found => return found,
+            }
+        }
+        Ok(None)
     }
 
     /// Deletes its positions and its state. Refused while the group has members.

@@ -24,26 +24,16 @@ pub async fn first_after(source: &Stream, start: &Position, head: &Position) -> 
     first_between(source, start, Position { places: Found::first_of(places), ..*head }).await
 }
 
-/// Refuses `time`, whose position is `start`, if events of that time or later may have expired.
-///
-/// Release 0.2.0 did not record their times, so it also goes by when they were stored. A kept earlier event proves nothing,
-/// since it may have been slow. Only for a time from before the stream was made does that have to do.
+/// Refuses `time`, whose position is `start`, unless every event that has expired is known to be dated earlier.
 pub async fn require_none_since(source: &Stream, time: Timestamp, start: &Position) -> Result<()> {
     let Some(head) = head_past_events(source).await? else { return Ok(()) };
     let stream = source.describe().await?;
-    let is_history = stream.first_epoch == Epoch(0) && stream.epochs.first().is_some_and(|made| time < *made);
-    let is_safe = Some(time) > stream.latest_expired
-        && !position::is_behind(start, &head)
-        && (stream.head_time.is_some_and(|head_time| time > head_time)
-            || (is_history && first_between(source, &head, start.clone()).await?.is_some()));
-    is_safe.then_some(()).ok_or_else(|| refusal(source))
-}
-
-/// Refuses a time's position if all the kept events follow it. A writer may have dated expired ones ahead too, under release 0.2.0.
-pub async fn require_none_dated_ahead(source: &Stream, start: &Position) -> Result<()> {
-    let Some(head) = head_past_events(source).await? else { return Ok(()) };
-    let is_safe = first_between(source, &head, start.clone()).await?.is_some()
-        || first_between(source, &head, source.tail().await?).await?.is_none();
+    let latest_expired = match stream.last_shared_commit {
+        Some(_) => stream.latest_expired.or(Some(Timestamp(0))),
+        // The stream is older than the record of its events' times, which lacks the segments that were sealed by then.
+        None => stream.latest_expired.zip(stream.head_time).map(|(dated, stored)| dated.max(stored)),
+    };
+    let is_safe = latest_expired.is_some_and(|latest| time > latest) && !position::is_behind(start, &head);
     is_safe.then_some(()).ok_or_else(|| refusal(source))
 }
 

@@ -1,7 +1,8 @@
 //! Resetting a reader group, and joining one that reads several streams.
 
 use anabranch_model::{Cut, Error, Result, Timestamp, Token};
-use anabranch_wire::calls::control::{GroupDescription, RequestId, ResetGroup, StateReset};
+use anabranch_wire::calls::control::{GroupDescription, RequestId, RequestReport, ResetGroup, StateReset};
+use parking_lot::Mutex;
 
 use crate::{Client, Stream, Worker, WorkerOptions, expired, group_start, parse_time, position};
 
@@ -38,6 +39,13 @@ pub struct ResetOptions {
     pub dry_run: bool,
 }
 
+#[derive(Clone, Debug)]
+pub struct ResetOutcome {
+    /// The group just as the reset found it. `None` if the controller no longer has that on record.
+    pub before: Option<GroupDescription>,
+    pub after: GroupDescription,
+}
+
 impl Client {
     /// As [`Stream::worker`], for a stage with several sources. A worker gets each of its keys' events from all of them,
     /// in order within each source, and in no set order between them. [`Batch::source`](crate::Batch::source) says which.
@@ -47,16 +55,17 @@ impl Client {
 
     /// Moves a group that has no members, and describes it as it then is, or after a dry run as it would be.
     pub async fn reset_group(&self, name: &str, options: ResetOptions) -> Result<GroupDescription> {
-        self.reset_group_with_id(name, options, None).await
+        Ok(self.reset_group_with_id(name, options, None).await?.after)
     }
 
-    /// For a gateway, whose caller may bring its own id, as for [`Client::change`].
+    /// As [`Client::reset_group`], but it also says where the group was. A gateway's caller may bring its own id, as for
+    /// [`Client::change`].
     pub async fn reset_group_with_id(
         &self,
         name: &str,
         options: ResetOptions,
         id: Option<RequestId>,
-    ) -> Result<GroupDescription> {
+    ) -> Result<ResetOutcome> {
         let (group, mut sources) = (self.group(name).await?, Vec::new());
         for source in group.sources() {
             sources.push(self.stream(source.stream.as_str()).await?);
@@ -69,8 +78,6 @@ impl Client {
         if let ResetTo::Time(time) = options.to {
             for (source, position) in sources.iter().zip(&to) {
                 Box::pin(expired::require_none_since(source, time, position)).await?;
-                // Unlike a new group, a reset can delete state.
-                Box::pin(expired::require_none_dated_ahead(source, position)).await?;
             }
         }
         let request = |request_id| ResetGroup {
@@ -81,11 +88,30 @@ impl Client {
             is_dry_run,
             is_to_head: matches!(options.to, ResetTo::Head),
         };
-        let mut after = match is_dry_run {
-            true => self.hosts.query(&request(RequestId::default())).await?,
-            false => self.change(id, request).await?,
+        let last_id = Mutex::new(RequestId::default());
+        let (mut after, before) = match is_dry_run {
+            true => (self.hosts.query(&request(RequestId::default())).await?, Some(group)),
+            false => {
+                let noted_request = |id| {
+                    *last_id.lock() = id;
+                    request(id)
+                };
+                let after = self.change(id, noted_request).await?;
+                (after, self.found_by_reset(last_id.into_inner(), group).await)
+            }
         };
         position::name_cluster_in_group(&mut after, &self.hosts);
-        Ok(after)
+        Ok(ResetOutcome { before, after })
+    }
+
+    /// A worker may have committed and left since the group was `described`, so only the controller's report counts.
+    async fn found_by_reset(&self, id: RequestId, described: GroupDescription) -> Option<GroupDescription> {
+        let RequestReport::Reset { before, .. } = self.request_report(id).await.ok()?? else { return None };
+        let positions =
+            |group: &GroupDescription| Vec::from_iter(group.sources().into_iter().map(|it| it.position));
+        // The report's lag is only by the hosts' last reports.
+        let is_unchanged =
+            positions(&before) == positions(&described) && before.changelog == described.changelog;
+        Some(if is_unchanged { GroupDescription { members: Vec::new(), ..described } } else { *before })
     }
 }

@@ -70,7 +70,7 @@ pub use anabranch_wire::calls::tokens::TokenDescription;
 pub use anabranch_wire::input_digest::InputDigest;
 pub use client::Client;
 pub use compactor::Compactor;
-pub use groups::{ResetOptions, ResetTo};
+pub use groups::{ResetOptions, ResetOutcome, ResetTo};
 pub use losses::FoundLoss;
 pub use reader::last::find_last;
 pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};

@@ -60,7 +60,7 @@ impl Place {
         if self.began_at_a_time() { 0 } else { self.first_base() }
     }
 
-    pub fn began_at_a_time(&self) -> bool {
+    fn began_at_a_time(&self) -> bool {
         self.is_compacted() && self.segment.container.0 & FROM_A_TIME != 0
     }
 

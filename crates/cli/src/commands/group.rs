@@ -1,6 +1,6 @@
 //! `anabranch group`.
 
-use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetTo, StateReset};
+use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetOutcome, ResetTo, StateReset};
 use anabranch_http::group_json::{self, date, group as json, position};
 use anabranch_model::{Error, GroupName, KeyRange, Timestamp};
 use anyhow::Result;
@@ -72,9 +72,9 @@ pub fn run(settings: &Settings) -> Result<()> {
                     dry_run: reset.dry_run,
                 },
             );
-            let (before, after) = (client.group(name).await?, client.reset_group(name, options).await?);
-            let both = group_json::reset(Some(&before), &after, reset.dry_run);
-            let text = describe_reset(&before, &after, reset.dry_run);
+            let ResetOutcome { before, after } = client.reset_group_with_id(name, options, None).await?;
+            let both = group_json::reset(before.as_ref(), &after, reset.dry_run);
+            let text = describe_reset(before.as_ref(), &after, reset.dry_run);
             if reset.dry_run { output.show(&both, text) } else { output.confirm(&both, text) }
         }
         Action::State { group, key } => {
@@ -99,17 +99,19 @@ fn row(group: &GroupDescription) -> String {
     format!("{name}\t{sources}\t{members}\t{bytes}\t{events}\t{}", group.lag_seconds)
 }
 
-fn describe_reset(before: &GroupDescription, after: &GroupDescription, is_dry_run: bool) -> String {
-    let rows = [("before", before), ("after", after)].map(|(when, group)| format!("{when}\t{}", row(group)));
-    let state = match (&before.changelog, &after.changelog) {
-        (None, _) => "none",
+fn describe_reset(before: Option<&GroupDescription>, after: &GroupDescription, is_dry_run: bool) -> String {
+    let groups = before.map(|before| ("before", before)).into_iter().chain([("after", after)]);
+    let rows = groups.map(|(when, group)| format!("{when}\t{}", row(group)));
+    let state = match (before.map(|before| &before.changelog), &after.changelog) {
+        (Some(None), _) | (None, None) => "none",
         (_, None) => "cleared, so every key starts with no value and no timer",
         _ => "kept, so events that are read again count in it twice, and those that are skipped never do",
     };
     let ending =
         if is_dry_run { "This was a dry run, and nothing has changed." } else { "The group has been reset." };
     let rows = table(&format!("\t{HEADING}"), rows);
-    format!("{rows}\n\nkeyed state: {state}\nposition before: {}\n{ending}", position(before))
+    let before = before.map_or("not known".into(), |before| position(before).to_string());
+    format!("{rows}\n\nkeyed state: {state}\nposition before: {before}\n{ending}")
 }
 
 fn describe_state(KeyState { value, expires_at, timers }: &KeyState) -> String {

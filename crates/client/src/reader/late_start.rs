@@ -1,4 +1,4 @@
-//! Checks the keys that a reader from a time starts at or past its limit.
+//! Checks the keys that a reader starts past its limit, however that start was made.
 //!
 //! A time is looked for among the events that are kept. So a start may be that late only because a pass has removed the
 //! events before the limit, and no read would then find that out.
@@ -13,6 +13,10 @@ use super::subscription::LegReader;
 use crate::Stream;
 use crate::tuning::{MIN_READ_WINDOW_BYTES, SEGMENTS_SEARCHED_AT_ONCE};
 
+pub fn is_late(cursor: &Cursor) -> bool {
+    !passed_limits(cursor).is_empty()
+}
+
 /// Moves the cursor's limit past the base if `may_go_later`, and otherwise refuses a limit that the base has overtaken.
 pub async fn settle_limit(
     stream: &Stream,
@@ -25,7 +29,7 @@ pub async fn settle_limit(
         if may_go_later {
             cursor.stop_no_sooner_than(&Vec::from_iter(base.parts.iter().map(|part| part.cut)));
         }
-        match require_not_overtaken(stream, &base, &reached_limits(cursor)).await {
+        match require_not_overtaken(stream, &base, &passed_limits(cursor)).await {
             Err(Error::NotFound(_)) if replaced.replace(base.id) != Some(base.id) => {}
             outcome => return outcome,
         }
@@ -33,9 +37,13 @@ pub async fn settle_limit(
     Ok(())
 }
 
-fn reached_limits(cursor: &Cursor) -> Vec<Place> {
+/// In a base, a start just at its limit counts too, since the event there may have replaced one before it.
+fn passed_limits(cursor: &Cursor) -> Vec<Place> {
+    let has_passed = |place: &Place, limit: &Place| {
+        limit.next_id() < place.next_id() || (place.is_compacted() && limit.next_id() == place.next_id())
+    };
     let parts = cursor.position().places.iter().flat_map(|place| cursor.split_by_limit(*place));
-    parts.filter_map(|(place, limit)| limit.filter(|limit| limit.next_id() <= place.next_id())).collect()
+    parts.filter_map(|(place, limit)| limit.filter(|limit| has_passed(&place, limit))).collect()
 }
 
 async fn require_not_overtaken(stream: &Stream, base: &Base, limits: &[Place]) -> Result<()> {

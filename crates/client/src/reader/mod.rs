@@ -126,12 +126,8 @@ impl Reader {
             position::require_usable(given, stream).await?;
             given.require_covers(options.key_range())?;
         }
-        let may_start_late = match options.from {
-            Start::Time(_) => options.until.is_some(),
-            _ => options.is_replay() && position.places.iter().any(Place::began_at_a_time),
-        };
         let mut reader = Self::within(stream, position, options, None, allowance);
-        if may_start_late {
+        if late_start::is_late(&reader.cursor) {
             Box::pin(late_start::settle_limit(
                 stream,
                 &mut reader.cursor,

@@ -239,6 +239,20 @@ fn a_slow_transaction_does_not_hide_that_retention_has_passed_a_time() {
 }
 
 #[test]
+fn a_group_is_reset_to_a_time_between_the_expired_events_and_the_kept_ones() {
+    run(1, async |cluster| {
+        let ((input, _), client) = (streams(&cluster).await, cluster.client("admin").await);
+        count_and_stop(&cluster, &["in"]).await;
+        truncate(&cluster, &input).await;
+        let time = cluster.world.node("admin").env().wall_clock();
+        cluster.world.sleep(SECOND).await;
+        write(&input, 0..1).await;
+        let group = client.reset_group("counts", clearing(ResetTo::Time(time), false)).await.unwrap();
+        assert_eq!(group.lag_events, Some(1));
+    });
+}
+
+#[test]
 fn a_join_is_reset_to_a_time_after_a_source_that_has_wholly_expired() {
     run(1, async |cluster| {
         let ((input, _), client) = (streams(&cluster).await, cluster.client("admin").await);

@@ -9,6 +9,7 @@ mod eighty_hosts;
 mod errors;
 mod forgetting;
 mod full_window;
+mod group_answers;
 mod group_start;
 mod groups;
 mod host_links;

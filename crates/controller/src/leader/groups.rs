@@ -11,7 +11,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::backlog::Job;
-use super::{Leader, loss_checks};
+use super::{Leader, lag_check, loss_checks};
 use crate::policy::Timers;
 use crate::state::{Record, Subject};
 
@@ -166,17 +166,14 @@ impl Leader {
                 && self.shows(|rules| rules.group(name).is_ok())
         };
         let mut groups = self.state().describe_groups(is_wanted, length);
-        self.hosts.meter.complete_lag(&mut groups, &self.state().streams, self.context.env.wall_clock());
-        self.journal.answer_freshly(responder, Ok(groups));
+        self.hosts.meter.complete_lag(&mut groups, self.state(), self.context.env.wall_clock());
+        lag_check::answer(self, responder, groups, |groups| groups);
     }
 
     pub(super) fn reset_group(&mut self, Inbound { request, responder, .. }: Inbound<ResetGroup>) {
         let admit = |leader: &mut Self| leader.state().admit_reset(&request, &leader.bounds()).map(Some);
         let (id, subject) = (request.request_id, Subject::Group(request.group.clone(), None));
-        let is_superseded =
-            id != Default::default() && self.state().requests.require_latest(id, &subject).is_err();
         let not_applied = match request.is_dry_run {
-            true if is_superseded => Err(Error::Superseded),
             true => self.state().admit_reset(&request, &self.bounds()).and_then(|reset| {
                 loss_checks::require_no_loss(self, request.request_id, &reset).map(|()| Some(reset))
             }),
@@ -189,10 +186,13 @@ impl Leader {
                 Some(reset) => vec![state.describe_reset(&reset, length)],
                 None => state.describe_groups(|name| *name == request.group, length),
             };
-            meter.complete_lag(&mut groups, &state.streams, self.context.env.wall_clock());
+            meter.complete_lag(&mut groups, state, self.context.env.wall_clock());
             groups.pop().ok_or_else(|| Error::Overtaken(format!("the reset of group {}", request.group)))
         });
-        self.journal.answer_freshly(responder, described);
+        match described {
+            Ok(group) => lag_check::answer(self, responder, vec![group], |mut groups| groups.remove(0)),
+            refusal => self.journal.answer_freshly(responder, refusal),
+        }
     }
 
     pub(super) fn delete_group(&mut self, Inbound { request, responder, .. }: Inbound<DeleteGroup>) {

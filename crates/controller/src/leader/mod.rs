@@ -20,6 +20,7 @@ mod full_log_transactions;
 mod groups;
 mod hosts;
 mod in_flight_calls;
+mod lag_check;
 mod linger;
 mod log_space;
 mod loss_checks;
@@ -166,6 +167,7 @@ struct Leader {
     order_senders: order_dispatcher::OrderDispatcher,
     waits: streams::Waits,
     loss_checks: loss_checks::LossChecks,
+    lag_check: lag_check::LagCheck,
     backups: backups::Backups,
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
@@ -262,6 +264,7 @@ impl Leader {
             order_senders: order_dispatcher::OrderDispatcher::new(context, id, state, &events),
             waits: streams::Waits::default(),
             loss_checks: loss_checks::LossChecks::default(),
+            lag_check: lag_check::LagCheck::start(context, id.epoch),
             backups: backups::Backups::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),

@@ -17,7 +17,7 @@ use super::{ControllerContext, Event, Events};
 use crate::policy::Zones;
 use crate::tuning::LINK_REPORT_TICKS;
 
-const REPORT_WINDOW_BYTES: u32 = 1 << 20;
+pub const REPORT_WINDOW_BYTES: u32 = 1 << 20;
 
 /// The hosts that have reported to this leader, each with the address at which it did.
 pub type Heard = watch::Sender<BTreeSet<(NodeName, Address)>>;

@@ -30,7 +30,7 @@ pub fn make(leader: &Leader, subject: &Subject, effect: Option<&Record>) -> Opti
             let length = |segment| meter.length(segment, &state.streams);
             let before = state.describe_groups(|name| name == group, length).pop()?;
             let mut both = [before, state.describe_reset(reset, length)];
-            meter.complete_lag(&mut both, &state.streams, leader.context.env.wall_clock());
+            meter.complete_lag(&mut both, state, leader.context.env.wall_clock());
             let [before, after] = both.map(Box::new);
             RequestReport::Reset { before, after }
         }

@@ -139,9 +139,19 @@ impl LagMeter {
         if source.lag_bytes == 0 {
             return Some(0);
         }
-        let &(events, bytes) = self.written.get(&source.position.stream).filter(|written| written.1 > 0)?;
-        Some((source.lag_bytes as f64 * events as f64 / bytes as f64).round() as u64)
+        Some(events_in(source.lag_bytes, self.mean_event_bytes(source.position.stream)?))
     }
+
+    /// `None` if this leader has seen none written.
+    pub fn mean_event_bytes(&self, stream: StreamId) -> Option<f64> {
+        let &(events, bytes) = self.written.get(&stream).filter(|written| written.0 > 0)?;
+        Some(bytes as f64 / events as f64)
+    }
+}
+
+/// At least one, since a lag of 0 in any unit means that a group has caught up.
+pub fn events_in(bytes: u64, mean_event_bytes: f64) -> u64 {
+    ((bytes as f64 / mean_event_bytes).round() as u64).max(1)
 }
 
 #[test]

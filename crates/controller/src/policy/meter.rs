@@ -8,7 +8,7 @@ use anabranch_wire::calls::control::GroupDescription;
 use anabranch_wire::calls::orders::{ContainerReport, SegmentReport};
 
 use super::lag_meter::LagMeter;
-use crate::state::{Stream, Streams};
+use crate::state::{State, Stream, Streams};
 
 /// The part of a smoothed rate that the latest sample makes up.
 const SMOOTHING: f64 = 0.1;
@@ -140,8 +140,11 @@ impl Meter {
         is_known.then(|| self.stored.values().filter_map(|(_, streams)| streams.get(&stream)).sum())
     }
 
-    /// Adds the lag in events and seconds. No group is shown as caught up until hosts have said where its sources end.
-    pub fn complete_lag(&self, groups: &mut [GroupDescription], streams: &Streams, wall: Timestamp) {
+    /// Adds the commits that are yet to be merged, and the lag in events and seconds. No group is shown as caught up until
+    /// hosts have said where its sources end.
+    pub fn complete_lag(&self, groups: &mut [GroupDescription], state: &State, wall: Timestamp) {
+        let streams = &state.streams;
+        state.add_unmerged_lag(groups);
         self.mark_unknown_lags(groups, streams);
         self.lag.estimate(groups, streams, wall);
         for group in groups.iter_mut().filter(|group| group.is_lag_unknown) {

@@ -30,6 +30,7 @@ pub use fair_queue::FairQueue;
 pub use health::Health;
 pub use hot_containers::HotContainers;
 pub use hot_hosts::{HotHosts, Sampled};
+pub use lag_meter::events_in;
 pub use meter::Meter;
 pub use overload::Pressures;
 pub use pace::Pace;

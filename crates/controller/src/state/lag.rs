@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{KeyRange, Offset, Position, Segment, SegmentId, StreamId, Timestamp};
+use anabranch_wire::calls::control::GroupDescription;
 
 use super::forgetting::starts;
-use super::{Stream, Streams};
+use super::{State, Stream, Streams};
 
 /// A length that a segment of a stream has reached.
 pub type BacklogEnd = (StreamId, SegmentId, Offset);
@@ -47,7 +48,7 @@ impl<'a> Unread<'a> {
             let read = place.offset.min(length(place.segment.id)).0 as f64;
             bytes += (self.bytes_from(place.segment.id) - read) * share(place.range, place.segment);
         }
-        bytes.round() as u64
+        bytes.ceil() as u64
     }
 
     fn go_back_to(&mut self, oldest: SegmentId, length: impl Fn(SegmentId) -> Offset) {
@@ -67,7 +68,29 @@ impl<'a> Unread<'a> {
     }
 }
 
+impl State {
+    /// A commit is answered before its merges have made the segments any longer.
+    pub fn add_unmerged_lag(&self, groups: &mut [GroupDescription]) {
+        // A shadow that a scale has divided is a piece of several merges.
+        let pieces = self.queues.merges().flat_map(|(stream, pieces)| {
+            pieces.iter().map(move |piece| ((stream, piece.shadow), piece.length.0))
+        });
+        let mut unmerged = BTreeMap::<StreamId, u64>::new();
+        for ((stream, _), bytes) in BTreeMap::from_iter(pieces) {
+            *unmerged.entry(stream).or_default() += bytes;
+        }
+        let bytes_in = |position: &Position| unmerged.get(&position.stream).copied().unwrap_or(0);
+        for group in groups {
+            group.lag_bytes += bytes_in(&group.position);
+            for source in &mut group.other_sources {
+                source.lag_bytes += bytes_in(&source.position);
+                group.lag_bytes += bytes_in(&source.position);
+            }
+        }
+    }
+}
+
 /// The part of a segment's keys that are in `keys`.
-fn share(keys: KeyRange, segment: Segment) -> f64 {
+pub fn share(keys: KeyRange, segment: Segment) -> f64 {
     keys.intersection(segment.range).map_or(0, KeyRange::width) as f64 / segment.range.width() as f64
 }

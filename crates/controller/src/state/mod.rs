@@ -63,7 +63,7 @@ pub use commit::{MAX_ORDER_PIECES, Obstacle};
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
 pub use in_use::Objection;
-pub use lag::{BacklogEnd, Backlogs};
+pub use lag::{BacklogEnd, Backlogs, share};
 pub use placement::{ContainerAssignment, Placement, PlacementChange};
 pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use anabranch_client::{GroupDescription, ResetOptions, ResetTo, StateReset};
-use anabranch_model::{Error, GroupName, Resource};
-use anabranch_wire::calls::control::{DeleteGroup, RequestId, RequestReport, ResetGroup};
+use anabranch_client::{GroupDescription, ResetOptions, ResetOutcome, ResetTo, StateReset};
+use anabranch_model::{GroupName, Resource};
+use anabranch_wire::calls::control::{DeleteGroup, RequestReport};
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
@@ -61,23 +61,6 @@ impl FromRequestParts<Arc<Gateway>> for Group {
 }
 
 impl Group {
-    /// Asks by a dry run, which is refused for its lack of positions unless it is superseded.
-    async fn may_have_been_reset_by(&self, request_id: RequestId) -> Answer<bool> {
-        let dry_run = ResetGroup {
-            request_id,
-            group: self.name.clone(),
-            to: Vec::new(),
-            state: None,
-            is_dry_run: true,
-            is_to_head: false,
-        };
-        match self.caller.client.change(Some(request_id), |_| dry_run.clone()).await {
-            Err(Error::Superseded) => Ok(true),
-            Err(error) if !error.is_refusal() => Err(Failure::harmless(error)),
-            _ => Ok(false),
-        }
-    }
-
     /// A group that is not the caller's is not found.
     async fn describe(&self) -> Answer<GroupDescription> {
         self.caller.list(self.caller.client.group(self.name.as_str())).await.map_err(Failure::harmless)
@@ -115,23 +98,20 @@ pub async fn reset(State(gateway): State<Arc<Gateway>>, group: Group, id: GivenI
         KeepOrClear::Clear => StateReset::Clear,
     });
     let options = ResetOptions { to: ResetTo::parse(&to, gateway.env.wall_clock())?, state, dry_run };
-    let (id, mut before) = (id.filter(|_| !dry_run), Some(group.describe().await?));
+    let id = id.filter(|_| !dry_run);
+    group.describe().await?;
     let first_answer = async || -> Answer<_> {
         let Some(RequestReport::Reset { before, after }) = report(&group.caller, id).await? else {
             return Ok(None);
         };
         Ok(Some(Json(group_json::reset(Some(&before), &after, false))))
     };
-    if let Some(id) = id
-        && group.may_have_been_reset_by(id).await?
-    {
-        // Where it was to go may be gone by now, so that is not looked up again.
-        if let Some(answer) = first_answer().await? {
-            return Ok(answer);
-        }
-        before = None;
+    // Where a repeat was to go may be gone by now, so that is not looked up again.
+    if let Some(answer) = first_answer().await? {
+        return Ok(answer);
     }
-    let after = group.caller.client.reset_group_with_id(group.name.as_str(), options, id).await?;
+    let ResetOutcome { before, after } =
+        group.caller.client.reset_group_with_id(group.name.as_str(), options, id).await?;
     Ok(first_answer().await?.unwrap_or_else(|| Json(group_json::reset(before.as_ref(), &after, dry_run))))
 }
 

@@ -1,5 +1,7 @@
 //! What compaction keeps, and what each kind of reader then gets.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_client::{
@@ -57,7 +59,7 @@ fn each_keys_latest_event_is_kept_with_its_id_and_commit_across_scales() {
         let latest = |events: Vec<StoredEvent>| {
             let facts =
                 |it: StoredEvent| (text(it.key()), (it.id(), it.commit, it.time(), text(it.payload())));
-            std::collections::BTreeMap::from_iter(events.into_iter().map(facts))
+            BTreeMap::from_iter(events.into_iter().map(facts))
         };
         let before = latest(read(&rig.stream, Default::default()).await.unwrap().0);
         rig.stream.set_compaction(Some(Compaction::default())).await.unwrap();
@@ -415,7 +417,6 @@ fn a_read_from_a_time_up_to_a_cut_that_compaction_has_passed_never_leaves_a_key_
 }
 
 #[test]
-#[should_panic(expected = "the key is left out: Ok(\"\")")] // Known bug 1420
 fn a_times_position_leaves_out_no_key_that_an_event_of_an_earlier_time_has_replaced() {
     World::run(1, async |world| {
         let rig = Rig::start(&world, hasty(), 1).await;
@@ -432,4 +433,62 @@ fn a_times_position_leaves_out_no_key_that_an_event_of_an_earlier_time_has_repla
         let read = pairs(&rig, ReadOptions { from, until, ..Default::default() }).await;
         assert!(matches!(read, Err(Error::Truncated { .. })), "the key is left out: {read:?}");
     });
+}
+
+/// Each event is named by a number, and a slow transaction's is dated before the events that it follows.
+#[test]
+fn a_read_from_any_time_up_to_any_cut_is_whole_or_refused() {
+    let (whole, refused) = (Cell::new(0), Cell::new(0));
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let (rig, mut dice) = (Rig::start(&world, hasty(), 2).await, world.rng_for("reads"));
+            compact(&rig).await;
+            let (mut latest, mut cuts, mut times, mut slow) =
+                (BTreeMap::new(), Vec::new(), Vec::new(), Vec::new());
+            for number in 0..24 {
+                let (key, time) = (dice.u8(..4).to_string(), world.env().wall_clock());
+                let mut transaction = rig.client.begin(AGES).await.unwrap();
+                transaction.write(&rig.stream, &key, number.to_string()).await.unwrap();
+                slow.push((transaction, key, time, number));
+                times.push(time);
+                while !slow.is_empty() && dice.u8(..3) > 0 {
+                    let (mut transaction, key, time, number) = slow.swap_remove(dice.usize(..slow.len()));
+                    transaction.commit().await.unwrap();
+                    latest.insert(key, (time, number));
+                }
+                cuts.push((rig.stream.tail().await.unwrap(), latest.clone()));
+                match dice.u8(..8) {
+                    0 => rig.scale(dice.u32(1..4)).await,
+                    1 if !latest.is_empty() => await_pass(&rig).await,
+                    _ => world.sleep(SECOND / 100).await,
+                }
+                for _ in 0..6 {
+                    let (time, (cut, as_of_cut)) =
+                        (dice.choice(&times).unwrap(), dice.choice(&cuts).unwrap());
+                    let from = match dice.bool() {
+                        true => Start::Time(*time),
+                        false => Start::At(rig.stream.position_at(*time).await.unwrap()),
+                    };
+                    let options = ReadOptions { from, until: Some(cut.clone()), ..Default::default() };
+                    let events = match read(&rig.stream, options).await {
+                        Err(Error::Truncated { .. }) => {
+                            refused.update(|count| count + 1);
+                            continue;
+                        }
+                        read => read.unwrap().0,
+                    };
+                    let found =
+                        BTreeMap::from_iter(events.iter().map(|it| (text(it.key()), text(it.payload()))));
+                    for (key, (_, number)) in as_of_cut.iter().filter(|(_, (dated, _))| dated >= time) {
+                        assert_eq!(found.get(key), Some(&number.to_string()), "key {key} from {time:?}");
+                        whole.update(|count| count + 1);
+                    }
+                }
+            }
+        });
+    }
+    assert!(
+        whole.get() > 20 && refused.get() > 20,
+        "{whole:?} keys were read, and {refused:?} reads refused"
+    );
 }

@@ -114,7 +114,7 @@ pub struct GroupDescription {
     pub lag_events: Option<u64>,
     /// For how long, at least, the oldest of that has been readable.
     pub lag_seconds: u64,
-    /// The leader has yet to hear where some of its sources' segments end. `lag_bytes` may then be too low, but is not 0.
+    /// Hosts have not said where some of its sources' segments end. `lag_bytes` may then be too low, but is not 0.
     pub is_lag_unknown: bool,
     pub members: Vec<MemberDescription>,
     /// The stream that holds its keyed state, if it has ever had any.
