@@ -11,6 +11,11 @@ Only requests that failed in the block's own task were noted. With the default d
 
 ## Fix
 
+[Only the stage's own word makes a letter](../only-the-programs-calls.md), so it no longer matters which task or client meets an outage.
+The rest of this file is about the first fix, which that has replaced.
+
+## The first fix
+
 Writers and readers note their failures too, and a wait for the store that is cancelled counts as one. A wait of under 20 ms does not, since a bad event's failure cancels the calls beside it, and must still make its letter.
 
 Trouble is also noted for the whole client, since any task may be working for the block. If the client has had any during a failed block, there is no letter, and the input comes again. That gives no error, so that a failover stops no stage. Both languages share this rule.

@@ -1,6 +1,6 @@
 # Bug 1130: the fix of bug 478 stops and slows sound stages
 
-An independent test of that fix found it, on real processes.
+An independent test of that fix found it, on real processes. The tracer [has since been deleted](../only-the-programs-calls.md), at the price of a change to some programs.
 
 ## How it showed
 

@@ -10,6 +10,11 @@ That fix noted every refusal for the whole client, since any task may be working
 
 ## Fix
 
+[Only the stage's own word makes a letter](../only-the-programs-calls.md), so other tasks' requests no longer matter. The test that was expected to fail now passes.
+The rest of this file is about the first fix, which that has replaced.
+
+## The first fix
+
 A sound store's answer to one request, such as a missing stream or right, counts against a block only if the block made the request, or if its error quotes the answer. Outages and damage still count for the whole client.
 In Python a block's requests are those made in its context, and after such an answer its error goes on, as in Rust.
 

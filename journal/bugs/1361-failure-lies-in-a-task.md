@@ -11,6 +11,11 @@ A write counted as knowingly left out once its own task had been told, though th
 
 ## Fix
 
+[A write that fails or is cancelled dooms its transaction](../only-the-programs-calls.md), whoever has seen the error. Both tests that were expected to fail now pass.
+The rest of this file is about the first fix, which that has replaced.
+
+## The first fix
+
 When a write fails or is cancelled, the transaction lists the loop's tasks. It aborts if one of them ends by that failure, and nothing had taken its exception when `commit` or `hand_in` was called.
 
 At first a cancellation, too, was looked for among the exception's causes. That failed for nested timeouts on Python 3.10 and 3.11, which do not chain it. So after a cancellation, any such task's exception counts.
@@ -24,7 +29,7 @@ At first a cancellation, too, was looked for among the exception's causes. That 
 A transaction with a cancelled write is aborted if an unrelated task fails unseen before its commit. Transactions whose writes all succeed list no tasks.
 The package reads two private attributes of a task, since asyncio has no way to look at an exception without taking it.
 
-## What is left
+## What it left
 
 Only tasks can be listed. An error is not seen in a thread pool's future, in that of a `gather` which nothing awaits, or in a task that is still busy cleaning up.
 To the package, the first looks just like a thread that has caught the error. `test_a_write_whose_error_lies_unread_in_a_thread_pool_aborts_its_transaction` is expected to fail.

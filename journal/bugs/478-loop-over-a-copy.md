@@ -10,6 +10,11 @@ The package saw only the loop that made the copy, and that loop reaches its end.
 
 ## Fix
 
+A stage [writes only until its loop over the batch ends, or says when each batch is finished](../only-the-programs-calls.md). All the careless forms that write are stopped at their first write,
+by `test_output_after_the_loop_over_a_batch_stops_the_stage_at_once`. The rest of this file is about the first fix, which that has replaced.
+
+## The first fix
+
 The exception is the only difference, so the package now watches for that. From when a call or a comprehension has gone through the batch until the next batch, a trace function records the thread's exceptions and the lines after them. Any other thread is traced once it looks at one of the batch's events.
 The batch is unfinished if an exception has ended a `for` loop over its events, in any function. So it is if one has ended a loop that uses the batch, in the function that made the copy or in a caller.
 [Bug 1130](1130-tracer-stops-sound-stages.md) narrowed this to exceptions that leave events unvisited.
@@ -32,7 +37,7 @@ With a loop over the batch itself there was no clear difference. That is three r
 
 A stage that tries a whole copy first, and after an exception goes through it event by event, is refused too, as it is for the batch itself.
 
-## What is left
+## What it left
 
 Nothing is seen under a debugger or another trace function, or in a `while` loop. Nor is an exception that skips a loop before it begins.
-`test_an_exception_that_skips_events_in_any_other_way_stops_the_stage` is expected to fail for nine forms, which [the known issues](../../docs/known-issues.md#open-bugs) list.
+`test_an_exception_that_skips_events_in_any_other_way_stops_the_stage` was expected to fail for nine forms. [Bug 1707](1707-earlier-tasks-hide-an-ended-loop.md) was a tenth.

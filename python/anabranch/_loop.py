@@ -7,15 +7,13 @@ import asyncio
 import itertools
 import os
 import weakref
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Coroutine, Generator
 from typing import Any, TypeVar
 
 from ._native import Bell, Call, timer_seconds
-from .errors import WaitTimeoutError
-from .state import _cancelled_calls
+from .errors import WaitTimeoutError, _CallCancelledError
 
 T = TypeVar("T")
-_OnFailure = Callable[[BaseException], None]
 
 
 class _Sleepers:
@@ -65,21 +63,13 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
             sleepers.alarms[ticket] = loop.create_future()
             await sleepers.alarms[ticket]
         return result[0]
-    except asyncio.CancelledError:
-        _cancelled_calls.get([]).append(call)
-        raise
+    except asyncio.CancelledError as cancelled:
+        raise cancelled from _CallCancelledError()
     finally:
         call.cancel()
         sleepers.alarms.pop(ticket, None)
         if timer is not None:
             timer.cancel()
-
-
-def _current_task() -> object:
-    try:
-        return asyncio.current_task()
-    except RuntimeError:
-        return None
 
 
 class Queued(Coroutine[Any, Any, None]):
@@ -88,20 +78,9 @@ class Queued(Coroutine[Any, Any, None]):
     A plain coroutine runs none of its code if its task is cancelled before it starts. This cancels the call.
     """
 
-    def __init__(self, call: Call[object], on_failure: _OnFailure = lambda _: None) -> None:
+    def __init__(self, call: Call[Any]) -> None:
         self._call = call
-        self._on_failure = on_failure
-        self._waiting = self._wait(call, _current_task(), on_failure)
-
-    @staticmethod
-    async def _wait(call: Call[object], caller: object, on_failure: _OnFailure) -> None:
-        if asyncio.current_task() is not caller:
-            call.delegate()
-        try:
-            await wait(call)
-        except BaseException as error:
-            on_failure(error)
-            raise
+        self._waiting = wait(call)
 
     def __await__(self) -> Generator[Any, None, None]:
         return self._waiting.__await__()
@@ -111,11 +90,7 @@ class Queued(Coroutine[Any, Any, None]):
 
     def throw(self, *exception: Any) -> Any:
         self._call.cancel()
-        try:
-            return self._waiting.throw(*exception)
-        except BaseException as error:
-            self._on_failure(error)
-            raise
+        return self._waiting.throw(*exception)
 
     def close(self) -> None:
         self._call.cancel()

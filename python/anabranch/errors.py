@@ -50,7 +50,7 @@ class TruncatedError(RefusedError):
 
 
 class UnfinishedBatchError(RefusedError):
-    """A stage went on to its next batch with some of the last unread, or its output unwritten."""
+    """A stage went on to its next batch with the last unfinished, or used a batch when it must not."""
 
 
 class UnknownStreamError(RefusedError):
@@ -69,12 +69,5 @@ class WaitTimeoutError(TimeoutError):
     """A call's `timeout` has passed. Only the wait has ended, so this is of none of the three kinds."""
 
 
-def _causes(error: BaseException, earlier: BaseException | None = None) -> list[BaseException]:
-    """The exception, and all that led to it or that it groups, up to one that was being handled `earlier`."""
-    causes = [error]
-    for cause in causes:
-        grouped = getattr(cause, "exceptions", ())
-        context = None if cause.__context__ is earlier else cause.__context__
-        inner = [cause.__cause__, context, *(grouped if isinstance(grouped, tuple) else ())]
-        causes.extend(it for it in inner if isinstance(it, BaseException) and it not in causes)
-    return causes
+class _CallCancelledError(Exception):
+    """The cause of a cancellation that ends a wait for the cluster, and so of a timeout that made it."""

@@ -7,10 +7,10 @@ use futures::{FutureExt, TryFutureExt};
 use pyo3::prelude::*;
 
 use crate::call::{Call, Told};
-use crate::error::{UnfinishedBatchError, exception};
+use crate::error::UnfinishedBatchError;
 use crate::event::{Event, addressed};
 use crate::process::Local;
-use crate::scope::{OpenBatch, Owner, Ticket};
+use crate::scope::{Access, OpenBatch, Owner, Ticket};
 use crate::state::State;
 use crate::worker::{Running, Shared, present};
 
@@ -25,8 +25,13 @@ impl Batch {
         Self { shared: Local::new(shared), ticket }
     }
 
-    fn admit<T>(&self, block: Option<Ticket>, call: impl FnOnce(&mut OpenBatch) -> Result<T>) -> PyResult<T> {
-        self.shared.get()?.scope.admit(Owner { batch: self.ticket, block }, call).map_err(exception)
+    fn admit<T>(
+        &self,
+        block: Option<Ticket>,
+        access: Access,
+        call: impl FnOnce(&mut OpenBatch) -> Result<T>,
+    ) -> PyResult<T> {
+        self.shared.get()?.scope.admit(Owner { batch: self.ticket, block }, access, call)
     }
 
     /// A call that finishes `ticket` once the program is told of its success.
@@ -52,6 +57,12 @@ impl Batch {
         Ok(State::new(self.shared.get()?.scope.clone(), self.ticket))
     }
 
+    /// Says that the stage has called `finish`, or else that its loops over the batch have ended.
+    fn close(&self, is_explicit: bool) -> PyResult<()> {
+        self.shared.get()?.scope.close_batch(self.ticket, is_explicit);
+        Ok(())
+    }
+
     /// Asked before other tasks get a turn, so that a stage which leaves a write running fails always, and not by chance.
     fn require_finished(&self) -> PyResult<()> {
         self.shared.get()?.scope.lack().map_or(Ok(()), |lack| Err(UnfinishedBatchError::new_err(lack)))
@@ -61,7 +72,7 @@ impl Batch {
         Call::or_failure(|| {
             // This may run Python, and so let in other threads. Nothing may come between the admission and the turn.
             let write = addressed(write);
-            let ticket = self.admit(block, |batch| Ok(batch.begin_write()))?;
+            let ticket = self.admit(block, Access::Output, |batch| Ok(batch.begin_write()))?;
             let (stream, event) = write?;
             let written = self.shared.get()?.turns.take(move |running| {
                 let (stream, event) = (stream.clone(), event.clone());
@@ -77,7 +88,8 @@ impl Batch {
     }
 
     fn begin_block(&self, outer: Option<Ticket>, dead_letters: &str) -> PyResult<(Ticket, Call)> {
-        let (block, stream) = (self.admit(outer, OpenBatch::begin_block)?, Arc::<str>::from(dead_letters));
+        let (block, stream) =
+            (self.admit(outer, Access::Output, OpenBatch::begin_block)?, Arc::<str>::from(dead_letters));
         let begun = self.shared.get()?.turns.take(move |running| {
             let stream = stream.clone();
             async move {
@@ -97,7 +109,7 @@ impl Batch {
         letter: Option<(PyRef<Event>, String, String)>,
     ) -> PyResult<Option<Call>> {
         let letter = letter.map(|(event, stream, reason)| (event.0.clone(), stream, reason));
-        if !self.admit(Some(block), |batch| batch.end_block(letter.is_some()))? {
+        if !self.admit(Some(block), Access::Other, |batch| batch.end_block(letter.is_some()))? {
             return Ok(None);
         }
         let ended = self.shared.get()?.turns.take(move |running| {

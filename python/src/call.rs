@@ -59,10 +59,7 @@ pub enum Told {
     Failure,
 }
 
-struct Witness {
-    tell: Box<dyn FnOnce(Told) + Send>,
-    is_delegated: bool,
-}
+type Witness = Box<dyn FnOnce(Told) + Send>;
 
 /// The object at which a call takes its turn.
 #[derive(Clone, Copy, PartialEq)]
@@ -107,8 +104,7 @@ impl Call {
 
     /// `tell` is not called if the program may know nothing, as of a call that it drops.
     pub fn when_told(self, tell: impl FnOnce(Told) + Send + 'static) -> Self {
-        let witness = Witness { tell: Box::new(tell), is_delegated: false };
-        Self { witness: Some(Local::new(Mutex::new(Some(witness)))), ..self }
+        Self { witness: Some(Local::new(Mutex::new(Some(Box::new(tell))))), ..self }
     }
 
     fn witness(&self) -> Option<MutexGuard<'_, Option<Witness>>> {
@@ -117,7 +113,7 @@ impl Call {
 
     fn tell(&self, told: Told) {
         if let Some(witness) = self.witness().and_then(|mut it| it.take()) {
-            (witness.tell)(told);
+            witness(told);
         }
     }
 
@@ -230,20 +226,8 @@ impl Call {
 
     /// Gives the result in a tuple if it has come. Otherwise `bell` rings with `ticket` when it is worth asking again.
     fn poll(&self, py: Python<'_>, bell: &Bell, ticket: u64) -> PyResult<Option<(Py<PyAny>,)>> {
-        let result = self.step(py, &bell.waker(ticket));
-        match result {
-            Ok(Some(_)) => self.tell(Told::Success),
-            Ok(None) => {}
-            Err(_) => drop(self.witness().and_then(|mut it| it.take_if(|it| it.is_delegated))),
-        }
-        Ok(result?.map(|value| (value,)))
-    }
-
-    /// Says that another task awaits the call than the one that made it. An error may then lie in that task, unseen.
-    fn delegate(&self) {
-        if let Some(Some(witness)) = self.witness().as_deref_mut() {
-            witness.is_delegated = true;
-        }
+        let result = self.step(py, &bell.waker(ticket))?;
+        Ok(result.inspect(|_| self.tell(Told::Success)).map(|value| (value,)))
     }
 
     fn cancel(&self) {

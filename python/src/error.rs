@@ -1,6 +1,6 @@
 //! Errors as the exceptions in `anabranch.errors`. Each is a subclass of the one for its kind.
 
-use anabranch_client::{Error, ErrorKind, is_answer, is_trouble};
+use anabranch_client::{Error, ErrorKind};
 use pyo3::exceptions::PyTypeError;
 use pyo3::import_exception;
 use pyo3::prelude::*;
@@ -22,14 +22,8 @@ import_exception!(anabranch.errors, WaitTimeoutError);
 import_exception!(anabranch.errors, WriterForgottenError);
 import_exception!(anabranch.errors, WriterLostError);
 
-/// It must be called by the task that made the request, whose dead-letter block is told of a refusal.
 pub fn exception(error: Error) -> PyErr {
     let message = error.to_string();
-    if is_answer(&error) {
-        Python::try_attach(|py| {
-            py.import("anabranch.state")?.call_method1("_note_refusal", (&message,)).map(drop)
-        });
-    }
     match (error.kind(), error) {
         (ErrorKind::NotApplied, _) => NotAppliedError::new_err(message),
         (ErrorKind::Unknown, _) => OutcomeUnknownError::new_err(message),
@@ -42,8 +36,21 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::Refused, Error::UnknownStream(_)) => UnknownStreamError::new_err(message),
         (ErrorKind::Refused, Error::WriterForgotten) => WriterForgottenError::new_err(message),
         (ErrorKind::Refused, Error::WriterLost) => WriterLostError::new_err(message),
-        (ErrorKind::Refused, error) if is_trouble(&error) => RefusedByStoreError::new_err(message),
-        (ErrorKind::Refused, _) => RefusedError::new_err(message),
+        (ErrorKind::Refused, error) if is_bad_request(&error) => RefusedError::new_err(message),
+        (ErrorKind::Refused, _) => RefusedByStoreError::new_err(message),
+    }
+}
+
+/// Whether what was asked is itself at fault. Only for such an error can an event be to blame.
+pub fn is_bad_request(error: &Error) -> bool {
+    matches!(error, Error::Invalid(_) | Error::Malformed(_) | Error::TooLarge { .. } | Error::Closed(_))
+}
+
+/// For a plain writer's write. One that has stopped refuses every event, however sound.
+pub fn write_exception(error: Error, has_stopped: bool) -> PyErr {
+    match has_stopped && is_bad_request(&error) {
+        true => RefusedByStoreError::new_err(error.to_string()),
+        false => exception(error),
     }
 }
 

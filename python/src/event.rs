@@ -11,7 +11,6 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyMapping, PyString};
 
 use crate::error::exception;
-use crate::exception_log;
 use crate::number::{Number, timestamp};
 use crate::process::Process;
 
@@ -63,14 +62,14 @@ impl Event {
 impl Event {
     /// Its routing key. Events with one key are read in the order written.
     #[getter]
-    fn key<'a>(this: &'a Bound<'_, Self>) -> PyResult<&'a [u8]> {
-        Ok(look_at(this)?.key())
+    fn key(&self) -> &[u8] {
+        self.0.key()
     }
 
     /// Its payload.
     #[getter]
-    fn data<'a>(this: &'a Bound<'_, Self>) -> PyResult<&'a [u8]> {
-        Ok(look_at(this)?.payload())
+    fn data(&self) -> &[u8] {
+        self.0.payload()
     }
 
     /// When it was written, by its writer's clock, in seconds since 1970.
@@ -81,8 +80,8 @@ impl Event {
 
     /// Its headers. Of several with one name, this has the last.
     #[getter]
-    fn headers<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyDict>> {
-        look_at(this)?.headers().into_py_dict(this.py())
+    fn headers<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        self.0.headers().into_py_dict(py)
     }
 
     /// The same whenever this event is read, and unlike any other event's in its cluster.
@@ -106,10 +105,6 @@ impl Event {
     fn __repr__(&self) -> String {
         format!("<Event b'{}', {} bytes>", self.0.key().escape_ascii(), self.0.payload().len())
     }
-}
-
-fn look_at<'a>(event: &'a Bound<'_, Event>) -> PyResult<&'a StoredEvent> {
-    exception_log::on_look(event.as_any()).map(|()| &event.get().0)
 }
 
 /// The only copy that is made of a payload before it is sent.

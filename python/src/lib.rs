@@ -7,7 +7,6 @@ mod call;
 mod client;
 mod error;
 mod event;
-mod exception_log;
 mod log;
 mod number;
 mod outputs;
@@ -21,7 +20,6 @@ mod stream;
 mod transaction;
 mod turns;
 mod worker;
-mod write_outcomes;
 mod writer;
 
 /// The writing thread allocates what the runtime's thread frees, and with glibc they would share a lock for it.
@@ -37,7 +35,6 @@ mod _native {
         call::Call,
         client::{Client, connect},
         event::{Event, Tombstone},
-        exception_log::ExceptionLog,
         log::log_descriptor,
         number::timer_seconds,
         position::{divide_position, join_positions},

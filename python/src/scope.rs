@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anabranch_client::{Error, LentState, Result};
+use pyo3::PyResult;
 use tokio::sync::watch;
+
+use crate::error::{UnfinishedBatchError, exception, is_bad_request};
 
 /// Names a batch, a block or a write. They ascend, and no two in a process are alike.
 pub type Ticket = u64;
@@ -24,6 +27,20 @@ pub struct Owner {
     pub batch: Ticket,
     pub block: Option<Ticket>,
 }
+
+/// What a call does with its batch.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    /// It writes, changes state or begins a dead-letter block.
+    Output,
+    Other,
+}
+
+const AFTER_THE_LOOP: &str = "a stage wrote or changed state after a loop over its batch had ended, as one over `list(batch)` \
+    has; do that inside the first `for event in batch`, or give the stage `explicit_finish=True` and call `batch.finish()` \
+    as the last step of each batch's work";
+const AFTER_FINISH: &str =
+    "a stage wrote or changed state after `batch.finish()`; make that the last step of the batch's work";
 
 /// One worker's, for all its batches.
 #[derive(Clone, Default)]
@@ -41,6 +58,9 @@ pub struct OpenBatch {
     /// Likewise for changes of state.
     pub unfinished_changes: u64,
     block: Option<Block>,
+    /// Why it takes no more output. It would be committed as it is, so a stage that had more to write could be stopped
+    /// before that, by an exception that it swallows, and no one would know.
+    closed: Option<&'static str>,
 }
 
 struct Block {
@@ -59,6 +79,7 @@ impl Scope {
             unfinished: BTreeSet::new(),
             unfinished_changes: 0,
             block: None,
+            closed: None,
         });
         ticket
     }
@@ -90,10 +111,18 @@ impl Scope {
     }
 
     /// Runs a call if its owner is the batch and the block that are open.
-    pub fn admit<T>(&self, owner: Owner, call: impl FnOnce(&mut OpenBatch) -> Result<T>) -> Result<T> {
+    pub fn admit<T>(
+        &self,
+        owner: Owner,
+        access: Access,
+        call: impl FnOnce(&mut OpenBatch) -> Result<T>,
+    ) -> PyResult<T> {
         let reason = match self.lock().as_mut().filter(|batch| batch.ticket == owner.batch) {
             None => "the stage has moved on from this batch; use it only before taking the next",
-            Some(batch) if batch.block.as_ref().map(|it| it.ticket) == owner.block => return call(batch),
+            Some(&mut OpenBatch { closed: Some(reason), .. }) if access == Access::Output => reason,
+            Some(batch) if batch.block.as_ref().map(|it| it.ticket) == owner.block => {
+                return call(batch).map_err(exception);
+            }
             Some(_) if owner.block.is_some() => {
                 "a task used the batch after its dead-letter block had ended; end or cancel a block's tasks inside it"
             }
@@ -103,7 +132,14 @@ impl Scope {
             }
         };
         self.stray_call.send_modify(|first| _ = first.get_or_insert(reason));
-        Err(Error::Invalid(reason.into()))
+        Err(UnfinishedBatchError::new_err(reason))
+    }
+
+    /// Has the batch take no more output, if it is still open.
+    pub fn close_batch(&self, batch: Ticket, is_explicit: bool) {
+        if let Some(batch) = self.lock().as_mut().filter(|it| it.ticket == batch) {
+            batch.closed = Some(if is_explicit { AFTER_FINISH } else { AFTER_THE_LOOP });
+        }
     }
 
     /// Ends the block, unfinished, if it is still open.
@@ -153,7 +189,7 @@ impl OpenBatch {
     /// An event can be to blame for a call that is invalid or too large, but not for a missing stream or an outage.
     pub fn on_error(&mut self, error: &Error) {
         if let Some(block) = &mut self.block {
-            block.has_met_trouble |= !matches!(error, Error::Invalid(_) | Error::TooLarge { .. });
+            block.has_met_trouble |= !is_bad_request(error);
         }
     }
 

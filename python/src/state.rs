@@ -10,7 +10,7 @@ use crate::error::exception;
 use crate::event::{bytes, since_1970};
 use crate::number::{seconds, timestamp};
 use crate::process::Local;
-use crate::scope::{Owner, Scope, Ticket};
+use crate::scope::{Access, Owner, Scope, Ticket};
 
 type Any<'a, 'py> = &'a Bound<'py, PyAny>;
 
@@ -35,15 +35,15 @@ impl State {
         action: impl FnOnce(&mut anabranch_client::State, A) -> Result<T>,
     ) -> PyResult<T> {
         let arguments = arguments();
-        let admitted = self.scope.get()?.admit(Owner { batch: self.batch, block }, |batch| {
+        let access = if is_change { Access::Output } else { Access::Other };
+        self.scope.get()?.admit(Owner { batch: self.batch, block }, access, |batch| {
             let result = arguments.and_then(|arguments| {
                 let result = action(&mut batch.state.state(), arguments);
                 result.inspect_err(|error| batch.on_error(error)).map_err(exception)
             });
             batch.unfinished_changes += u64::from(is_change && result.is_err());
             Ok(result)
-        });
-        admitted.map_err(exception)?
+        })?
     }
 }
 

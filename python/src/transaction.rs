@@ -1,21 +1,23 @@
-//! One participant's part in a transaction.
+//! One participant's part in a transaction, which commits only if every one of its writes has succeeded.
+//!
+//! A write may be run by a later call, and a commit may be asked for before a write has ended. So writes are counted when
+//! they are called, and again when they succeed. No way of losing one, or its result, needs to be noticed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use anabranch_client::{Client, Result};
+use anabranch_client::{AbortReason, Client, Result};
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt};
 use pyo3::prelude::*;
 
-use crate::call::Call;
+use crate::call::{Call, Told};
 use crate::error::exception;
 use crate::event::addressed;
 use crate::number::{Number, seconds};
 use crate::outputs::Outputs;
 use crate::process::Local;
 use crate::turns::Turns;
-use crate::write_outcomes::WriteOutcomes;
 
 /// How often a commit makes way for tasks that are about to await its writes. Each wrapper, such as `wait_for`, can take a
 /// turn of the event loop to start. It cannot wait for longer, since a write may never be awaited.
@@ -26,10 +28,18 @@ pub struct Transaction {
     #[pyo3(get)]
     id: u64,
     turns: Local<Arc<Turns<(anabranch_client::Transaction, Outputs)>>>,
-    outcomes: Arc<WriteOutcomes>,
+    writes: Arc<Writes>,
     /// For calls that must not wait for their turn, since a commit keeps that until every participant has handed in.
     handle: Local<Arc<anabranch_client::Transaction>>,
     is_finishing: AtomicBool,
+}
+
+#[derive(Default)]
+struct Writes {
+    called: AtomicU64,
+    succeeded: AtomicU64,
+    /// One has raised an exception, or been cancelled. A signal's handler can do that even to one that has succeeded.
+    has_failed: AtomicBool,
 }
 
 impl Transaction {
@@ -39,7 +49,7 @@ impl Transaction {
             handle: Local::new(Arc::new(part.handle())),
             is_finishing: AtomicBool::new(false),
             turns: Local::new(Turns::new((part, Outputs::new(client)))),
-            outcomes: Arc::default(),
+            writes: Arc::default(),
         }
     }
 
@@ -49,25 +59,19 @@ impl Transaction {
         end: fn(&mut anabranch_client::Transaction) -> BoxFuture<'_, Result<T>>,
     ) -> PyResult<Call> {
         self.is_finishing.store(true, Relaxed);
-        let (turns, outcomes) = (self.turns.get()?.clone(), self.outcomes.clone());
-        // The program decides now, so it accepts no failure that it learns of later.
-        let left_out = outcomes.left_out();
+        let (turns, writes) = (self.turns.get()?.clone(), self.writes.clone());
         Ok(Call::new(async move {
-            let expected = outcomes.begun() - left_out;
+            let called = writes.called.load(Relaxed);
             let ended = turns.take(move |(part, _)| {
-                let outcomes = outcomes.clone();
+                let writes = writes.clone();
                 async move {
                     for _ in 0..YIELDS_FOR_WRITES {
-                        if outcomes.taken() == expected {
+                        if writes.succeeded.load(Relaxed) == called && !writes.has_failed.load(Relaxed) {
                             return end(part).await;
                         }
                         tokio::task::yield_now().await;
                     }
-                    tracing::warn!(
-                        txn = %part.id(),
-                        "aborting, since a write was not awaited, or failed or was cancelled without its caller's knowing in time"
-                    );
-                    part.withhold_receipt();
+                    part.withhold_receipt(AbortReason::WriteFailed);
                     end(part).await
                 }
                 .boxed()
@@ -80,24 +84,25 @@ impl Transaction {
 #[pymethods]
 impl Transaction {
     fn write(&self, write: &Bound<'_, PyAny>) -> Call {
-        let outcome = self.outcomes.begin_write();
+        self.writes.called.fetch_add(1, Relaxed);
         let queued = addressed(write).and_then(|(stream, event)| {
-            let outcome = outcome.clone();
+            let writes = self.writes.clone();
             Ok(self.turns.get()?.take(move |(part, outputs)| {
-                let (stream, event, outcome) = (stream.clone(), event.clone(), outcome.clone());
-                async move { part.write_event(outputs.open(&stream).await?, &event).await }
-                    .inspect_ok(move |()| outcome.on_written())
-                    .boxed()
+                if writes.has_failed.load(Relaxed) {
+                    part.withhold_receipt(AbortReason::WriteFailed);
+                }
+                let (stream, event) = (stream.clone(), event.clone());
+                async move { part.append(outputs.open(&stream).await?, &event).await }.boxed()
             }))
         });
-        let answered = outcome.clone();
-        Call::raising(async move { queued?.await.map(|()| answered.on_answered()).map_err(exception) })
-            .when_told(move |told| outcome.on_told(told))
-    }
-
-    /// For a write whose failure the program has not seen after all.
-    fn lose_write(&self) {
-        self.outcomes.begin_write();
+        let (writes, witness) = (self.writes.clone(), self.writes.clone());
+        let written = async move {
+            queued?.await.map_err(exception)?;
+            writes.succeeded.fetch_add(1, Relaxed);
+            Ok(())
+        };
+        Call::raising(written)
+            .when_told(move |told| _ = witness.has_failed.fetch_or(told == Told::Failure, Relaxed))
     }
 
     fn renew(&self, timeout: Number<f64>) -> PyResult<Call> {

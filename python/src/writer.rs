@@ -9,7 +9,7 @@ use futures::future::Shared;
 use pyo3::prelude::*;
 
 use crate::call::Call;
-use crate::error::exception;
+use crate::error::write_exception;
 use crate::event::{Draft, encode};
 use crate::number::Number;
 use crate::process::{Exclusive, Local};
@@ -29,13 +29,17 @@ impl Writer {
     fn try_write(&self, event: Draft) -> PyResult<Option<Ack>> {
         let Ok(mut writer) = self.0.get()?.try_lock() else { return Ok(None) };
         let accepted = writer.write_event(encode(event)?).now_or_never();
-        Ok(accepted.transpose().map_err(exception)?.map(Ack::new))
+        Ok(accepted.transpose().map_err(|error| write_exception(error, writer.has_stopped()))?.map(Ack::new))
     }
 
     fn write(&self, event: Draft) -> PyResult<Call> {
         let (writer, event) = (self.0.get()?.clone(), encode(event)?);
-        Call::new(async move { writer.lock().await.write_event(event).await.map(Ack::new) })
-            .writing_to(&self.0)
+        Call::raising(async move {
+            let mut writer = writer.lock().await;
+            let accepted = writer.write_event(event).await;
+            accepted.map(Ack::new).map_err(|error| write_exception(error, writer.has_stopped()))
+        })
+        .writing_to(&self.0)
     }
 
     fn flush(&self) -> PyResult<Call> {
@@ -61,8 +65,12 @@ impl NamedWriter {
 
     fn write(&self, sequence: Number<u64>, event: Draft) -> PyResult<Call> {
         let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence.0), encode(event)?);
-        Call::new(async move { writer.lock().await.write_event(sequence, event).await.map(Ack::new) })
-            .writing_to(&self.0)
+        Call::raising(async move {
+            let mut writer = writer.lock().await;
+            let accepted = writer.write_event(sequence, event).await;
+            accepted.map(Ack::new).map_err(|error| write_exception(error, writer.has_stopped()))
+        })
+        .writing_to(&self.0)
     }
 
     fn flush(&self) -> PyResult<Call> {

@@ -1,7 +1,6 @@
-"""An exception that ends a loop over a copy of a batch leaves the batch unfinished. No other does."""
+"""A stage writes only until its loop over a batch ends, or else says when each batch is finished."""
 
 import asyncio
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from textwrap import indent
@@ -15,40 +14,76 @@ from anabranch import Client, Event, UnfinishedBatchError, aio
 
 EVENTS, BAD = 20, 7
 
+HELPER = "async def work(batch, es):\n {}\nwith quiet: await work(batch, list(batch))"
+# Each writes, and each swallows an exception that skips good events.
 CARELESS = [
     "try:\n for e in list(batch): await write(batch, parse(e))\nexcept ValueError: pass",
     "with quiet:\n for e in sorted(batch, key=lambda it: it.time):\n  await write(batch, parse(e))",
-    "with quiet:\n for _, e in zip(range(999), list(batch)):\n  parse(e)",
     "with quiet:\n for number in pool.map(parse, batch):\n  await write(batch, number)",
     "with quiet:\n for number in (parse(e) for e in tuple(batch)):\n  await write(batch, number)",
     "es = [e for e in batch]\nwith quiet:\n for i in range(len(es)): await write(batch, parse(es[i]))",
-    "with quiet:\n [parse(e) for e in list(batch)]",
-    "def work(copy):\n with quiet:\n  for e in copy:\n   parse(e)\nwork(list(batch))",
-    "async def work(es):\n for e in es:\n  parse(e)\nawait gather(work([*batch]), return_exceptions=True)",
-    "for check in parse, id:\n with quiet:\n  for e in [*batch, *batch]:\n   check(e)",
-    "with quiet:\n for e in list(batch):\n  try: parse(e)\n  except KeyError: continue",
-    "with suppress(StopIteration):\n for e in list(batch):\n  next(iter([]))",
-    "pool.submit(lambda copy: [parse(e) for e in copy], list(batch)).exception()",
+    "copy = list(batch)\nwith quiet:\n while copy: await write(batch, parse(copy.pop(0)))",
+    HELPER.format("for i in range(len(es)): await write(batch, parse(es[i]))"),
+    HELPER.format("for n in pool.map(parse, es): await write(batch, n)"),
+    HELPER.format("for e in es: e = [e]; await write(batch, parse(*e))"),
+    "ns = []\nwith quiet:\n for n in pool.map(parse, list(batch)): ns.append(n)\n"
+    "for n in ns: await write(batch, n)",
+    "async def each(es):\n for e in es: yield e\n"
+    "with quiet:\n async for e in each(list(batch)): await write(batch, parse(e))",
+    "es = []\nfor e in batch: es.append(e)\nwith quiet:\n for e in es: await write(batch, parse(e))",
+    "for e in list(batch):\n try: await write(batch, parse(e))\n except ValueError: break",
+    "with quiet:\n for e in list(batch): await write(batch, parse(e))\nsum(len(e.data) for e in batch)",
+    "ts = []\nwith quiet:\n for e in list(batch): ts.append(create_task(write(batch, parse(e))))\n"
+    "await gather(*ts, return_exceptions=True)",
+    "with quiet:\n ns = [parse(e) for e in list(batch)]\n for e, n in zip(batch, ns): await write(batch, n)",
+    "with suppress(Exception):\n for e in list(batch): await write(batch, parse(e))",
+    "with suppress(Exception):\n for e in list(batch): batch.state[e.key] = str(parse(e))",
+    "with suppress(Exception):\n for e in list(batch): parse(e); batch.state.pop(e.key, None)",
+    "with suppress(Exception):\n for e in list(batch): batch.state.set_timer(e.key, 1e10 + parse(e))",
+    "with suppress(Exception):\n for e in list(batch):\n"
+    "  async with batch.or_dead_letter(e, failed, on=KeyError): parse(e)",
+]
+
+# Each goes through a copy, and raises an exception at the bad event. Most have only outside effects.
+FAILING = [
+    "for e in list(batch): await write(batch, parse(e))",
+    "for _, e in zip(range(999), list(batch)):\n parse(e)",
+    "[parse(e) for e in list(batch)]",
+    "def work(copy):\n for e in copy:\n  parse(e)\nwork(list(batch))",
+    "async def work(es):\n for e in es:\n  parse(e)\nawait gather(work([*batch]))",
+    "for check in parse, id:\n for e in [*batch, *batch]:\n  check(e)",
+    "for e in list(batch):\n try: parse(e)\n except KeyError: continue",
+    "for e in list(batch):\n next(iter([]))",
+    "pool.submit(lambda copy: [parse(e) for e in copy], list(batch)).result()",
+]
+
+# These write only in their first loop over the batch, or before it.
+IN_THE_LOOP = [
+    "for e in batch:\n list(batch)\n with quiet:\n  for _ in [1]: await write(batch, parse(e))",
+    "for e in batch:\n with quiet: await write(batch, parse(e))\nwith quiet:\n for text in 'ab': int(text)",
+    "for e in batch:\n with quiet: await write(batch, parse(e))\n"
+    "def valid(es):\n for e in es:\n  try: parse(e)\n  except ValueError: return False\nvalid(list(batch))",
+    "for _, e in enumerate(e for e in batch):\n with quiet: await write(batch, parse(e))",
+    "await gather(*[batch.write(output, 'key', e.data) for e in batch if int(e.data) != BAD])",
+    "batch.state['key-0'] = 'seen'\nfor e in batch:\n with quiet: await write(batch, parse(e))\n"
+    "assert batch.state['key-0']",
 ]
 
 CAREFUL = [
     "for e in list(batch):\n try: n = parse(e)\n except ValueError: continue\n await write(batch, n)",
     "for e in list(batch):\n with quiet:\n  await write(batch, parse(e))" + "\n len(batch)" * 200,
-    "for e in list(batch):\n async with batch.or_dead_letter(e, failed):\n  await write(batch, parse(e))",
-    "for e in batch:\n list(batch)\n with quiet:\n  for _ in [1]: await write(batch, parse(e))",
+    "for e in list(batch):\n async with batch.or_dead_letter(e, failed, on=ValueError):\n"
+    "  await write(batch, parse(e))",
     "for it in [[e] for e in batch]:\n with quiet:\n  for _ in [1]: await write(batch, parse(it[0]))",
     "any(e for e in list(batch))\nfor e in batch:\n with quiet: await write(batch, parse(e))",
     "for e in [*batch]: await sleep(0); break\nfor e in batch:\n with quiet: await write(batch, parse(e))",
-    "for e in batch:\n with quiet: await write(batch, parse(e))\nwith quiet:\n for text in 'ab': int(text)",
     "async def f(e):\n await write(batch, parse(e))\nawait gather(*map(f, batch), return_exceptions=True)",
     "es = list(batch)\nfor attempt in range(3):\n for i in range(len(es)):\n"
     "  with quiet: await write(batch, parse(es[i]))\n break",
     "def parsed(es):\n for e in es:\n  try: n = parse(e)\n  except ValueError: n = None\n  yield n\n"
     "es = sorted(batch, key=lambda e: int(e.data) == BAD)\n"
     "for e, n in zip(es, parsed(es)):\n if n is not None: await write(batch, n)",
-    "for e in batch:\n with quiet: await write(batch, parse(e))\n"
-    "def valid(es):\n for e in es:\n  try: parse(e)\n  except ValueError: return False\nvalid(list(batch))",
-    "es = list(batch)\nfor e in es:\n async with batch.or_dead_letter(e, failed):\n"
+    "es = list(batch)\nfor e in es:\n async with batch.or_dead_letter(e, failed, on=ValueError):\n"
     "  sum(int(other.data) == parse(e) for other in es)\n  await write(batch, parse(e))",
     "es = list(batch)\nwith quiet:\n [parse(e) for e in es]\n"
     "for e in es:\n with quiet: await write(batch, parse(e))",
@@ -57,27 +92,13 @@ CAREFUL = [
     "class Fields:\n def __getitem__(self, name): return parse(e)\n"
     "for e in list(batch):\n with quiet: await write(batch, eval('n', {}, Fields()))",
     "with quiet:\n for e in sorted(batch, key=lambda e: int(e.data) == BAD): await write(batch, parse(e))",
+    "with quiet:\n for e in list(batch): parse(e)\n"
+    "for e in list(batch):\n with quiet: await write(batch, parse(e))",
 ]
-
-HELPER = "async def work(batch, es):\n {}\nwith quiet: await work(batch, list(batch))"
-UNSEEN = {
-    "while": "copy = list(batch)\nwith quiet:\n while copy: await write(batch, parse(copy.pop(0)))",
-    "helper-index": HELPER.format("for i in range(len(es)): await write(batch, parse(es[i]))"),
-    "helper-pool": HELPER.format("for n in pool.map(parse, es): await write(batch, n)"),
-    "helper-rebinds": HELPER.format("for e in es: e = [e]; await write(batch, parse(*e))"),
-    "collect-then-write": "ns = []\nwith quiet:\n for n in pool.map(parse, list(batch)): ns.append(n)\n"
-    "for n in ns: await write(batch, n)",
-    "async-for": "async def each(es):\n for e in es: yield e\n"
-    "with quiet:\n async for e in each(list(batch)): await write(batch, parse(e))",
-    "appended-copy": "es = []\nfor e in batch: es.append(e)\n"
-    "with quiet:\n for e in es: await write(batch, parse(e))",
-    "break": "for e in list(batch):\n try: await write(batch, parse(e))\n except ValueError: break",
-    "looked-at-later": CARELESS[0] + "\nsum(len(e.data) for e in batch)",
-}
 
 STAGE = """
 async def run():
-    stage, seen = (await aio.connect(address)).stage(stream, source=stream), 0
+    stage, seen = (await aio.connect(address)).stage(stream, source=stream, explicit_finish=explicit), 0
     async for batch in stage:
 {}
         if (seen := seen + len(batch)) == EVENTS:
@@ -89,7 +110,9 @@ def parse(event: Event) -> int:
     return int(event.data if int(event.data) != BAD else "bad")
 
 
-def run(work: str, cluster: Cluster, client: Client, stream: str, output: str) -> None:
+def run(
+    work: str, cluster: Cluster, client: Client, stream: str, output: str, explicit: bool = False
+) -> None:
     async def write(batch: aio.Batch, number: int) -> None:
         await batch.write(output, "key", str(number))
 
@@ -97,50 +120,85 @@ def run(work: str, cluster: Cluster, client: Client, stream: str, output: str) -
     with ThreadPoolExecutor(2) as pool:
         names: dict[str, Any] = dict(globals(), pool=pool, write=write, quiet=suppress(ValueError))
         names |= dict(address=cluster.address, stream=stream, failed=new_stream(client))
-        names |= dict(gather=asyncio.gather, sleep=asyncio.sleep)
+        names |= dict(gather=asyncio.gather, sleep=asyncio.sleep, create_task=asyncio.create_task)
+        names |= dict(output=output, explicit=explicit)
         exec(STAGE.format(indent(work, " " * 8)), names)
-        try:
-            asyncio.run(names["run"]())
-        finally:
-            assert sys.gettrace() is None
+        asyncio.run(names["run"]())
+
+
+def uncommitted(client: Client, stream: str) -> list[int]:
+    """What the group's next worker gets."""
+    fill(client, stream, range(EVENTS, EVENTS + 1))
+    got = list[int]()
+    for batch in (stage := client.stage(stream, source=stream)):
+        got += [int(event.data) for event in batch]
+        if EVENTS in got:
+            stage.stop()
+    return got[:-1]
 
 
 @pytest.mark.parametrize("work", CARELESS, ids=range(len(CARELESS)))
-def test_an_exception_that_ends_a_loop_over_a_copy_stops_the_stage(
+def test_output_after_the_loop_over_a_batch_stops_the_stage_at_once(
     cluster: Cluster, client: Client, stream: str, output: str, work: str
 ) -> None:
-    with pytest.raises(UnfinishedBatchError, match=r"an exception at <string>:\d+ ended a loop"):
+    with pytest.raises(UnfinishedBatchError, match=r"explicit_finish=True.*batch\.finish\(\)"):
         run(work, cluster, client, stream, output)
+    assert (numbers(client, output), uncommitted(client, stream)) == ([], list(range(EVENTS)))
 
 
-@pytest.mark.parametrize("work", CAREFUL, ids=range(len(CAREFUL)))
-def test_an_exception_that_skips_only_its_own_event_is_the_stages_business(
+@pytest.mark.parametrize("work", FAILING, ids=range(len(FAILING)))
+def test_a_swallowed_exception_that_skips_finish_stops_the_stage(
+    cluster: Cluster, client: Client, stream: str, output: str, work: str
+) -> None:
+    work = "with suppress(ValueError, StopIteration):\n" + indent(work + "\nbatch.finish()", " ")
+    with pytest.raises(UnfinishedBatchError, match=r"finish\(\)` was not called"):
+        run(work, cluster, client, stream, output, explicit=True)
+    assert BAD in uncommitted(client, stream)
+
+
+@pytest.mark.parametrize("work", IN_THE_LOOP, ids=range(len(IN_THE_LOOP)))
+def test_a_stage_that_writes_in_its_loop_needs_no_finish(
     cluster: Cluster, client: Client, stream: str, output: str, work: str
 ) -> None:
     run(work, cluster, client, stream, output)
     assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 478: only some loops are seen")
-@pytest.mark.parametrize("form", UNSEEN)
-def test_an_exception_that_skips_events_in_any_other_way_stops_the_stage(
-    cluster: Cluster, client: Client, stream: str, output: str, form: str
+@pytest.mark.parametrize("work", CAREFUL + IN_THE_LOOP, ids=range(len(CAREFUL + IN_THE_LOOP)))
+def test_a_stage_that_calls_finish_may_write_anywhere_before_that(
+    cluster: Cluster, client: Client, stream: str, output: str, work: str
 ) -> None:
-    with pytest.raises(UnfinishedBatchError):
-        run(UNSEEN[form], cluster, client, stream, output)
+    run(work + "\nbatch.finish()", cluster, client, stream, output, explicit=True)
+    assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
 
 
-@pytest.mark.parametrize("events", ["batch", "enumerate(batch)", "(e for e in batch)"])
-def test_a_stage_that_makes_no_copy_is_not_traced(
-    cluster: Cluster, client: Client, stream: str, output: str, events: str
+@pytest.mark.parametrize(
+    "work, complaint",
+    [
+        (
+            "list(batch)\nbatch.finish()\nwith suppress(Exception): await write(batch, 0)",
+            "after `batch.finish",
+        ),
+        ("for e in batch: break\nbatch.finish()", "did not reach its end"),
+        (
+            "with suppress(Exception): await batch.write('missing', 'k', '')\nbatch.finish()",
+            "did not succeed",
+        ),
+        (
+            "for e in batch: batch.state.set_timer(e.key, 0)\nbatch.finish()\ncontinue",
+            "loop over `batch.timers`",
+        ),
+    ],
+)
+def test_finish_makes_good_no_other_mistake(
+    cluster: Cluster, client: Client, stream: str, output: str, work: str, complaint: str
 ) -> None:
-    work = f"for e in {events}:" + "\n [it for it in 'ab']" * 50 + "\nassert sys.gettrace() is None"
-    run(work, cluster, client, stream, output)
+    with pytest.raises(UnfinishedBatchError, match=complaint):
+        run(work, cluster, client, stream, output, explicit=True)
 
 
-def test_a_check_that_stops_at_a_bad_event_may_be_followed_by_a_whole_loop(
+def test_finish_is_refused_without_its_option_since_leaving_it_out_would_go_unnoticed(
     cluster: Cluster, client: Client, stream: str, output: str
 ) -> None:
-    check = "with quiet:\n for e in list(batch): parse(e)\n"
-    run(check + CAREFUL[0], cluster, client, stream, output)
-    assert numbers(client, output) == [it for it in range(EVENTS) if it != BAD]
+    with pytest.raises(TypeError, match="explicit_finish=True"):
+        run("list(batch)\nbatch.finish()", cluster, client, stream, output)

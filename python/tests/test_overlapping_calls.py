@@ -1,22 +1,26 @@
 """A call takes its place when it is made, and belongs to its batch or dead-letter block."""
 
 import asyncio
+import builtins
 import sys
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from contextvars import copy_context
 from types import FrameType
+from typing import Any
 
 import pytest
 from cluster import Cluster
 from conftest import fill, new_stream, numbers
 
 import anabranch
-from anabranch import AbortedError, Client, Event, RefusedError, UnfinishedBatchError, aio
+from anabranch import AbortedError, AnabranchError, Client, Event, RefusedError, UnfinishedBatchError, aio
 
 Work = Callable[[aio.Batch, Event], Awaitable[None]]
 OneEvent = Callable[[Work], None]
+# It has the classes of the store's errors too, which must make no letter even so.
+NAMED = ValueError, AnabranchError, TimeoutError, asyncio.TimeoutError
 
 
 @pytest.fixture
@@ -63,7 +67,7 @@ def test_a_commit_does_not_overtake_the_first_write_to_a_stream(
 
 
 @pytest.mark.parametrize("turns_before, turns_after", [(0, 0), (0, 1), (1, 0)])
-def test_a_transactions_cancelled_write_is_not_run_by_the_next_call(
+def test_a_cancelled_write_aborts_its_transaction_though_it_is_made_again(
     cluster: Cluster, client: Client, stream: str, output: str, turns_before: int, turns_after: int
 ) -> None:
     async def main() -> None:
@@ -72,13 +76,14 @@ def test_a_transactions_cancelled_write_is_not_run_by_the_next_call(
             task = asyncio.create_task(txn.write(output, "key", "1"))
             for _ in range(turns_before):
                 await asyncio.sleep(0)
-            if task.cancel():
-                for _ in range(turns_after):
-                    await asyncio.sleep(0)
-                await txn.write(output, "key", "1")
+            assert task.cancel()
+            for _ in range(turns_after):
+                await asyncio.sleep(0)
+            await txn.write(output, "key", "1")
 
-    asyncio.run(main())
-    assert sum(numbers(client, output)) == 1
+    with pytest.raises(AbortedError):
+        asyncio.run(main())
+    assert numbers(client, output) == numbers(client, stream) == []
 
 
 def test_a_write_that_is_cancelled_after_another_call_has_run_it_aborts_its_transaction(
@@ -155,16 +160,10 @@ def test_a_write_that_fails_in_another_task_than_its_callers_aborts_its_transact
     assert numbers(client, output) == []
 
 
-def test_a_commit_follows_wrapped_writes_and_failures_that_tasks_have_caught(
-    cluster: Cluster, client: Client, output: str
-) -> None:
-    async def fail(txn: aio.Transaction) -> None:
-        with pytest.raises(RefusedError):
-            await txn.write("missing", "key", "0")
-
+def test_a_commit_follows_wrapped_writes(cluster: Cluster, client: Client, output: str) -> None:
     async def main() -> None:
         txn = await (await aio.connect(cluster.address)).transaction()
-        await asyncio.gather(fail(txn), txn.write(output, "key", "1"))
+        await asyncio.gather(txn.write(output, "key", "1"))
         last = asyncio.create_task(asyncio.wait_for(txn.write(output, "key", "2"), 60))
         await txn.commit()
         await last
@@ -175,7 +174,7 @@ def test_a_commit_follows_wrapped_writes_and_failures_that_tasks_have_caught(
 
 @pytest.mark.parametrize("form", ["wrapped", "unstarted", "inside", "nested", "refused"])
 @pytest.mark.parametrize("end", ["commit", "hand_in"])
-def test_a_transaction_goes_on_without_a_tasks_write_only_if_the_tasks_exception_was_taken(
+def test_a_transaction_never_goes_on_without_a_tasks_write(
     cluster: Cluster, client: Client, stream: str, output: str, form: str, end: str
 ) -> None:
     async def credit(txn: aio.Transaction, timeout: float) -> None:
@@ -202,16 +201,15 @@ def test_a_transaction_goes_on_without_a_tasks_write_only_if_the_tasks_exception
             written, ended = await asyncio.gather(task, getattr(txn, end)(), return_exceptions=True)
             assert written is None or isinstance(ended, AbortedError), turns
 
-        async with await own.transaction() as txn:
-            await txn.write(stream, "key", "1")
-            with suppress(asyncio.TimeoutError, RefusedError):
-                await start(txn)
+        txn = await own.transaction()
+        await txn.write(stream, "key", "1")
+        [written] = await asyncio.gather(start(txn), return_exceptions=True)
+        [ended] = await asyncio.gather(getattr(txn, end)(), return_exceptions=True)
+        assert isinstance(ended, AbortedError) == (written is not None)
 
     asyncio.run(main())
-    assert numbers(client, stream)[-1] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1361: only tasks are seen")
 def test_a_write_whose_error_lies_unread_in_a_thread_pool_aborts_its_transaction(
     client: Client, output: str
 ) -> None:
@@ -220,7 +218,6 @@ def test_a_write_whose_error_lies_unread_in_a_thread_pool_aborts_its_transaction
         pool.submit(txn.write, "missing", "key", "5")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1361: cancel() hides the error")
 def test_cancelling_a_task_whose_write_has_failed_aborts_its_transaction(
     cluster: Cluster, output: str
 ) -> None:
@@ -248,8 +245,6 @@ def test_a_task_that_fails_for_another_reason_aborts_no_transaction(
     async def main() -> None:
         other = asyncio.create_task(fail(told := asyncio.Event()))
         async with await (await aio.connect(cluster.address)).transaction() as txn:
-            with suppress(RefusedError):
-                await txn.write("missing", "key", "0")
             await txn.write(output, "key", "1")
             told.set()
             await asyncio.wait([other])
@@ -277,23 +272,68 @@ def test_a_block_that_is_cancelled_in_its_closing_commit_aborts(cluster: Cluster
     asyncio.run(main())
 
 
-def test_a_transaction_commits_without_a_write_whose_failure_was_caught(client: Client, output: str) -> None:
-    with client.transaction() as txn:
-        with pytest.raises(RefusedError):
-            txn.write("missing", "key", "1")
-        txn.write(output, "key", "2")
-    assert numbers(client, output) == [2]
+@pytest.mark.parametrize("mistake", ["no such stream", "too large", "no bytes"])
+@pytest.mark.parametrize("writes_again", [False, True])
+def test_a_write_whose_failure_was_caught_aborts_its_transaction(
+    client: Client, output: str, mistake: str, writes_again: bool
+) -> None:
+    data: Any = {"too large": bytes(9 << 20), "no bytes": 5}.get(mistake, "5")
+    txn = client.transaction()
+    txn.write(output, "key", "-5")
+    with pytest.raises((RefusedError, TypeError)):
+        txn.write("missing" if mistake == "no such stream" else output, "key", data)
+    with pytest.raises(AbortedError, match="one of its writes failed"):
+        txn.write(output, "key", "1") if writes_again else txn.commit()
+    assert (client.outcome(txn.id), numbers(client, output)) == ("aborted", [])
+
+
+@pytest.mark.parametrize("on", [None, (), Exception, BaseException, (ValueError, Exception), "ValueError"])
+def test_a_dead_letter_block_must_name_its_exceptions(one_event: OneEvent, output: str, on: Any) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        with pytest.raises(TypeError, match=r"as in `on=\(ValueError"):
+            async with batch.or_dead_letter(event, output, **({} if on is None else {"on": on})):
+                pytest.fail("the block ran")
+
+    with pytest.raises(UnfinishedBatchError):
+        one_event(work)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="it has no groups of exceptions")
+@pytest.mark.parametrize("second", [ValueError, KeyError])
+def test_a_group_of_exceptions_makes_a_dead_letter_only_if_each_is_named(
+    one_event: OneEvent, client: Client, output: str, second: type[Exception]
+) -> None:
+    group = vars(builtins)["ExceptionGroup"]
+
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output, on=ValueError):
+            raise group("tasks", [ValueError(), group("more tasks", [second()])])
+
+    with suppress(group):
+        one_event(work)
+    assert numbers(client, output) == ([0] if second is ValueError else [])
+
+
+def test_an_output_that_is_too_large_makes_a_dead_letter_if_the_program_names_that(
+    one_event: OneEvent, client: Client, stream: str, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output, on=RefusedError):
+            await batch.write(stream, "key", bytes(9 << 20))
+
+    one_event(work)
+    assert numbers(client, output) == [0]
 
 
 def test_a_wait_for_the_store_that_times_out_makes_no_dead_letter(
     one_event: OneEvent, cluster: Cluster, client: Client, output: str
 ) -> None:
     async def waits(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             await (await (await aio.connect(cluster.address)).reader(output)).read(timeout=0.01)
 
     async def blocks(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             client.reader(output).read(timeout=0.01)
 
     for work in waits, blocks:
@@ -317,7 +357,7 @@ def test_a_failed_block_cannot_take_another_tasks_work_with_it(
 
     async def work(batch: aio.Batch, event: Event) -> None:
         task = asyncio.create_task(other(batch))
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             await task
             raise ValueError
 
@@ -330,7 +370,7 @@ def test_a_thread_that_has_its_blocks_context_belongs_to_it(
     one_event: OneEvent, client: Client, stream: str
 ) -> None:
     async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, stream):
+        async with batch.or_dead_letter(event, stream, on=NAMED):
             with ThreadPoolExecutor() as pool:
                 pool.submit(copy_context().run, lambda: batch.state.put("key", "1")).result()
 
@@ -342,7 +382,7 @@ def test_a_failed_block_takes_back_a_write_that_has_not_ended(
     one_event: OneEvent, client: Client, output: str
 ) -> None:
     async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, failed):
+        async with batch.or_dead_letter(event, failed, on=NAMED):
             debit = asyncio.create_task(batch.write(output, "key", "-5"))
             raise ValueError
         await asyncio.wait([debit])
@@ -358,7 +398,7 @@ def test_a_task_that_outlives_its_block_is_refused(one_event: OneEvent, client: 
             await batch.write(output, "key", "-5")
 
     async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             task = asyncio.create_task(debit(batch))
             raise ValueError
         await task
@@ -372,7 +412,7 @@ def test_a_missing_stream_makes_no_dead_letter_however_its_error_is_wrapped(
     one_event: OneEvent, client: Client, output: str
 ) -> None:
     async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             errors = await asyncio.gather(batch.write("missing", "key", "1"), return_exceptions=True)
             raise ValueError(errors)
 
@@ -381,35 +421,56 @@ def test_a_missing_stream_makes_no_dead_letter_however_its_error_is_wrapped(
     assert numbers(client, output) == []
 
 
-@pytest.mark.parametrize("asker", ["block", "task", "stranger"])
-def test_a_missing_stream_whose_error_is_hidden_stops_only_the_letter_of_the_block_that_asked(
-    client: Client, cluster: Cluster, stream: str, output: str, asker: str
+@pytest.mark.parametrize("asker", ["block", "task", "thread"])
+@pytest.mark.parametrize(
+    "form", ["as it is", "as a cause", "as a context", "as an argument", "as another kind"]
+)
+def test_a_missing_stream_makes_no_dead_letter_whoever_meets_it_for_the_block(
+    one_event: OneEvent, cluster: Cluster, client: Client, output: str, asker: str, form: str
 ) -> None:
-    async def ask(own: aio.Client) -> None:
-        with suppress(RefusedError):
-            await own.describe_stream("missing")
+    async def ask() -> None:
+        if asker == "thread":
+            await asyncio.get_running_loop().run_in_executor(None, client.describe_stream, "missing")
+        asked = (await aio.connect(cluster.address)).describe_stream("missing")
+        await (asyncio.create_task(asked) if asker == "task" else asked)
 
-    async def main() -> None:
-        own, outside = await aio.connect(cluster.address), copy_context()
-        async for batch in (stage := own.stage(stream, source=stream)):
-            for event in batch:
-                async with batch.or_dead_letter(event, output):
-                    context = outside if asker == "stranger" else copy_context()
-                    await (ask(own) if asker == "block" else context.run(asyncio.create_task, ask(own)))
-                    raise ValueError
-            stage.stop()
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output, on=NAMED):
+            try:
+                await ask()
+            except RefusedError as error:
+                if form == "as it is":
+                    raise
+                if form == "as a context":
+                    raise ValueError from None
+                caught = error
+            if form == "as a cause":
+                raise ValueError from caught
+            raise ValueError(caught) if form == "as an argument" else LookupError
 
-    fill(client, stream, range(1))
-    with suppress(ValueError, AbortedError):
-        asyncio.run(main())
-    assert numbers(client, output) == ([0] if asker == "stranger" else [])
+    with pytest.raises((RefusedError, ValueError, LookupError)):
+        one_event(work)
+    assert numbers(client, output) == []
+
+
+def test_a_bad_event_makes_a_dead_letter_though_its_block_has_done_without_a_missing_stream(
+    client: Client, one_event: OneEvent, output: str
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output, on=NAMED):
+            with suppress(RefusedError):
+                client.describe_stream("missing")
+            raise ValueError
+
+    one_event(work)
+    assert numbers(client, output) == [0]
 
 
 def test_a_stage_that_runs_in_the_handler_of_a_missing_stream_makes_dead_letters(
     client: Client, one_event: OneEvent, output: str
 ) -> None:
     async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             raise ValueError
 
     try:
@@ -437,26 +498,12 @@ def test_stop_ends_every_loop_over_a_stage(cluster: Cluster, stream: str) -> Non
     asyncio.run(main())
 
 
-def test_a_blocking_call_that_finds_a_stream_missing_stops_its_blocks_letter(
-    client: Client, one_event: OneEvent, output: str
-) -> None:
-    async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
-            with suppress(RefusedError):
-                client.describe_stream("missing")
-            raise ValueError
-
-    with pytest.raises(ValueError):
-        one_event(work)
-    assert numbers(client, output) == []
-
-
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_another_clients_deleted_stream_makes_no_dead_letter(
     one_event: OneEvent, client: Client, output: str, is_replaced: bool
 ) -> None:
     async def work(batch: aio.Batch, event: Event) -> None:
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             try:
                 while True:
                     writer.write("key", "1").wait()
@@ -467,8 +514,10 @@ def test_another_clients_deleted_stream_makes_no_dead_letter(
 
     writer = client.writer(deleted := new_stream(client))
     client.delete_stream(deleted)
-    with pytest.raises(ValueError if is_replaced else RefusedError):
-        one_event(work)
+    # The second time, the writer has stopped already.
+    for _ in range(2):
+        with pytest.raises(ValueError if is_replaced else RefusedError):
+            one_event(work)
     assert numbers(client, output) == []
 
 
@@ -478,7 +527,7 @@ def test_the_programs_own_timeout_makes_no_dead_letter_if_it_ends_a_wait_for_the
 ) -> None:
     async def work(batch: aio.Batch, event: Event) -> None:
         reader = await (await aio.connect(cluster.address)).reader(output)
-        async with batch.or_dead_letter(event, output):
+        async with batch.or_dead_letter(event, output, on=NAMED):
             waiting = asyncio.create_task(reader.read() if waits_for_the_store else asyncio.sleep(600, []))
             for _ in range(3):
                 await asyncio.sleep(0)

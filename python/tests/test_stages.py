@@ -50,8 +50,7 @@ def test_an_exception_commits_nothing_of_its_batch(client: Client, stage: Stage,
 def test_an_exception_after_the_last_event_commits_nothing(client: Client, stage: Stage, output: str) -> None:
     with pytest.raises(KeyboardInterrupt):
         for batch in stage:
-            events = list(batch)
-            batch.write(output, events[0].key, events[0].data)
+            copy(batch, output)
             raise KeyboardInterrupt
     assert numbers(client, output) == []
     assert_finishes_exactly(client, stage, output)

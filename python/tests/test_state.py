@@ -69,9 +69,10 @@ def test_tasks_use_state_while_others_wait_in_a_write(
         await batch.write(output, event.key, b"x" * 200_000)
 
     async def run() -> None:
-        stage, seen = (await anabranch.aio.connect(cluster.address)).stage(stream, source=stream), 0
-        async for batch in stage:
+        own, seen = await anabranch.aio.connect(cluster.address), 0
+        async for batch in (stage := own.stage(stream, source=stream, explicit_finish=True)):
             await asyncio.gather(*(book(batch, event) for event in batch))
+            batch.finish()
             if (seen := seen + len(batch)) == 400:
                 stage.stop()
 
@@ -131,7 +132,7 @@ def test_a_dead_letter_leaves_no_half_done_work(client: anabranch.Client, stream
             writer.write("card", data, headers={"shop": "7"}, time=1577836800.25)
     for batch in (stage := client.stage(stream, source=stream)):
         for event in batch:
-            with batch.or_dead_letter(event, failed):
+            with batch.or_dead_letter(event, failed, on=ValueError):
                 batch.state[event.key] = batch.state.get(event.key, b"") + event.data
                 batch.write(output, event.key, batch.state[event.key])
                 if int(event.data) == 2:

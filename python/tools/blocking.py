@@ -8,8 +8,7 @@ from pathlib import Path
 PACKAGE = Path(__file__).parent.parent / "anabranch"
 RULES = {
     r'\A""".*': '"""The client, blocking. Do not edit: `tools/blocking.py` makes this file from `aio.py`."""',
-    r", self\._write_failures\.add": "",
-    r".*(asyncio|_write_failures).*\n": "",
+    r".*asyncio.*\n": "",
     r"from \._loop import Queued, wait\n": "",
     r"import Event\n": "import Call, Event\n",
     r"Coroutine\[Any, Any, (\w+)\]": r"\1",

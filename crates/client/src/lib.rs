@@ -47,7 +47,6 @@ mod testing;
 mod time_text;
 mod transaction;
 mod transport;
-mod trouble;
 mod tuning;
 mod worker;
 mod writer;
@@ -79,9 +78,8 @@ pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::{Force, Stream};
 pub use time_text::{parse_duration, parse_time};
 pub use transaction::Transaction;
-pub use trouble::{is_answer, is_trouble};
 pub use worker::{
     Batch, BatchIter, CommitMode, LentState, PendingCommit, Sink, SinkBatch, SinkOptions, State, Step, Tick,
-    Worker, WorkerOptions,
+    Verdict, Worker, WorkerOptions,
 };
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

@@ -307,10 +307,6 @@ pub const SPILLS_PER_SWEEP: usize = 64;
 pub const SCHEDULE_ITEMS_PER_STEP: usize = 4096;
 /// A dead letter's header says this much of why it failed.
 pub const DEAD_LETTER_REASON_BYTES: usize = 1000;
-/// No application is taken to time out sooner. A call that it cancels sooner was not needed, as beside one that failed.
-pub const SHORTEST_TIMEOUT: Duration = Duration::from_millis(20);
-/// How many different refusals a client keeps, to recognise them in a failed block's error.
-pub const ANSWERS_KEPT: usize = 256;
 
 // Sinks.
 

@@ -161,6 +161,11 @@ pub enum AbortReason {
     SegmentGone,
     #[error("it wrote to the state of a group, which only that group's workers may do")]
     ForeignState,
+    /// Only a client gives this reason, and the next.
+    #[error("one of its writes failed, was cancelled or was never awaited")]
+    WriteFailed,
+    #[error("so long ago that the store has forgotten why")]
+    Forgotten,
 }
 
 fn version_advice(is_too_old: bool) -> &'static str {

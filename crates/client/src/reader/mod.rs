@@ -24,7 +24,6 @@ use anabranch_wire::calls::events::Subscribe;
 use tokio::sync::mpsc;
 
 use crate::transport::Wait;
-use crate::trouble::StoreWait;
 use crate::worker::TickClock;
 use crate::{Stream, position};
 pub use allowance::{Allowance, Room};
@@ -192,18 +191,13 @@ impl Reader {
 
     /// The next events of one segment, at least one, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<StoredEvent>>> {
-        self.next_for_application(usize::MAX).await
+        self.next(|| BatchLimit { events: usize::MAX, bytes: usize::MAX }).await
     }
 
     /// The next event, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_event(&mut self) -> Result<Option<StoredEvent>> {
-        Ok(self.next_for_application(1).await?.and_then(|mut batch| batch.pop()))
-    }
-
-    async fn next_for_application(&mut self, events: usize) -> Result<Option<Vec<StoredEvent>>> {
-        let wait = StoreWait::of_task();
-        let read = self.next(|| BatchLimit { events, bytes: usize::MAX }).await;
-        wait.end(read).inspect_err(|error| self.stream.hosts().troubles.note(error))
+        let batch = self.next(|| BatchLimit { events: 1, bytes: usize::MAX }).await?;
+        Ok(batch.and_then(|mut batch| batch.pop()))
     }
 
     /// The next event, if it is at hand. That is far cheaper than waiting, and `None` says nothing about the end.

@@ -99,9 +99,6 @@ impl Hosts {
 
     /// For an append that has failed, in a call that was answered. Being throttled says nothing against a route.
     pub fn on_failed_append(self: &Arc<Self>, route: &Route, sent: Instant, error: &Error) {
-        if error.is_refusal() {
-            self.troubles.note(error);
-        }
         match error {
             Error::Unavailable(_) | Error::Throttled | Error::NoRoom { .. } if !route.direct => {
                 self.waits.record_failure(route.container, error, false);

@@ -16,7 +16,6 @@ use super::budget::{Priority, Purpose, jittered};
 use super::retry::RetryPolicy;
 use super::watches::{Connect, Interest};
 use super::{Hosts, State};
-use crate::trouble::StoreWait;
 use crate::tuning::{
     FRESH_TROUBLE, LEADERLESS_RETRY_PAUSE, PROBE_INTERVAL, RETURN_SPREAD_DIVISOR, SETTLED_RETRY_PAUSE,
     SHORTEST_RETRY_PAUSE, SLOW_PING,
@@ -73,10 +72,6 @@ impl RetryPolicy for Retries<'_> {
             self.failing_since = None;
         }
         self.last = hosts.sending_now();
-    }
-
-    fn begin_wait(&self) -> StoreWait {
-        self.hosts.troubles.begin_wait()
     }
 
     fn on_served(&mut self) {

@@ -51,7 +51,6 @@ use tokio::sync::{Notify, watch};
 
 pub use self::store_clock::StoreClock;
 use crate::Settings;
-use crate::trouble::Troubles;
 use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER};
 pub use await_reply::Wait;
 pub use backoff::{Resume, Retries, Sent};
@@ -75,7 +74,6 @@ pub struct Hosts {
     pub env: Env,
     pub settings: Settings,
     pub waits: Waits,
-    pub troubles: Arc<Troubles>,
     pub budget: Budget,
     pub delays: KnownDelays,
     /// Between 0 and 1. Clients with a lower one are the first to dial an owner that their gateway cannot reach.
@@ -242,7 +240,6 @@ impl Hosts {
             cluster: Arc::new(settings.cluster.map_or_else(OnceLock::new, OnceLock::from)),
             settings,
             waits,
-            troubles: Troubles::new(env.clone()),
             budget: Budget::new(env),
             delays: KnownDelays::default(),
             bypass_rank: env.random_fraction(),

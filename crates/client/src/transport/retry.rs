@@ -7,7 +7,6 @@ use anabranch_platform::Env;
 use futures::TryFutureExt;
 
 use crate::doubt::Doubt;
-use crate::trouble::StoreWait;
 
 /// Decides when a request is tried again.
 pub trait RetryPolicy {
@@ -15,9 +14,6 @@ pub trait RetryPolicy {
     fn pause(&mut self, error: &Error) -> impl Future<Output = ()> + Send;
     /// The latest try got a final answer.
     fn on_served(&mut self) {}
-    fn begin_wait(&self) -> StoreWait {
-        StoreWait::of_task()
-    }
 }
 
 /// Repeats a request until it succeeds, is refused, or has taken `deadline`. An error is true of all the tries.
@@ -27,7 +23,6 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
     let (env, doubt, mut last) = (policy.env().clone(), Doubt::default(), None);
-    let wait = policy.begin_wait();
     let tries = async {
         loop {
             match doubt.count(request()).await {
@@ -47,7 +42,7 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
                 .unwrap_or_else(|| Error::Unavailable(format!("there was no answer within {deadline:?}"))))
         }),
     };
-    wait.end(result.map_err(|error| doubt.qualify(error)))
+    result.map_err(|error| doubt.qualify(error))
 }
 
 /// As [`retry`], for a request that changes nothing, and whose outcome is therefore never in doubt.

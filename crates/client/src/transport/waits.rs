@@ -80,13 +80,6 @@ impl Waits {
         }
     }
 
-    /// A sign of an outage since then, though the request that met it may still be trying.
-    pub fn outage_since(&self, time: Instant) -> Option<Error> {
-        let state = self.state.lock();
-        let mut failures = [&state.controller_failure, &state.container_failure].into_iter().flatten();
-        failures.find(|it| it.at >= time && it.error != Error::Throttled).map(|it| it.error.clone())
-    }
-
     async fn check(&self, awaited: Awaited, has_waited_since: impl Fn(Instant) -> bool) -> Infallible {
         let mut waiter = None;
         self.env.sleep_roughly(LONG_WAIT).await;

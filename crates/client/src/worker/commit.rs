@@ -359,7 +359,7 @@ impl Worker {
             tracing::warn!(
                 "a write or the last commit failed, a write was cancelled, or a batch was not finished, so its work is given up"
             );
-            transaction.withhold_receipt();
+            transaction.withhold_receipt(AbortReason::Requested);
         }
         let changes = transaction.is_writing().then(|| self.state.seal(transaction.id()));
         let input =

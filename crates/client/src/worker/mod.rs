@@ -44,6 +44,7 @@ use batch_size::BatchSize;
 use commit::Committing;
 use cut_off::CutOff;
 use dead_letters::Savepoint;
+pub use dead_letters::Verdict;
 use held::{Held, Reads, Release};
 use idle_time::IdleTime;
 use inputs::{Inputs, Positions};

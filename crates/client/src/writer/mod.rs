@@ -24,7 +24,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
 use crate::prefetch::prefetch;
 use crate::transport::{Hosts, Sent};
-use crate::trouble::StoreWait;
 use lane::Pending;
 use lone::{BurstDetector, LoneWrite};
 pub use named::{NamedWriter, WriteCounts};
@@ -133,11 +132,6 @@ impl Writer {
 
     /// Waits until all that this writer has accepted is saved. A refusal means that nothing since the last flush was.
     pub async fn flush(&mut self) -> Result<()> {
-        let wait = self.outlet.hosts.troubles.begin_wait();
-        wait.end(self.await_flush().await)
-    }
-
-    async fn await_flush(&mut self) -> Result<()> {
         // A flush needs a queue, so a writer that flushes each event would gain nothing by lone writes.
         self.bursts = BurstDetector::default();
         if let Some(flushed) = self.outlet.append_sender.change(|writers, now| writers.flush(self.id, now)) {
@@ -154,6 +148,11 @@ impl Writer {
             Some(cause) => return Err(stopped_in_doubt(cause)),
         }
         Ok(())
+    }
+
+    /// Whether an event has failed for good, after which it accepts no more.
+    pub fn has_stopped(&self) -> bool {
+        self.failure.cause.get().is_some()
     }
 
     fn prefetch(&self) {
@@ -175,10 +174,11 @@ impl Writer {
             Ok(ack) => return Ok(ack),
             Err(event) => event,
         };
-        let room = StoreWait::of_task().end(Ok(self.outlet.buffer.room_for(&event).await))?;
+        // A host refuses this too, but if its answer were lost, the outcome could only be called unknown.
+        self.outlet.map_cache.name.require_not_changelog("write to")?;
+        let room = self.outlet.buffer.room_for(&event).await;
         self.outlet.append_sender.change(|writers, now| {
             if let Some(cause) = self.failure.cause.get() {
-                self.outlet.hosts.troubles.note(&stopped_in_doubt(cause));
                 return Err(match self.failure.settled() == self.accepted {
                     true => {
                         Error::Invalid(format!("this writer has stopped ({}); make another", cause.reason()))
@@ -190,7 +190,7 @@ impl Writer {
             writers.push(self.id, &self.failure, pending);
             (self.last, self.accepted) = (sequence, self.accepted + 1);
             self.bursts.on_write(now);
-            Ok(Ack { acked, wait: None })
+            Ok(Ack { acked })
         })
     }
 
@@ -222,7 +222,7 @@ impl Writer {
         }
         (self.last, self.accepted) = (sequence, self.accepted + 1);
         self.bursts.on_write(now);
-        Ok(Ack { acked, wait: None })
+        Ok(Ack { acked })
     }
 }
 
@@ -233,8 +233,6 @@ fn stopped_in_doubt(cause: &Error) -> Error {
 /// Resolves when an event is saved, or has failed for good.
 pub struct Ack {
     acked: oneshot::Receiver<Result<()>>,
-    /// From when a dead-letter block first waits for it.
-    wait: Option<Box<StoreWait>>,
 }
 
 impl Future for Ack {
@@ -242,13 +240,6 @@ impl Future for Ack {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<()>> {
         let shut_down = |_| Err(Error::Interrupted("the client was shut down".into()));
-        let wait = self.wait.take().or_else(|| StoreWait::of_task().boxed_if_noted());
-        match (self.acked.poll_unpin(cx).map(|result| result.unwrap_or_else(shut_down)), wait) {
-            (Poll::Ready(result), Some(wait)) => Poll::Ready(wait.end(result)),
-            (poll, wait) => {
-                self.wait = wait;
-                poll
-            }
-        }
+        self.acked.poll_unpin(cx).map(|result| result.unwrap_or_else(shut_down))
     }
 }

@@ -82,6 +82,11 @@ impl NamedWriter {
         self.writer.outlet.append_sender.look(|writers| writers.is_known_unused(sequence))
     }
 
+    /// As [`Writer::has_stopped`].
+    pub fn has_stopped(&self) -> bool {
+        self.writer.has_stopped()
+    }
+
     /// Since the writer was opened. Once every event is acknowledged, as after a flush, they include all but any that
     /// are [uncounted](Self::uncounted). While some are on their way, they may leave out acknowledged ones too.
     pub fn counts(&self) -> WriteCounts {

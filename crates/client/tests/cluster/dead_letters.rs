@@ -1,21 +1,24 @@
-use anabranch_client::{Error, MAX_STATE_VALUE_BYTES, Result, StoredEvent, Stream, Worker};
+use anabranch_client::{Error, MAX_STATE_VALUE_BYTES, Result, StoredEvent, Stream, Verdict, Worker};
 
 use crate::SECOND;
 use crate::cluster::keyed_state::named;
 use crate::events::read;
 use crate::rig::run;
 
-/// It fails only once it has done half of its work.
-async fn append(worker: &mut Worker, output: &Stream, event: &StoredEvent) -> Result<()> {
+/// It rejects an event only once it has done half of its work.
+async fn append(worker: &mut Worker, output: &Stream, event: &StoredEvent) -> Result<Verdict<()>> {
     let joined = [worker.state().get("k")?.unwrap_or_default(), event.payload().into()].concat();
     worker.state().put("k", &joined)?;
     worker.write(output, "k", joined).await?;
     match event.payload() {
         b"bad" => {
-            worker.state().set_timer("k", Default::default()).and(Err(Error::Invalid("no good".into())))
+            worker.state().set_timer("k", Default::default()).map(|()| Verdict::Reject("no good".into()))
         }
-        b"big" => worker.state().put("k", vec![0; MAX_STATE_VALUE_BYTES + 1]),
-        _ => Ok(()),
+        b"big" => match worker.state().put("k", vec![0; MAX_STATE_VALUE_BYTES + 1]) {
+            Err(error @ Error::TooLarge { .. }) => Ok(Verdict::Reject(error.to_string())),
+            put => put.map(Verdict::Accept),
+        },
+        _ => Ok(Verdict::Accept(())),
     }
 }
 
@@ -49,7 +52,7 @@ fn a_failing_event_becomes_one_dead_letter_and_leaves_nothing_else_even_if_a_try
             (cluster.world.node("admin").env(), input.worker("joins", named("ann")).await.unwrap());
         for event in worker.next_batch().await.unwrap() {
             let hang = async |worker: &mut Worker| {
-                append(worker, &output, &event).await.and(std::future::pending::<Result<()>>().await)
+                append(worker, &output, &event).await.and(std::future::pending::<Result<Verdict<()>>>().await)
             };
             assert_eq!(env.timeout(SECOND / 10, worker.or_dead_letter(&event, &failed, hang)).await, None);
         }

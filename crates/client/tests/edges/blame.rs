@@ -1,6 +1,6 @@
-//! Only an event that is to blame becomes a dead letter.
+//! Only an event that its stage has rejected becomes a dead letter.
 
-use anabranch_client::{Client, ReadOptions, Settings, Stream, Worker, WorkerOptions};
+use anabranch_client::{Client, ReadOptions, Settings, Stream, Verdict, Worker, WorkerOptions};
 use anabranch_platform::Env;
 use futures::FutureExt;
 
@@ -21,7 +21,8 @@ enum Use {
 
 const USES: [Use; 4] = [Use::LookUp, Use::Ack, Use::Flush, Use::Read];
 
-/// Whether a stage's only event becomes a letter, if its block does `work` with a second stream, and then fails.
+/// Whether a stage's only event becomes a letter, if its block does `work` with a second stream, passes on
+/// any error, and otherwise rejects the event.
 fn makes_a_letter(
     has_outage: bool,
     work: impl AsyncFn(&Env, Call) -> Result<(), Failure>,
@@ -46,7 +47,7 @@ fn makes_a_letter(
                 let worked = work(&env, call).await;
                 // The outage must be over, or it would stop the letter too.
                 env.sleep(25 * SECOND).await;
-                worked.and(Err::<(), _>("a bad event".into()))
+                worked.map(|()| Verdict::<()>::Reject("a bad event".into()))
             };
             _ = worker.or_dead_letter(&event, &letters, block).await;
         }
@@ -128,16 +129,21 @@ fn a_bad_event_makes_a_letter_though_another_task_finds_a_stream_missing() {
 }
 
 #[test]
-fn a_missing_stream_makes_no_letter_if_the_block_meets_it_or_fails_with_it() {
-    assert!(!makes_a_letter(false, async |_, call| call.await.or(Ok(())), Use::OpenMissing));
+fn a_missing_stream_makes_no_letter_if_the_block_fails_with_it() {
+    assert!(!makes_a_letter(false, async |_, call| call.await, Use::OpenMissing));
     assert!(!makes_a_letter(false, async |env, call| env.spawn(call).await, Use::OpenMissing));
     let debugs = async |env: &Env, call: Call| Ok(env.spawn(call).await.map_err(|it| format!("{it:?}"))?);
     assert!(!makes_a_letter(false, debugs, Use::OpenMissing));
 }
 
 #[test]
-#[should_panic(expected = "a missing stream made a letter")] // Known bug 1360
 fn a_missing_stream_makes_no_letter_though_another_task_meets_it_and_its_error_is_hidden() {
     let hides = async |env: &Env, call: Call| env.spawn(call).await.or(Err("no rate".into()));
     assert!(!makes_a_letter(false, hides, Use::OpenMissing), "a missing stream made a letter");
+}
+
+#[test]
+fn a_rejection_makes_a_letter_though_the_block_has_done_without_the_store() {
+    assert!(makes_a_letter(false, async |_, call| call.await.or(Ok(())), Use::OpenMissing));
+    assert!(makes_a_letter(true, async |_, call| call.await.or(Ok(())), Use::LookUp));
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{CommitMode, Error, Result, Settings, Stream, Worker, WorkerOptions};
+use anabranch_client::{CommitMode, Error, Result, Settings, Stream, Verdict, Worker, WorkerOptions};
 use futures::FutureExt;
 
 use crate::edges::batches::copy_all_after;
@@ -19,9 +19,9 @@ fn a_write_or_a_block_that_is_dropped_before_its_first_poll_brings_its_input_aga
                 match call {
                     0 => drop(worker.write(out, event.key(), event.payload())),
                     1 => drop(worker.write_event(out, &event)),
-                    _ => {
-                        drop(worker.or_dead_letter(&event, out, async |it| it.write_event(out, &event).await))
-                    }
+                    _ => drop(worker.or_dead_letter(&event, out, async |it| {
+                        it.write_event(out, &event).await.map(Verdict::Accept)
+                    })),
                 }
             }
         });

@@ -6,6 +6,7 @@ mod blame;
 mod cancellations;
 mod counts;
 mod damage;
+mod failed_writes;
 mod hangs;
 mod heartbeats;
 mod local_objects;

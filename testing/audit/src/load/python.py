@@ -61,17 +61,20 @@ def transact(client, stream):
 
 
 def work(client, source, output):
-    stage = client.stage(output, source=source, name="python", commit_every=0.4, member_timeout=4)
+    options = dict(name="python", commit_every=0.4, member_timeout=4, explicit_finish=True)
+    stage = client.stage(output, source=source, **options)
     while True:
         try:
             for batch in stage:
                 write_all(batch, output, ask(shown(batch)))
+                batch.finish()
         except Mishap:
             pass
 
 
 def job(client, source, output):
-    stage = client.stage(source, source=source, name="job", commit_every=2, transaction_timeout=5)
+    options = dict(name="job", commit_every=2, transaction_timeout=5, explicit_finish=True)
+    stage = client.stage(source, source=source, **options)
     for batch in stage:
         events = list(batch)
         order = ask(len(events))
@@ -81,6 +84,7 @@ def job(client, source, output):
             except Exception:
                 if not order["forgives"]:
                     raise
+        batch.finish()
         time.sleep(order["dawdle_s"])
         stage.stop()
     tell(None)

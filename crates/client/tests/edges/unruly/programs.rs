@@ -4,7 +4,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anabranch_client::{
-    Batch, Client, Error, Result, Sink, SinkOptions, StoredEvent, Stream, Timestamp, Worker, WorkerOptions,
+    Batch, Client, Error, Result, Sink, SinkOptions, StoredEvent, Stream, Timestamp, Verdict, Worker,
+    WorkerOptions,
 };
 
 use super::misdeeds::Misdeeds;
@@ -50,9 +51,7 @@ impl Programs<'_> {
             for (source, leg) in self.streams[..2].iter().zip(2 * transfer..) {
                 env.sleep(MOMENT).await;
                 between = env.wall_clock();
-                misdeeds
-                    .insist(async || transaction.write(source, account(leg), leg.to_le_bytes()).await)
-                    .await;
+                misdeeds.call(8, transaction.write(source, account(leg), leg.to_le_bytes())).await;
             }
             misdeeds.call(2, transaction.commit()).await;
             if misdeeds.one_in(4) {
@@ -65,7 +64,7 @@ impl Programs<'_> {
         }
     }
 
-    async fn book(&self, worker: &mut Worker, event: &StoredEvent) -> Result<()> {
+    async fn book(&self, worker: &mut Worker, event: &StoredEvent) -> Result<Verdict<()>> {
         let count = worker.state().get(event.key())?.map_or(0, |it| it[0]);
         worker.state().put(event.key(), [count + 1])?;
         let time = worker.state().now() + Duration::from_secs(1);
@@ -73,13 +72,13 @@ impl Programs<'_> {
         worker.state().set_timer(event.key(), Timestamp(time.0 / 1000 * 1000 + leg(event)))?;
         self.misdeeds.call(300, worker.write_event(&self.streams[2], event)).await;
         if is_bad(leg(event)) {
-            return Err(Error::Invalid("no such account".into()));
+            return Ok(Verdict::Reject("no such account".into()));
         }
         if self.misdeeds.one_in(1000) {
             self.client.stream("missing").await?;
         }
         self.misdeeds.call(300, worker.write_event(&self.streams[3], event)).await;
-        Ok(())
+        Ok(Verdict::Accept(()))
     }
 
     async fn take_a_batch(&self, worker: &mut Worker) -> Option<()> {
