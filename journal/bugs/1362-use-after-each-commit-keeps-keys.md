@@ -20,7 +20,12 @@ Once a commit has been made since keys were wanted, the stage may use them only 
 
 At that last tick `State::get` refuses a wanted key, as it would a moment later, and `State::scan` is not applied. In `CommitMode::Stage` such a worker reads nothing for one round, or for two if it changes wanted keys after its commit.
 
-## What is left
+## Two more forms
 
-If a write after each commit waits longer for its transaction than the interval, the next tick is always due, and the worker neither reads nor hands over. `a_write_after_every_commit_does_not_stop_a_stage_whose_rounds_are_shorter_than_a_call` is expected to fail.
-By reading, a stage that also flushes after each commit still keeps its keys.
+If a write after each commit waited longer for its transaction than the interval, the next tick was always due, and the worker neither read nor heard of its share.
+Now work without input gets its tick only after the worker has once followed its share and looked for input. That look does not wait.
+
+A stage that also flushed after each commit kept its keys, since any work with a transaction had to commit before a release. After the one commit that a hand-over allows, only input or the use of a wanted key's state now holds the keys.
+Releasing beside any work without input, from the start, was simpler. But output that a stage had written before the keys were wanted then no longer committed before they went, which an older test requires.
+
+The tests are `a_write_after_every_commit_does_not_stop_a_stage_whose_rounds_are_shorter_than_a_call` and `a_stage_that_writes_and_flushes_after_every_commit_reads_on_and_hands_keys_over`.

@@ -9,9 +9,9 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{KeyRange, NewEvent, Result, Timestamp};
+use anabranch_model::{Error, KeyRange, NewEvent, Result, Timestamp};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{ChangelogMap, Membership, OpenChangelog};
+use anabranch_wire::calls::control::{ChangelogMap, Membership, OpenChangelog, Poll};
 use bytes::BytesMut;
 use tokio::sync::{OnceCell, mpsc};
 
@@ -55,6 +55,19 @@ impl Changelog {
         self.stream.get_or_try_init(open).await
     }
 
+    /// Gives [`Error::Replaced`] in place of a refusal, if the member has lost its place. Its group may have been reset
+    /// since, and the changelog deleted. That is no reason to stop, since the worker starts afresh when it rejoins.
+    async fn explain(&self, error: Error) -> Error {
+        if !error.is_refusal() {
+            return error;
+        }
+        let (hosts, request) = (&self.hosts, Poll { member: self.member.clone(), seen: None });
+        match hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await {
+            Err(dismissal @ Error::Replaced { .. }) => dismissal,
+            _ => error,
+        }
+    }
+
     /// Whether any of these timers is in its key's committed state.
     pub async fn has_any(&self, timers: &BTreeSet<Timer>) -> Result<bool> {
         let mut reader = read(self.open().await?, KeyRange::ALL, self.hosts.settings.write_deadline).await?;
@@ -95,10 +108,15 @@ impl Changes {
             }
             let payload = (!entry.is_empty()).then_some(&entry[..]);
             let change = NewEvent { key: &key.bytes, payload, headers: &[], time: self.time };
-            transaction.write_event(self.changelog.open().await?, &change.encode(&mut buffer)?).await?;
+            transaction.append(self.changelog.open().await?, &change.encode(&mut buffer)?).await?;
             self.unwritten_from = Bound::Excluded(key.clone());
         }
         Ok(())
+    }
+
+    /// For a refusal of their transaction. See [`Changelog::explain`].
+    pub async fn is_dismissal(&self, error: &Error) -> bool {
+        matches!(self.changelog.explain(error.clone()).await, Error::Replaced { .. })
     }
 }
 
@@ -123,7 +141,10 @@ impl Restore {
                 }
                 Ok(None)
             };
-            let end = send_all.await;
+            let end = match send_all.await {
+                Err(error) => Err(changelog.explain(error).await),
+                end => end,
+            };
             _ = sender.send(end).await;
         };
         Self { keys, batches, _task: env.spawn(run) }

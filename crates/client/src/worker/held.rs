@@ -43,7 +43,7 @@ pub(super) enum Release {
 impl Work {
     /// Whether it has no input, and the store knows nothing of it.
     fn is_local(&self) -> bool {
-        self.tick.events == 0 && self.transaction.is_none() && !self.beginning.is_pending()
+        !self.has_input() && self.transaction.is_none() && !self.beginning.is_pending()
     }
 }
 
@@ -64,10 +64,15 @@ impl Worker {
         self.committed.is_none() || !self.wanted.is_empty()
     }
 
+    /// Work that has a transaction gets one commit first. A stage that flushes after each commit always has more.
+    fn can_release_beside(&self, work: &Work) -> bool {
+        work.is_local() || (self.release == Release::Overdue && !work.has_input())
+    }
+
     /// Whether the open work must end before the keys that are wanted can be released.
     pub(super) fn work_needs_keys(&self) -> bool {
         self.work.as_ref().is_some_and(|work| {
-            !work.is_local()
+            !self.can_release_beside(work)
                 || (!self.wanted.is_empty() && work.reads < Reads::Unwanted(self.version))
                 || self.state.has_changes_in(&self.wanted)
                 || !self.advances().is_empty()
@@ -90,13 +95,13 @@ impl Worker {
     pub(super) fn is_about_to_release(&self) -> bool {
         (self.committing.is_some() || self.in_flight.is_some() || self.release == Release::Overdue)
             && !self.wanted.is_empty()
-            && self.work.as_ref().is_none_or(Work::is_local)
+            && self.work.as_ref().is_none_or(|work| self.can_release_beside(work))
             && !self.state.has_changes_in(&self.wanted)
     }
 
     /// Input would need the keys again.
     pub(super) fn holds_input_for_release(&self) -> bool {
-        self.release == Release::Overdue && self.work.as_ref().is_some_and(Work::is_local)
+        self.release == Release::Overdue && self.work.as_ref().is_some_and(|work| !work.has_input())
     }
 
     pub(super) fn drop_stray_work(&mut self) {

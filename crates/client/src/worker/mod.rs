@@ -152,6 +152,7 @@ struct Work {
     /// It has followed work that was lost, and is lost with it. The worker has gone back already.
     is_stray: bool,
     has_output: bool,
+    has_looked_for_input: bool,
     held: Held,
     reads: Reads,
     savepoint: Option<Savepoint>,
@@ -161,6 +162,10 @@ impl Work {
     /// Whether all its input is known to have all its output. Nothing else is committed.
     fn is_complete(&self) -> bool {
         self.unfinished == 0 && !self.is_given_up && !self.is_stray
+    }
+
+    fn has_input(&self) -> bool {
+        self.tick.events > 0
     }
 }
 
@@ -271,13 +276,14 @@ impl Worker {
             if self.in_flight.as_mut().is_some_and(|it| it.answered().now_or_never().is_some()) {
                 self.settle_in_flight().await?;
             }
-            if let Some(tick) = self.tick_due(env.now()) {
+            if let Some(tick) = self.tick_due(env.now()).filter(|_| !self.must_look_for_input()) {
                 return Ok(Step::Tick(tick));
             }
             let followed = self.follow_share().await;
             if self.rejoin_if_dismissed(followed).await?.is_none_or(|has_acted| has_acted) {
                 continue;
             }
+            self.work.iter_mut().for_each(|work| work.has_looked_for_input = true);
             let bytes =
                 self.slow_start.left_bytes(self.transaction().map_or(0, Transaction::unacknowledged_bytes));
             let is_emptying = self.work.as_ref().is_some_and(|work| work.idle.wait_ends().is_some());
@@ -379,6 +385,14 @@ impl Worker {
 
     fn is_throttled(&self) -> bool {
         self.transaction().is_some_and(Transaction::was_throttled)
+    }
+
+    /// A stage that writes after each commit can be due for the next before it takes a step. It must still get to read, and
+    /// to hear of its share.
+    fn must_look_for_input(&self) -> bool {
+        self.work
+            .as_ref()
+            .is_some_and(|work| !work.has_looked_for_input && !work.has_input() && work.is_complete())
     }
 
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
@@ -525,6 +539,7 @@ impl Worker {
             is_given_up: false,
             is_stray: false,
             has_output: false,
+            has_looked_for_input: false,
             held: Held::default(),
             reads: Reads::None,
         }

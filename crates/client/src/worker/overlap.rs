@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use anabranch_model::{CommitNumber, Error, Result, TxnId};
+use anabranch_model::{AbortReason, CommitNumber, Error, Result, TxnId};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::control::{Begin, Enlisted};
 use futures::FutureExt;
@@ -143,11 +143,15 @@ impl InFlight {
 async fn try_once(env: Env, mut request: Box<Request>) -> (Box<Request>, Outcome) {
     let flushed = request.flush().await;
     request.flushed_at = Some(env.now());
-    let Request { transaction, next, .. } = &mut *request;
+    let Request { transaction, changes, next, .. } = &mut *request;
     // This is not renewed. It may wait for other participants, and one that has hung must still time it out.
-    let outcome = match flushed {
-        Ok(()) => transaction.commit_and_begin(next.clone()).await,
-        Err(error) => Err(error),
+    let outcome = match (flushed, changes) {
+        (Ok(()), _) => transaction.commit_and_begin(next.clone()).await,
+        // A member's transactions are aborted when it loses its place.
+        (Err(error), Some(changes)) if !is_lost(&error) && Box::pin(changes.is_dismissal(&error)).await => {
+            Err(Error::Aborted { txn: transaction.id(), reason: AbortReason::MemberReplaced })
+        }
+        (Err(error), _) => Err(error),
     };
     if outcome.as_ref().is_err_and(|error| error.is_refusal() && !is_lost(error)) {
         _ = Box::pin(transaction.abort()).await;

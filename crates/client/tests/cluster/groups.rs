@@ -1,11 +1,14 @@
 //! Groups with several sources, members that come back, resets, and lag.
 
-use anabranch_client::{Error, ResetOptions, ResetTo, ScalePlan, StateReset, Step};
+use anabranch_client::{
+    Error, ResetOptions, ResetTo, Retention, ScalePlan, StateReset, Step, StreamSettings, WorkerOptions,
+};
+use futures::FutureExt;
 
-use crate::SECOND;
 use crate::cluster::keyed_state::{Counter, named, require_counts, streams};
-use crate::events::{KEYS, read, write};
-use crate::rig::run;
+use crate::events::{KEYS, key, read, write};
+use crate::rig::{run, run_with};
+use crate::{MILLISECOND, SECOND};
 
 #[test]
 fn each_keys_events_from_two_sources_meet_in_one_state_through_scales_and_changes_of_workers() {
@@ -63,6 +66,76 @@ fn a_worker_that_was_away_past_its_timeout_rejoins_and_goes_on_from_the_others_s
             assert_eq!(cluster.world.count("member_rejoined"), moment + 1);
         }
         require_counts(&output, 7).await;
+    });
+}
+
+/// It is paused at each step in turn, from restoring its state to committing more.
+#[test]
+fn a_worker_that_was_paused_while_its_groups_state_was_cleared_rejoins() {
+    run_with(false, 3, 1, async |cluster| {
+        let ((input, _), admin) = (streams(&cluster).await, cluster.client("admin").await);
+        cluster.world.set_time_limit(36_000 * SECOND);
+        let node = cluster.world.node("ann");
+        let options =
+            WorkerOptions { member_timeout: SECOND, commit_every: 50 * MILLISECOND, ..named("ann") };
+        for steps in 1.. {
+            let mut ann = Counter::join(&cluster, options.clone()).await;
+            let client = ann.client.clone();
+            write(&input, 0..KEYS).await;
+            let paused = node.pause_after(steps);
+            let mut stage = node.env().spawn(async move {
+                loop {
+                    let batch = ann.worker.next_batch().await?;
+                    ann.process(&batch).await?;
+                }
+            });
+            paused.await;
+            cluster.world.sleep(2 * SECOND).await;
+            let has_committed = admin.group("counts").await.unwrap().lag_bytes == 0;
+            let reset = ResetOptions { to: ResetTo::Tail, state: Some(StateReset::Clear), dry_run: false };
+            admin.reset_group("counts", reset).await.unwrap();
+            write(&input, 0..KEYS).await;
+            cluster.world.sleep(SECOND).await;
+            node.resume();
+            cluster.world.sleep(2 * SECOND).await;
+            assert_eq!((&mut stage).now_or_never(), None::<Result<(), Error>>, "at step {steps}");
+            let state = client.state_of("counts", key(7)).await.unwrap().unwrap();
+            assert_eq!(state.value.unwrap(), 1_u64.to_le_bytes(), "at step {steps}");
+            if has_committed {
+                return assert!(steps > 10);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_worker_rejoins_though_retention_has_passed_where_it_was_paused() {
+    run(4, async |cluster| {
+        let ((input, _), node) = (streams(&cluster).await, cluster.world.node("ann"));
+        let options = WorkerOptions { member_timeout: SECOND, buffer_bytes: 1, ..named("ann") };
+        let mut ann = Counter::join(&cluster, options).await;
+        ann.run_for(&cluster, 5).await;
+        ann.client.disconnect_for(SECOND * 60);
+        let mut stage = node.env().spawn(async move {
+            loop {
+                let batch = ann.worker.next_batch().await?;
+                ann.process(&batch).await?;
+            }
+        });
+        cluster.world.sleep(5 * SECOND).await;
+        node.pause();
+        write(&input, 0..KEYS).await;
+        let mut bob = Counter::join(&cluster, named("bob")).await;
+        bob.run_for(&cluster, 5).await;
+        bob.worker.leave().await.unwrap();
+        let retention = Retention { age: Some(SECOND), bytes: None };
+        input.configure(StreamSettings { retention, ..StreamSettings::default() }).await.unwrap();
+        cluster.world.sleep(SECOND * 60).await;
+        assert!(read(&input).await.is_empty());
+        node.resume();
+        cluster.world.sleep(20 * SECOND).await;
+        assert_eq!((&mut stage).now_or_never(), None::<Result<(), Error>>);
+        assert_eq!(cluster.world.count("member_rejoined"), 1);
     });
 }
 

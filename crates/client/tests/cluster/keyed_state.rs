@@ -320,6 +320,27 @@ fn misuse_of_state_is_refused_and_loses_nothing() {
 }
 
 #[test]
+fn a_write_to_a_changelog_is_refused_and_not_in_doubt_though_answers_are_lost() {
+    run_with(false, 3, 1, async |cluster| {
+        streams(&cluster).await;
+        Counter::join(&cluster, named("ann")).await.run_for(&cluster, 5).await;
+        let client = cluster.client("forger").await;
+        let changelog = client.stream("state~counts~in").await.unwrap();
+        for moment in 0..20 {
+            let mut writer = changelog.writer();
+            let forge = async { writer.write(key(1), "forged").await?.await };
+            let cut_off = async {
+                cluster.world.sleep(MILLISECOND / 4 * moment).await;
+                client.disconnect_for(SECOND / 10);
+            };
+            let (written, ()) = tokio::join!(forge, cut_off);
+            assert!(matches!(written, Err(Error::Invalid(_))), "{written:?}");
+            cluster.world.sleep(2 * SECOND).await;
+        }
+    });
+}
+
+#[test]
 fn a_cache_that_fails_is_reported_and_rebuilt() {
     run_with(false, 3, 1, async |cluster| {
         let ((input, output), parent) = (streams(&cluster).await, tempfile::tempdir().unwrap());

@@ -185,7 +185,7 @@ fn state_that_is_read_before_a_commit_and_written_after_it_keeps_its_key() {
     });
 }
 
-fn hands_over_despite_a_write_after_every_commit(options: WorkerOptions) {
+fn hands_over_despite_a_write_after_every_commit(options: WorkerOptions, flushes: bool) {
     type Use = fn(&mut Worker) -> bool;
     let scans: Use = |worker| worker.state().scan().all(|it| it.is_ok());
     let puts: Use = |worker| {
@@ -212,6 +212,9 @@ fn hands_over_despite_a_write_after_every_commit(options: WorkerOptions) {
                         worker.start_commit().await.unwrap();
                         after(&mut worker);
                         worker.write(&beats, "total", "").await.unwrap();
+                        if flushes {
+                            worker.flush().await.unwrap();
+                        }
                     }
                     has_handed_over.set(worker.keys() != all);
                 }
@@ -235,11 +238,15 @@ fn hands_over_despite_a_write_after_every_commit(options: WorkerOptions) {
 
 #[test]
 fn a_stage_that_uses_state_at_every_tick_and_writes_after_every_commit_hands_keys_over() {
-    each_way_to_commit().take(3).for_each(hands_over_despite_a_write_after_every_commit);
+    each_way_to_commit().take(3).for_each(|it| hands_over_despite_a_write_after_every_commit(it, false));
 }
 
 #[test]
-#[should_panic(expected = "the keys are never handed over")] // Known bug 1362
 fn a_write_after_every_commit_does_not_stop_a_stage_whose_rounds_are_shorter_than_a_call() {
-    each_way_to_commit().skip(3).for_each(hands_over_despite_a_write_after_every_commit);
+    each_way_to_commit().skip(3).for_each(|it| hands_over_despite_a_write_after_every_commit(it, false));
+}
+
+#[test]
+fn a_stage_that_writes_and_flushes_after_every_commit_reads_on_and_hands_keys_over() {
+    each_way_to_commit().for_each(|it| hands_over_despite_a_write_after_every_commit(it, true));
 }
