@@ -81,10 +81,19 @@ impl Client {
         &self,
         name: String,
         segments: Number<u32>,
+        partitions: Option<Number<u32>>,
         #[pyo3(from_py_with = keywords)] options: StreamOptions,
     ) -> PyResult<Call> {
         let (client, settings) = (self.0.get()?.clone(), options.settings()?);
-        Ok(Call::new(async move { client.create_stream(&name, segments.0, settings).await.map(Stream::new) }))
+        Ok(Call::new(async move {
+            let created = match partitions {
+                Some(partitions) => {
+                    client.create_topic(&name, partitions.0, Some(segments.0), settings).await
+                }
+                None => client.create_stream(&name, segments.0, settings).await,
+            };
+            created.map(Stream::new)
+        }))
     }
 
     fn stream(&self, name: String) -> PyResult<Call> {

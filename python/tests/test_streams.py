@@ -176,3 +176,16 @@ def test_a_write_to_frozen_hosts_times_out_or_ends_unknown(own_cluster: Cluster)
             os.kill(pid, signal.SIGCONT)
     ack.wait()
     assert numbers(anabranch.connect(own_cluster.address), "frozen").count(1) == 1
+
+
+def test_a_topic_is_read_record_by_record(client: Client) -> None:
+    client.create_stream("topic", partitions=3)
+    with client.writer("topic") as writer:
+        for number in range(30):
+            writer.write(f"key-{number % 5}", str(number))
+    reader = client.reader("topic")
+    read = [*islice(reader, 7), *client.reader("topic", start=reader.position(), until="tail")]
+    events = [(event.key, event.data) for event in read]
+    assert sorted(events, key=lambda it: it[0]) == [
+        (b"key-%d" % key, b"%d" % number) for key in range(5) for number in range(key, 30, 5)
+    ]

@@ -12,7 +12,7 @@ use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
     Abort, Begin, Commit, CommitParts, CreateStream, DeleteGroup, GetCheckedStatus, GetOutcome,
     GetRequestReport, GetStatus, GroupDescription, JoinTxn, ListGroups, ListStreams, ListTxns, NewRequestId,
-    OpenStream, Renew, RequestId, RequestReport, Status, StreamSummary, TxnStatus, TxnSummary,
+    Renew, RequestId, RequestReport, Status, StreamSummary, TxnStatus, TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::stream::StreamState;
-use crate::transport::{Hosts, Probe, Wait};
+use crate::transport::{Hosts, Probe};
 use crate::tuning::REMEMBERED_TRANSACTIONS;
 use crate::writer::Buffer;
 use crate::{Allowance, Credentials, KeyState, Settings, Stream, Transaction, position, state, transaction};
@@ -69,9 +69,15 @@ impl Client {
 
     pub async fn create_stream(&self, name: &str, segments: u32, settings: StreamSettings) -> Result<Stream> {
         let name: StreamName = name.parse()?;
-        let request = |request_id| CreateStream { request_id, name: name.clone(), segments, settings };
+        let request = |request_id| CreateStream {
+            request_id,
+            name: name.clone(),
+            segments,
+            settings,
+            partitions: None,
+        };
         let map = self.hosts.change(request).await?;
-        Ok(self.share(name, map))
+        Ok(self.share(name, map, None))
     }
 
     pub async fn stream(&self, name: &str) -> Result<Stream> {
@@ -284,9 +290,9 @@ impl Client {
     }
 
     async fn open(&self, name: &str, deadline: Option<Duration>) -> Result<Stream> {
-        let request = OpenStream { name: name.parse()? };
-        let map = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
-        Ok(self.share(request.name, map))
+        let name = name.parse()?;
+        let (map, partitions) = crate::topic::open_either(&self.hosts, &name, deadline).await?;
+        Ok(self.share(name, map, partitions))
     }
 
     async fn list_groups(&self, only: Option<GroupName>) -> Result<Vec<GroupDescription>> {
@@ -296,14 +302,14 @@ impl Client {
     }
 
     /// All handles on one stream share their state, so that their writers' events travel together.
-    fn share(&self, name: StreamName, map: StreamMap) -> Stream {
+    pub(crate) fn share(&self, name: StreamName, map: StreamMap, partitions: Option<u32>) -> Stream {
         let mut streams = self.streams.lock();
         streams.retain(|_, stream| stream.strong_count() > 0);
         if let Some(state) = streams.get(&map.stream).and_then(Weak::upgrade) {
             state.map_cache.learn(map);
             return Stream(state);
         }
-        let stream = Stream::new(&self.hosts, &self.buffer, name, map);
+        let stream = Stream::new(&self.hosts, &self.buffer, name, map, partitions);
         streams.insert(stream.id(), Arc::downgrade(&stream.0));
         stream
     }

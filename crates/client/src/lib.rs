@@ -45,6 +45,7 @@ mod stream;
 #[cfg(test)]
 mod testing;
 mod time_text;
+mod topic;
 mod transaction;
 mod transport;
 mod tuning;
@@ -61,7 +62,8 @@ pub use anabranch_model::{
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
     Cause, ClusterUsage, GroupDescription, Loss, NodeRole, Problem, ScalePlan, SegmentDescription,
-    SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TxnStatus, TxnSummary,
+    SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TopicDescription, TxnStatus,
+    TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::releases::Releases;
@@ -83,3 +85,9 @@ pub use worker::{
     Verdict, Worker, WorkerOptions,
 };
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};
+#[doc(hidden)]
+pub use {
+    anabranch_wire::calls::events::ChainEnd,
+    append::{Chain, ChainedEvent},
+    reader::KeyReader,
+};

@@ -8,8 +8,8 @@ use anabranch_model::{
     StreamMap, StreamName, StreamSettings, Timestamp, WriterGeneration,
 };
 use anabranch_wire::calls::control::{
-    ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, Scale,
-    ScalePlan, SetCompaction, StreamDescription, TakeCut,
+    ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, OpenTopic,
+    Scale, ScalePlan, SetCompaction, StreamDescription, TakeCut,
 };
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 
@@ -44,8 +44,14 @@ pub(crate) struct StreamState {
 }
 
 impl Stream {
-    pub(crate) fn new(hosts: &Arc<Hosts>, buffer: &Buffer, name: StreamName, map: StreamMap) -> Self {
-        let map_cache = Arc::new(SegmentMapCache::new(hosts, name, map));
+    pub(crate) fn new(
+        hosts: &Arc<Hosts>,
+        buffer: &Buffer,
+        name: StreamName,
+        map: StreamMap,
+        partitions: Option<u32>,
+    ) -> Self {
+        let map_cache = Arc::new(SegmentMapCache::new(hosts, name, map, partitions));
         Self(Arc::new(StreamState { outlet: Outlet::anonymous(&map_cache, buffer), map_cache }))
     }
 
@@ -311,7 +317,11 @@ impl Stream {
 
     /// One try at [`Stream::map`], which waits for no slow host.
     pub(crate) async fn refresh_map(&self, probe: Probe) {
-        let map = self.hosts().call_hedged(&OpenStream { name: self.name().clone() }, probe).await;
+        let (hosts, name) = (self.hosts(), self.name().clone());
+        let map = match self.partitions() {
+            None => hosts.call_hedged(&OpenStream { name }, probe).await,
+            Some(_) => Box::pin(hosts.call_hedged(&OpenTopic { name }, probe)).await.map(|topic| topic.map),
+        };
         map.ok().filter(|map| map.stream == self.id()).map(|map| self.0.map_cache.learn(map));
     }
 

@@ -3,6 +3,7 @@
 //! | source | stored if | the answer |
 //! | --- | --- | --- |
 //! | a writer | the segment is open, no higher term has begun, and `previous <= mark < first` | the mark, stale, fenced or forgotten |
+//! | a chain | the segment is open, and the chain's link is `previous` | the link |
 //! | a shadow or a detour | the transaction is open, and the offset is the shadow's length | that length |
 //! | a pulled piece | `from` is as far as the piece has come | nothing that anyone needs |
 
@@ -76,7 +77,7 @@ impl State {
             _ => {
                 let &SegmentState { stream, range, .. } = self.segment(append.segment)?;
                 // A changelog is never opened, so a writer would wait for ever.
-                if matches!(append.source, Source::Writer(_)) && self.is_closed(stream) {
+                if append.source.is_direct() && self.is_closed(stream) {
                     self.stream_names
                         .get(&stream)
                         .map_or(Ok(()), |name| name.require_not_changelog("write to"))?;
@@ -124,6 +125,7 @@ impl State {
                 let count_events = || check_events(events, keys, saw);
                 return self.judge_writer(id, append.caller, &sequenced, limits, count_events);
             }
+            Source::Chained(chained) => self.judge_chained(id, chained)?,
             Source::Shadow { .. } | Source::Detour { .. } => self.judge_shadow(append),
         };
         if verdict.record.is_some() {
@@ -195,6 +197,7 @@ impl State {
                     None,
                 )
             }
+            Source::Chained(chained) => (self.judge_chained(append.segment, chained).ok()?, None),
             _ => {
                 self.require_room_for_shadow(append, limits).ok()?;
                 (self.judge_shadow(append), self.shadow(append.shadow()?.0))

@@ -6,6 +6,7 @@
 mod append;
 mod archive;
 pub mod backup;
+mod chains;
 mod feeds;
 mod forgotten;
 mod holdings;

@@ -203,6 +203,7 @@ impl State {
             Step::Measure => self.lengths.push_back((order, id, segment.length)),
             Step::Seal(successors) => {
                 segment.successors = Some(successors);
+                segment.links.clear();
                 segment.times.seal(segment.kept());
                 self.lengths.push_back((order, id, segment.length));
                 self.stop_holding_writers(stream, id);

@@ -20,6 +20,7 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<StreamCopy>("StreamCopy")
+        .added("SegmentState", "links")
         .build()
 });
 

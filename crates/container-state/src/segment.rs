@@ -1,6 +1,6 @@
 //! A segment: an archive of what is tiered, then spans of runs. A merge adds a span, and copies nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use anabranch_ledger::BodyPlace;
@@ -25,6 +25,8 @@ pub struct SegmentState {
     pub times: TimeIndex,
     /// From the first that is not wholly tiered.
     spans: VecDeque<Span>,
+    /// Of its chains.
+    pub(super) links: BTreeMap<u16, u64>,
 }
 
 /// A whole run, in its place in the segment.
@@ -48,6 +50,7 @@ impl SegmentState {
             archive: Vec::new(),
             times: TimeIndex::default(),
             spans: VecDeque::new(),
+            links: BTreeMap::new(),
         }
     }
 

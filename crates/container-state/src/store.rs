@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::time_index::UNKNOWN;
 use super::writers::MarkUpdate;
-use super::{Record, State};
+use super::{Record, SegmentState, State};
 
 #[derive(Serialize, Deserialize)]
 pub enum Target {
@@ -31,6 +31,11 @@ pub enum Target {
     Piece {
         piece: PieceId,
         through: Offset,
+    },
+    Chain {
+        segment: SegmentId,
+        chain: u16,
+        link: u64,
     },
 }
 
@@ -55,7 +60,15 @@ impl Target {
 impl State {
     pub(super) fn store(&mut self, target: Target, data: Data, body: BodyPlace, latest: Timestamp) {
         match target {
-            Target::Segment { segment, mark } => self.store_in_segment(segment, &mark, data, body, latest),
+            Target::Segment { segment: id, mark } => {
+                let &mut SegmentState { stream, range, length, .. } =
+                    self.store_in_segment(id, data, body, latest);
+                self.marks.update(stream, id, range, &mark);
+                self.feeds.record(|| mark.describe(stream, id, length));
+            }
+            Target::Chain { segment, chain, link } => {
+                self.store_in_segment(segment, data, body, latest).links.insert(chain, link);
+            }
             Target::Shadow { shadow, client } => {
                 let run = self.grow_shadow(shadow, client);
                 self.store_in_run(run, data, body, latest);
@@ -71,11 +84,10 @@ impl State {
     fn store_in_segment(
         &mut self,
         id: SegmentId,
-        mark: &MarkUpdate,
         data: Data,
         body: BodyPlace,
         latest: Timestamp,
-    ) {
+    ) -> &mut SegmentState {
         let segment = self.segments.get_mut(&id).expect("an append was judged");
         match data {
             Data::InLog => {
@@ -85,8 +97,7 @@ impl State {
             Data::InObject(extent) => segment.append_tiered(extent, &mut self.runs),
         }
         segment.times.add(latest, segment.kept());
-        self.marks.update(segment.stream, id, segment.range, mark);
-        self.feeds.record(|| mark.describe(segment.stream, id, segment.length));
+        segment
     }
 
     pub(super) fn store_in_run(&mut self, run: RunId, data: Data, body: BodyPlace, latest: Timestamp) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
+use anabranch_model::Address;
 
 use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER, PROMPT_UPLOADS_FACTOR};
 
@@ -48,12 +49,15 @@ pub struct Settings {
     pub max_writers: usize,
     /// With this many shadows, a container refuses appends that would begin another shadow.
     pub max_shadows: usize,
+    /// Where Kafka's clients reach the listener that runs beside it, if one does.
+    pub kafka: Option<Address>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
             containers: 1,
+            kafka: None,
             memory_bytes: 4_000_000_000,
             log: LogSettings::default(),
             rpc_timeout: Duration::from_secs(1),

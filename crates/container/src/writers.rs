@@ -8,8 +8,8 @@ use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Offset, Resource, Result, Segment, SegmentId, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
-    ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome, Registration,
-    WriterChange, Written,
+    ChainEnd, ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome,
+    Registration, WriterChange, Written,
 };
 
 use super::core::Core;
@@ -46,6 +46,10 @@ impl Container {
             segments.iter().map(|&id| Ok(core.state().segment(id)?.successors.clone())).collect()
         })
         .await
+    }
+
+    pub async fn chain_end(&self, segment: SegmentId, chain: u16) -> Result<ChainEnd> {
+        self.for_client(|core| core.state().chain_end(segment, chain)).await
     }
 
     pub async fn final_marks(&self, request: &GetFinalMarks) -> Result<Written> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anabranch_container::Container;
 use anabranch_model::{ContainerId, Error, Result, Right};
 use anabranch_wire::calls::events::{
-    ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks, GetSeals,
-    ListSegments,
+    ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetChainEnd, GetFinalMarks, GetMarks,
+    GetSeals, ListSegments,
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
@@ -49,6 +49,15 @@ impl Host {
                     }
                 })
             }
+            EventsCall::GetChainEnd(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.no_relay)? {
+                        Owner::Local(container) => container.chain_end(request.segment, request.chain).await,
+                        Owner::Remote(owner) => owner.call(&GetChainEnd { no_relay: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::GetKafkaAddress(Inbound { responder, .. }) => responder.reply(&self.settings.kafka),
             EventsCall::GetFinalMarks(Inbound { mut request, responder, .. }) => {
                 request.caller = self.believe(request.caller);
                 self.answer(responder, |host| async move {

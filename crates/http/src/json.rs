@@ -248,7 +248,7 @@ impl Unwritten {
 
 pub fn summary(stream: &StreamSummary) -> Value {
     let StreamSettings { retention, autoscale } = stream.settings;
-    json!({
+    let mut json = json!({
         "name": stream.name,
         "segments": stream.segments,
         "epoch": stream.epoch,
@@ -259,7 +259,11 @@ pub fn summary(stream: &StreamSummary) -> Value {
         "retain_bytes": retention.bytes,
         "autoscale": autoscale,
         "compaction": stream.compaction.map(|it| json!({ "keep_tombstones_s": it.keep_tombstones.as_secs_f64() })),
-    })
+    });
+    if let Some(partitions) = stream.partitions {
+        json["partitions"] = partitions.into();
+    }
+    json
 }
 
 /// The summary, and the present segments.

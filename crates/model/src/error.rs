@@ -126,6 +126,11 @@ pub enum Error {
          generation, save the new one, and replay them under that, unless that has been done"
     )]
     WriterLost,
+    /// A client that knows of topics asks again in another way, so only an older one shows this.
+    #[error(
+        "{0} is a Kafka topic, which a client from before release 0.4.0 would misread; upgrade the client"
+    )]
+    IsTopic(StreamName),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -211,6 +216,7 @@ impl Error {
             | Self::Replaced { .. }
             | Self::WriterForgotten
             | Self::WriterLost
+            | Self::IsTopic(_)
             | Self::Superseded
             | Self::Denied(_) => ErrorKind::Refused,
             Self::OverQuota { resource, .. } | Self::ClusterFull { resource, .. } => {

@@ -29,6 +29,9 @@ fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-20.schema"))
         // Only nodes send these.
         .ignores("Beacon")
+        .added("CreateStream", "partitions")
+        .added("StreamSummary", "partitions")
+        .dispensable("StreamSummary", "partitions")
 }
 
 #[test]

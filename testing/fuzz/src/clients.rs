@@ -359,7 +359,9 @@ impl<'a> Scene<'a> {
         let (settings, first) = (draw_settings(&mut caller.dice), map.segments[0]);
         let name = name(caller.dice.pick(&["events", "other"]));
         match caller.dice.below(20) {
-            0 => drop(caller.call(CreateStream { request_id, name, segments: 2, settings }).await),
+            0 => drop(
+                caller.call(CreateStream { request_id, name, segments: 2, settings, partitions: None }).await,
+            ),
             1 => drop(caller.call(OpenStream { name }).await),
             2 => drop(caller.call(GetMap { stream, after: epoch }).await),
             3 => drop(caller.call(ListStreams).await),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream, parse_time};
-use anabranch_model::{KeyRange, KeyShare, StreamName, Timestamp, Token};
+use anabranch_model::{KeyShare, StreamName, Timestamp, Token};
 use anabranch_platform::text;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
@@ -133,7 +133,7 @@ impl Settings {
     async fn options(&self, stream: &Stream, now: Timestamp) -> Result<ReadOptions> {
         let key = self.key.clone().map(String::into_bytes);
         let (keys, noted) =
-            (key.as_deref().map_or(self.share.keys(), KeyRange::of_key), self.noted_position()?);
+            (key.as_deref().map_or(self.share.keys(), |key| stream.keys_of(key)), self.noted_position()?);
         if let Some(noted) = &noted {
             let places = noted.position_in(stream.id(), stream.name())?.places;
             ensure!(

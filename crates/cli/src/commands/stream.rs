@@ -38,6 +38,9 @@ enum Action {
         /// How many segments share its keys at first [default: the least of --autoscale, or else 4]
         #[arg(long)]
         segments: Option<u32>,
+        /// Make it a topic with so many partitions, which Kafka's clients can use too. By default each has a segment, up to 16
+        #[arg(long, conflicts_with = "compact")]
+        partitions: Option<u32>,
         #[command(flatten)]
         changes: Changes,
     },
@@ -204,12 +207,16 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
             open(stream).await?.delete_with((*force).into()).await?;
             return output.confirm(&json!({ "deleted": stream }), format!("deleted {stream}"));
         }
-        Action::Create { stream, segments, changes } => {
+        Action::Create { stream, segments, partitions, changes } => {
             let settings = changes.apply(StreamSettings::default())?;
-            let segments =
-                segments.or(settings.autoscale.map(|autoscale| autoscale.min_segments)).unwrap_or(4);
+            let segments = segments.or(settings.autoscale.map(|autoscale| autoscale.min_segments));
             let compaction = changes.compaction(None, settings)?;
-            let stream = client.create_stream(stream.as_str(), segments, settings).await?;
+            let stream = match *partitions {
+                Some(partitions) => {
+                    client.create_topic(stream.as_str(), partitions, segments, settings).await?
+                }
+                None => client.create_stream(stream.as_str(), segments.unwrap_or(4), settings).await?,
+            };
             if let Some(compaction) = compaction {
                 let advice = "the stream is created, but may not be compacted; use `anabranch stream configure --compact`";
                 stream.set_compaction(compaction).await.context(PartlyDone(advice.into()))?;
@@ -277,7 +284,12 @@ fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
     let rows = table("SEGMENT\tKEYS\tCONTAINER\tSINCE EPOCH\tLENGTH", rows);
     let summary = table(HEADING, [summary_row(&stream.summary)]);
     let stored = stream.summary.stored_bytes.map_or("not known yet".into(), |bytes| size(bytes).to_string());
-    output.show(&description(stream), format!("{summary}\n\nIn long-term storage: {stored}\n\n{rows}"))
+    let topic = stream
+        .summary
+        .partitions
+        .map(|count| format!("A topic with {count} partitions\n"))
+        .unwrap_or_default();
+    output.show(&description(stream), format!("{summary}\n\n{topic}In long-term storage: {stored}\n\n{rows}"))
 }
 
 fn epochs(stream: &StreamDescription, output: Output) -> Result<()> {

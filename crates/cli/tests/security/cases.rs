@@ -7,9 +7,9 @@ use anabranch_wire::calls::backup::{
 };
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetFinalMarks, GetMarks,
-    GetRoutes, GetSeals, GetTicket, IdentifySegment, ListSegments, Pull, Sequenced, ShadowRange, Source,
-    Subscribe, WatchRoutes, Write, WriteAtOnce, WriterChange,
+    Append, Chained, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetChainEnd,
+    GetFinalMarks, GetKafkaAddress, GetMarks, GetRoutes, GetSeals, GetTicket, IdentifySegment, ListSegments,
+    Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write, WriteAtOnce, WriterChange,
 };
 use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
@@ -163,6 +163,9 @@ impl Scene {
             (Request::of(Pull { no_relay: false, container, ranges, limit_bytes: 1 }), &[]),
             (Request::of(WriteAtOnce { appends: Vec::new() }), &[]),
             (Request::of(IdentifySegment { container, segment: id }), &[]),
+            (Request::of(GetChainEnd { no_relay: false, container, segment: id, chain: 0 }), &[]),
+            (Request::of(GetKafkaAddress), &[]),
+            (self.write(Source::Chained(Chained { chain: 0, previous: 0, link: 1, is_urgent: false })), &[]),
             (
                 Request::of(ListSegments {
                     no_relay: false,
@@ -400,9 +403,19 @@ impl Scene {
         let (name, stream, request_id) = (|| "payments".parse().unwrap(), self.stream.id(), self.request_id);
         let settings = StreamSettings::default();
         vec![
-            (Request::of(CreateStream { request_id, name: name(), segments: 1, settings }), ADMINS),
+            (
+                Request::of(CreateStream {
+                    request_id,
+                    name: name(),
+                    segments: 1,
+                    settings,
+                    partitions: None,
+                }),
+                ADMINS,
+            ),
             (Request::of(OpenStream { name: name() }), USERS),
             (Request::of(DescribeStream { name: name() }), USERS),
+            (Request::of(OpenTopic { name: name() }), USERS),
             (Request::of(GetMap { stream, after: Epoch(0) }), USERS),
             (Request::of(GetSegments { stream, through: Epoch(0) }), USERS),
             (Request::of(GetHead { stream }), READERS),
@@ -439,6 +452,13 @@ impl Scene {
                     force: false,
                 }),
                 ADMINS,
+            ),
+            (
+                Request::of(ExpireTopic {
+                    cut: Position { cluster: None, stream: StreamId(1), places: Vec::new() },
+                    offsets: Vec::new(),
+                }),
+                &[],
             ),
             (Request::of(GetCompactionWork { host: "host".parse().unwrap(), failures: Vec::new() }), &[]),
             (

@@ -31,6 +31,7 @@ const QUESTIONS: &[&str] = &[
     "ListStreams",
     "NewRequestId",
     "OpenStream",
+    "OpenTopic",
 ];
 
 #[test]

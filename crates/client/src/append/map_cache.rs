@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::{
     ContainerId, Epoch, Error, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
 };
-use anabranch_wire::calls::control::{GetMap, GetSegments, OpenStream};
+use anabranch_wire::calls::control::{GetMap, GetSegments};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -46,6 +46,8 @@ pub struct SegmentMapCache {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
     pub name: StreamName,
+    /// If it is a topic.
+    pub partitions: Option<u32>,
     /// A datagram's denial counts as unknown. So writes use connections until one has shown that the token may write.
     pub is_writable: AtomicBool,
     map: Mutex<Arc<StreamMap>>,
@@ -59,11 +61,12 @@ pub struct SegmentMapCache {
 }
 
 impl SegmentMapCache {
-    pub fn new(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap) -> Self {
+    pub fn new(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap, partitions: Option<u32>) -> Self {
         Self {
             hosts: hosts.clone(),
             stream: map.stream,
             name,
+            partitions,
             is_writable: AtomicBool::new(!hosts.env.is_secure()),
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),
@@ -127,8 +130,7 @@ impl SegmentMapCache {
 
     /// Fails if the name has passed to another stream.
     pub async fn latest_map(&self, deadline: Option<Duration>) -> Result<Arc<StreamMap>> {
-        let request = OpenStream { name: self.name.clone() };
-        let map = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
+        let (map, _) = crate::topic::open_either(&self.hosts, &self.name, deadline).await?;
         self.require_same(map.stream)?;
         Ok(self.learn(map))
     }
@@ -140,7 +142,7 @@ impl SegmentMapCache {
         Ok(())
     }
 
-    async fn map_after(&self, after: Epoch, deadline: Option<Duration>) -> Result<Arc<StreamMap>> {
+    pub(super) async fn map_after(&self, after: Epoch, deadline: Option<Duration>) -> Result<Arc<StreamMap>> {
         if self.map().epoch <= after {
             let request = GetMap { stream: self.stream, after };
             self.learn(self.hosts.query_until(&request, deadline, Wait::Suspicious).await?);

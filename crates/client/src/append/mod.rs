@@ -4,6 +4,7 @@
 //! takes each only if it has all before it. So after any trouble, a lane simply starts again from its oldest
 //! unacknowledged event.
 
+mod chain;
 mod forgotten;
 mod lookup;
 mod map_cache;
@@ -24,6 +25,7 @@ use anabranch_wire::delays::ExpectedDelays;
 use bytes::Bytes;
 
 use crate::transport::StoreClock;
+pub use chain::{Chain, ChainedEvent};
 pub use lookup::{LookedUp, Lookup, Searched};
 pub use map_cache::{Layout, SegmentMapCache};
 pub use outline::Outline;

@@ -165,7 +165,8 @@ impl Job {
         let client = &self.shared.client;
         let (mut contents, mut digest, mut indexed) = (PartContents::default(), 0, Offset(0));
         let (mut transaction, mut renewed) = (client.begin(TRANSACTION_TIMEOUT).await?, self.env().now());
-        let base = Stream::new(&client.hosts, &Buffer::new(0), self.name.clone(), (*self.new_base).clone());
+        let base =
+            Stream::new(&client.hosts, &Buffer::new(0), self.name.clone(), (*self.new_base).clone(), None);
         let (old_base, now) = (self.work.old_base.as_ref(), self.env().wall_clock());
         let is_within_horizon = |event: &StoredEvent| {
             old_base.is_some_and(|Base { horizon, .. }| {

@@ -19,6 +19,11 @@ pub trait Allowance: Send + Sync + 'static {
     /// error the reader has none, and returns that error until its places are allowed.
     fn allow_places(&self, places: usize) -> Result<()>;
 
+    /// Is told how much a topic's batch takes once it is decompressed. After an error the reader drops that, and returns the error.
+    fn allow_unpacked(&self, _bytes: usize) -> Result<()> {
+        Ok(())
+    }
+
     /// Waits for room for a delivery. The room is kept until the last of its events has been dropped.
     fn room_for(&self, bytes: usize) -> BoxFuture<'_, Room>;
 }

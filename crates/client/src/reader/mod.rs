@@ -4,9 +4,11 @@ mod allowance;
 pub(crate) mod base;
 pub(crate) mod commit_search;
 pub(crate) mod cursor;
+mod key_reader;
 pub(crate) mod last;
 mod late_start;
 mod options;
+mod records;
 mod stored_event;
 pub(crate) mod subscription;
 #[cfg(test)]
@@ -29,7 +31,9 @@ use crate::{Stream, position};
 pub use allowance::{Allowance, Room};
 use base::BaseLeg;
 use cursor::{Cursor, Leg};
+pub use key_reader::KeyReader;
 pub use options::{ReadOptions, Start};
+use records::Unpacker;
 pub use stored_event::StoredEvent;
 use subscription::{LegReader, Subscription, Tag, VerifiedDelivery};
 
@@ -74,6 +78,8 @@ pub struct Reader {
     current: Option<(Tag, VerifiedDelivery)>,
     /// The first event of the last read, and where the cursor was before it, unless the cursor has moved since.
     last_read: Option<(EventId, Before)>,
+    /// If it gives a topic's records.
+    unpacker: Option<Box<Unpacker>>,
 }
 
 /// Most reads move only one place, and should not pay for a copy of them all.
@@ -117,15 +123,17 @@ impl Reader {
     /// `position` is that of `options.from`.
     async fn open_at(
         stream: &Stream,
-        position: Position,
-        options: ReadOptions,
+        mut position: Position,
+        mut options: ReadOptions,
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
+        let unpacker = Unpacker::for_reader(stream, &mut position, &mut options)?;
         for given in options.until.iter().chain([&position]) {
             position::require_usable(given, stream).await?;
             given.require_covers(options.key_range())?;
         }
         let mut reader = Self::within(stream, position, options, None, allowance);
+        reader.unpacker = unpacker;
         if late_start::is_late(&reader.cursor) {
             Box::pin(late_start::settle_limit(
                 stream,
@@ -184,6 +192,7 @@ impl Reader {
             verified_deliveries,
             current: None,
             last_read: None,
+            unpacker: None,
         };
         reader.seek(&position);
         reader
@@ -191,17 +200,26 @@ impl Reader {
 
     /// The next events of one segment, at least one, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<StoredEvent>>> {
-        self.next(|| BatchLimit { events: usize::MAX, bytes: usize::MAX }).await
+        self.next_for_application(usize::MAX).await
     }
 
     /// The next event, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_event(&mut self) -> Result<Option<StoredEvent>> {
-        let batch = self.next(|| BatchLimit { events: 1, bytes: usize::MAX }).await?;
-        Ok(batch.and_then(|mut batch| batch.pop()))
+        Ok(self.next_for_application(1).await?.and_then(|mut batch| batch.pop()))
+    }
+
+    async fn next_for_application(&mut self, events: usize) -> Result<Option<Vec<StoredEvent>>> {
+        match self.unpacker {
+            None => self.next(|| BatchLimit { events, bytes: usize::MAX }).await,
+            Some(_) => Box::pin(records::next(self, events)).await,
+        }
     }
 
     /// The next event, if it is at hand. That is far cheaper than waiting, and `None` says nothing about the end.
     pub fn buffered_event(&mut self) -> Option<StoredEvent> {
+        if self.unpacker.is_some() {
+            return records::take(self, 1).ok()?.pop();
+        }
         let mut taken = None;
         self.take(BatchLimit { events: 1, bytes: usize::MAX }, |event| taken = Some(event));
         taken
@@ -209,7 +227,7 @@ impl Reader {
 
     /// Just after all that has been returned. A reader started there gets exactly the rest.
     pub fn position(&self) -> Position {
-        let mut position = self.cursor.position().clone();
+        let mut position = records::position(self);
         position::name_cluster(&mut position, self.stream.hosts());
         position
     }
@@ -218,6 +236,9 @@ impl Reader {
     /// languages' bindings, in which a read can fail after it has taken its events.
     #[doc(hidden)]
     pub fn unread(&mut self, first: &StoredEvent) -> bool {
+        if self.unpacker.is_some() {
+            return records::unread(self, first);
+        }
         let Some((_, before)) = self.last_read.take_if(|(id, _)| *id == first.id()) else { return false };
         match before {
             Before::Place(place) => self.cursor.replace(place),

@@ -51,6 +51,9 @@ pub struct ReadOptions {
     pub linger: Duration,
     /// How far to read ahead, over all segments together. Each gets at least 32 KiB, or two events.
     pub buffer_bytes: u32,
+    /// For a Kafka listener: a topic's batches as they are stored, in place of their records.
+    #[doc(hidden)]
+    pub keeps_batches: bool,
 }
 
 impl Default for ReadOptions {
@@ -63,6 +66,7 @@ impl Default for ReadOptions {
             keys: KeyRange::ALL,
             linger: Duration::ZERO,
             buffer_bytes: 32 << 20,
+            keeps_batches: false,
         }
     }
 }

@@ -50,7 +50,7 @@ impl Changelog {
             let (hosts, request) = (&self.hosts, OpenChangelog { member: self.member.clone() });
             let ChangelogMap { name, map } =
                 hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await?;
-            Ok(Stream::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map))
+            Ok(Stream::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map, None))
         };
         self.stream.get_or_try_init(open).await
     }

@@ -484,6 +484,10 @@ impl Hosts {
     }
 
     /// Connections of their own to every host that is known.
+    pub fn peer_of(self: &Arc<Self>, host: &Address) -> Peer {
+        self.open_peer(&mut self.state.lock(), host.clone())
+    }
+
     pub fn peers_of_all(&self) -> Vec<Peer> {
         self.state.lock().routing.hosts().map(|address| self.peer(address)).collect()
     }

@@ -43,6 +43,7 @@ impl Member {
         timeout: Duration,
         is_sink: bool,
     ) -> Result<(Self, Share)> {
+        sources.iter().try_for_each(|source| source.require_not_topic())?;
         let (source, hosts) = (sources[0], sources[0].hosts());
         for other in &sources[1..] {
             hosts.require_cluster("that stream", other.hosts().cluster())?;

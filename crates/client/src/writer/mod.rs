@@ -127,6 +127,7 @@ impl Writer {
 
     /// As [`Writer::write`], for an event that was read, or made with [`Event::encode`].
     pub async fn write_event(&mut self, event: Event) -> Result<Ack> {
+        let event = self.outlet.map_cache.place(&event)?.unwrap_or(event);
         self.accept(self.last.next(), event).await
     }
 

@@ -132,6 +132,7 @@ impl NamedWriter {
             let last = self.writer.last;
             return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
         }
+        let event = self.writer.outlet.map_cache.place(&event)?.unwrap_or(event);
         self.require_same_use(sequence, &event)?;
         self.writer.outlet.append_sender.wait_for(|writers| writers.has_room_in_window().then_some(())).await;
         self.writer.accept(sequence, event).await

@@ -68,8 +68,10 @@ impl Lane {
             Source::Shadow { txn, participant, .. } | Source::Detour { txn, participant, .. } => {
                 (Kind::Shadow, Sender::Participant(txn, participant))
             }
-            Source::Writer(_) if state.is_closed(stream) => (Kind::Unopened, Sender::Anyone),
-            Source::Writer(_) | Source::Unchecked => (Kind::Writer, Sender::Anyone),
+            Source::Writer(_) | Source::Chained(_) if state.is_closed(stream) => {
+                (Kind::Unopened, Sender::Anyone)
+            }
+            Source::Writer(_) | Source::Chained(_) | Source::Unchecked => (Kind::Writer, Sender::Anyone),
         };
         Self { group: Group { kind, stream }, sender }
     }

@@ -30,9 +30,10 @@ pub(crate) type Party = (StreamId, Sender);
 pub enum Sender {
     Participant(TxnId, Participant),
     Piece(PieceId),
-    /// These two have one append here, which is too large for the log.
+    /// These three have one append here, which is too large for the log.
     LargeWrite(SegmentId, WriterId),
     LargeShadow(ShadowId),
+    LargeChained(SegmentId, u16),
 }
 
 pub struct Held {
@@ -185,7 +186,7 @@ impl Bypass {
             Sender::Participant(..) if must_wait => !exists(stream),
             Sender::Participant(..) => all.iter().any(|held| held.due <= now),
             Sender::Piece(_) => !exists(stream),
-            Sender::LargeWrite(..) | Sender::LargeShadow(_) => {
+            Sender::LargeWrite(..) | Sender::LargeShadow(_) | Sender::LargeChained(..) => {
                 !exists(stream) || (all[0].due <= now && all[0].pending.events.len() as u64 <= room_bytes)
             }
         };

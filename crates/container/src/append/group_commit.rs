@@ -2,7 +2,7 @@
 //!
 //! Each write to the log costs the cluster as much as a few dozen appends, so a busy container writes on a beat. It
 //! writes on the half beat too for the controller, and at once for a caller that has the log to itself, or if the
-//! batch is full and others are waiting for it to go.
+//! batch is full and others are waiting for it to go, or if a Kafka producer can send no more until it has gone.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +20,7 @@ pub(crate) struct GroupCommit {
     calls: usize,
     last_calls: usize,
     is_pressing: bool,
+    pub is_urgent: bool,
 }
 
 impl GroupCommit {
@@ -27,7 +28,15 @@ impl GroupCommit {
         let period = beat.longest();
         let [beat, half_beat] =
             [period, period / 2].map(|period| FlushTimer::new(beat, period, Duration::ZERO));
-        Self { beat, half_beat, last_ended: env.now(), calls: 0, last_calls: 0, is_pressing: false }
+        Self {
+            beat,
+            half_beat,
+            last_ended: env.now(),
+            calls: 0,
+            last_calls: 0,
+            is_pressing: false,
+            is_urgent: false,
+        }
     }
 
     pub fn add(&mut self, is_pressing: bool) {
@@ -38,7 +47,9 @@ impl GroupCommit {
     pub fn ends_at(&self, is_log_idle: bool, is_full: bool) -> Instant {
         let is_alone = self.calls == 1 && self.last_calls <= 1;
         let beat = if self.is_pressing { &self.half_beat } else { &self.beat };
-        beat.next().filter(|_| !(is_log_idle && (is_alone || is_full))).unwrap_or(self.last_ended)
+        beat.next()
+            .filter(|_| !(is_log_idle && (is_alone || is_full || self.is_urgent)))
+            .unwrap_or(self.last_ended)
     }
 
     /// Gives the number of calls that were gathered.
@@ -46,6 +57,7 @@ impl GroupCommit {
         self.beat.take(env);
         self.half_beat.take(env);
         (self.last_ended, self.last_calls, self.calls, self.is_pressing) = (env.now(), self.calls, 0, false);
+        self.is_urgent = false;
         self.last_calls
     }
 }

@@ -119,6 +119,7 @@ impl Core {
         let Pending { append, events, .. } = &pending;
         let sender = match (append.source, append.shadow()) {
             (Source::Writer(sequenced), _) => Sender::LargeWrite(append.segment, sequenced.writer),
+            (Source::Chained(chained), _) => Sender::LargeChained(append.segment, chained.chain),
             (_, Some((shadow, _))) => Sender::LargeShadow(shadow),
             _ => return Some(pending),
         };

@@ -395,6 +395,7 @@ impl Core {
             self.machine.barrier_at(SpaceClass::Data)
         };
         self.gathering.add(false);
+        self.gathering.is_urgent |= matches!(append.source, Source::Chained(it) if it.is_urgent);
         self.answer_at(lsn, &append, slot, outcome);
         stored_bytes
     }
@@ -631,7 +632,7 @@ fn load_of<'a>(
     state: &State,
     append: &Append,
 ) -> Option<&'a mut Load> {
-    let counts = matches!(append.source, Source::Writer(_) | Source::Shadow { .. })
+    let counts = matches!(append.source, Source::Writer(_) | Source::Chained(_) | Source::Shadow { .. })
         && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
     counts.then(|| loads.entry(append.segment).or_default())
 }

@@ -122,6 +122,7 @@ impl Rules<'_> {
             C::DeleteStream(call) => self.stream(Right::Admin, call.request.stream),
             C::Scale(call) => self.stream(Right::Admin, call.request.stream),
             C::OpenStream(call) => principal.require_sight(&call.request.name),
+            C::OpenTopic(call) => principal.require_sight(&call.request.name),
             C::DescribeStream(call) => principal.require_sight(&call.request.name),
             C::GetMap(call) => self.sight(call.request.stream),
             C::GetSegments(call) => self.sight(call.request.stream),
@@ -188,9 +189,11 @@ impl Rules<'_> {
             | C::GetLogServerRevision(_)
             | C::GetUsage(_)
             | C::FreeClient(_) => principal.require_cluster_admin(),
-            C::Identify(_) | C::GetOwner(_) | C::GetCompactionWork(_) | C::FinishPart(_) => {
-                Err(Error::Denied("only a node may make this call".into()))
-            }
+            C::Identify(_)
+            | C::GetOwner(_)
+            | C::GetCompactionWork(_)
+            | C::FinishPart(_)
+            | C::ExpireTopic(_) => Err(Error::Denied("only a node may make this call".into())),
         }
     }
 

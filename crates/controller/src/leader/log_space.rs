@@ -51,7 +51,7 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
             None
         }
         C::GetOutcome(_) | C::AwaitMerges(_) | C::ListTxns(_) | C::Poll(_) | C::ListGroups(_) => None,
-        C::GetStatus(_) | C::GetCheckedStatus(_) => None,
+        C::GetStatus(_) | C::GetCheckedStatus(_) | C::OpenTopic(_) => None,
         C::HoldForBackup(_) | C::DelayDeletions(_) | C::GetAncestors(_) | C::GetCatalogPart(_) => None,
         C::GetDrain(_) | C::GetLogServerRevision(_) | C::GetPending(_) | C::GetUsage(_) => None,
         C::GetBase(_) | C::GetAcceptedLosses(_) | C::GetCompactionWork(_) | C::GetRequestReport(_) => None,
@@ -60,6 +60,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         C::DeleteStream(_) | C::ConfigureStream(_) if !is_secure => Some(Room::Administration),
         // An operator's calls then cannot be told from those of thousands of workers.
         C::Abort(_) | C::DeleteGroup(_) if !is_secure => Some(Room::Spare),
+        // It frees storage, which may be what the log is waiting for.
+        C::ExpireTopic(_) => Some(Room::Spare),
         _ if is_administrator && !adds_to_state(call) => Some(Room::Administration),
         _ => Some(Room::Control),
     }

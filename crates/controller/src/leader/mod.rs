@@ -448,6 +448,8 @@ impl Leader {
             ControlCall::CreateStream(call) => self.create_stream(call),
             ControlCall::OpenStream(call) => self.open_stream(call),
             ControlCall::GetMap(call) => self.get_map(call),
+            ControlCall::OpenTopic(call) => self.open_topic(call),
+            ControlCall::ExpireTopic(call) => self.expire_topic(call),
             ControlCall::ListStreams(call) => self.list_streams(call),
             ControlCall::DescribeStream(call) => self.describe_stream(call),
             ControlCall::ConfigureStream(call) => self.configure_stream(call),

@@ -18,6 +18,7 @@ impl Leader {
             (_, None)
             | (
                 ControlCall::OpenStream(_)
+                | ControlCall::OpenTopic(_)
                 | ControlCall::GetMap(_)
                 | ControlCall::ListStreams(_)
                 | ControlCall::DescribeStream(_)

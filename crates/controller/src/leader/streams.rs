@@ -6,9 +6,10 @@ use std::time::Instant;
 
 use anabranch_model::{Cut, Error, Result, StreamId};
 use anabranch_wire::calls::control::{
-    ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, FinishPart, GetBase,
-    GetCompactionWork, GetHead, GetMap, GetSegments, GetSuccessors, History, ListStreams, OpenStream, Scale,
-    SegmentDescription, SetCompaction, StreamDescription, StreamSummary, TakeCut,
+    ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, ExpireTopic, FinishPart,
+    GetBase, GetCompactionWork, GetHead, GetMap, GetSegments, GetSuccessors, History, ListStreams,
+    OpenStream, OpenTopic, Scale, SegmentDescription, SetCompaction, StreamDescription, StreamSummary,
+    TakeCut,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -103,11 +104,31 @@ impl Leader {
         if let Some(former) = streams.deleting(name) {
             return self.waits.hold(former, ControlCall::OpenStream(call));
         }
-        match streams.named(name).map(|stream| (stream.id(), stream.published.clone())) {
+        let stream = streams
+            .named(name)
+            .and_then(|it| it.topic.as_ref().map_or(Ok(it), |_| Err(Error::IsTopic(name.clone()))));
+        match stream.map(|stream| (stream.id(), stream.published.clone())) {
             Ok((_, Some(map))) => self.journal.when_confirmed(call.responder.prepare(Ok(&map))),
             Ok((id, None)) => self.waits.hold(id, ControlCall::OpenStream(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
+    }
+
+    pub(super) fn open_topic(&mut self, call: Inbound<OpenTopic>) {
+        let (state, name) = (self.state(), &call.request.name);
+        if let Some(former) = state.streams.deleting(name) {
+            return self.waits.hold(former, ControlCall::OpenTopic(call));
+        }
+        match state.streams.named(name).and_then(|it| Ok((it.id(), state.describe_topic(it, self.uptime)?))) {
+            Ok((_, Some(topic))) => self.journal.answer_freshly(call.responder, Ok(topic)),
+            Ok((id, None)) => self.waits.hold(id, ControlCall::OpenTopic(call)),
+            Err(error) => self.journal.answer(call.responder, Err(error)),
+        }
+    }
+
+    pub(super) fn expire_topic(&mut self, Inbound { request, responder, .. }: Inbound<ExpireTopic>) {
+        let result = self.enact(self.state().admit_expire_topic(request, self.uptime));
+        self.journal.answer(responder, result);
     }
 
     pub(super) fn get_map(&mut self, call: Inbound<GetMap>) {
@@ -292,6 +313,7 @@ impl Leader {
             segments: segments.len() as u32,
             settings: stream.settings,
             compaction: stream.compacted.setting,
+            partitions: stream.partitions(),
             bytes: streams.kept_bytes(stream, |segment| meter.length(segment, streams)),
             stored_bytes: (stream.compacted.hidden_streams().chain([stream.id()]))
                 .map(|id| meter.stored_bytes(id, stream.containers.iter().copied()))

@@ -29,6 +29,7 @@ impl State {
         let most = CHANGELOG_SEGMENTS.min(limits.segments);
         let segments = most.min(segments as u32);
         Ok(CreateStream {
+            partitions: None,
             request_id: RequestId::default(),
             name: ChangelogName::of(name, &names, group.bill.owner.as_ref())?,
             segments,

@@ -22,6 +22,8 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .added("CreateStream", "partitions")
+        .added("Stream", "topic")
         .build()
 });
 

@@ -40,6 +40,7 @@ mod sources;
 mod streams;
 #[cfg(test)]
 pub mod tests;
+mod topics;
 mod transactions;
 mod unmerged;
 
@@ -178,6 +179,12 @@ pub enum Record {
         stream: StreamId,
         milestones: usize,
     },
+    /// A topic's head passes so many milestones, and its partitions then begin at these offsets.
+    ExpireTopic {
+        stream: StreamId,
+        milestones: usize,
+        offsets: Vec<i64>,
+    },
 }
 
 /// What a record did that someone may be waiting for.
@@ -262,6 +269,9 @@ impl State {
             Record::BackupFolder(folder) => self.backup_folders.note(folder),
             Record::Retain(stream) => self.retain(stream, 0),
             Record::RetainAhead { stream, milestones } => self.retain(stream, milestones),
+            Record::ExpireTopic { stream, milestones, offsets } => {
+                self.expire_topic(stream, milestones, offsets)
+            }
             Record::AcceptLosses(stream, losses) => self.accept_losses(stream, losses),
             Record::Forget(stream, epoch) => self.forget(stream, epoch),
 

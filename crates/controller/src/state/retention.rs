@@ -128,6 +128,11 @@ impl Stream {
         self.settings.retention != Retention::default()
     }
 
+    /// Those by which the controller moves the head unasked. It cannot know a topic's offsets.
+    fn own_limits(&self) -> Retention {
+        if self.topic.is_some() { Retention::default() } else { self.settings.retention }
+    }
+
     /// Whether either of these limits is new, or lower than its own.
     pub fn is_limited_further_by(&self, Retention { age, bytes }: Retention) -> bool {
         let own = self.settings.retention;
@@ -137,7 +142,7 @@ impl Stream {
 
     /// Whether its head can move on, or there is something before that to truncate.
     pub fn has_expired_events(&self, now: Uptime) -> bool {
-        !self.retained.truncated || self.retained.expired(self.settings.retention, now) > 0
+        !self.retained.truncated || self.retained.expired(self.own_limits(), now) > 0
     }
 
     /// The same, at any time to come, without another cut.
@@ -220,6 +225,19 @@ impl Streams {
         let written_bytes = written_bytes.max(stream.retained.newest().bytes);
         let head = stream.retained.cuts().rfind(|cut| cut.has_expired(limits, written_bytes, now))?;
         Some(self.position_of(stream, head))
+    }
+
+    /// The cuts that the head could move to now, newest first, each with the number of milestones that it would pass.
+    pub(super) fn expired_cuts(
+        &self,
+        stream: &Stream,
+        now: Uptime,
+    ) -> impl Iterator<Item = (usize, Position)> {
+        let retained = &stream.retained;
+        let expired = if retained.truncated { retained.expired(stream.settings.retention, now) } else { 0 };
+        (0..expired)
+            .rev()
+            .map(move |index| (index + 1, self.position_of(stream, &retained.milestones[index])))
     }
 
     /// The oldest of retention's cuts that is younger than `age`.
@@ -309,7 +327,7 @@ impl State {
         stream: &Stream,
         time_since: impl Fn(Uptime, u64) -> Duration,
     ) -> Option<Record> {
-        let age = stream.settings.retention.age.filter(|_| stream.retained.truncated)?;
+        let age = stream.own_limits().age.filter(|_| stream.retained.truncated)?;
         let mut steps_left = MAX_STEPS;
         let milestones = stream.retained.milestones.partition_point(|milestone| {
             time_since(milestone.at, milestone.bytes) >= age && {
@@ -352,9 +370,10 @@ impl State {
             truncated_bytes += offset.0 - std::mem::replace(&mut life.start, offset).0;
             self.queues.push(segment.container, Order::Truncate { segment: segment.id, offset });
         }
-        let Stream { settings, retained, expired, .. } = self.streams.stream_mut(id);
+        let stream = self.streams.stream_mut(id);
+        let (limits, Stream { retained, expired, .. }) = (stream.own_limits(), stream);
         expired.note_truncated_before(retained.head.epoch, self.clock.uptime);
-        let expired = retained.expired(settings.retention, self.clock.uptime).max(milestones);
+        let expired = retained.expired(limits, self.clock.uptime).max(milestones);
         retained.truncated = expired == 0;
         retained.truncated_bytes += truncated_bytes;
         for head in retained.milestones.drain(..expired) {

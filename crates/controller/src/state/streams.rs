@@ -18,6 +18,7 @@ use super::forgetting::Expired;
 use super::id_map::{IdMap, in_order};
 use super::retention::Retained;
 use super::scale::Plan;
+use super::topics::{Topic, partitions_bytes, require_partition_count};
 use super::{Bounds, Change, Owner, Record, Site, State};
 use crate::Limits;
 
@@ -93,6 +94,7 @@ pub struct Stream {
     pub base_of: Option<StreamId>,
     /// The last commit that wrote to it and to another stream, or 0. `None` if that has not been tracked from its creation.
     pub last_shared_commit: Option<CommitNumber>,
+    pub topic: Option<Topic>,
     pub(super) bill: Bill,
 }
 
@@ -254,6 +256,7 @@ impl Streams {
             return Err(Error::StreamExists(request.name.clone()));
         }
         require_segment_count(request.segments as usize, limits)?;
+        require_partition_count(request)?;
         require_valid(&request.settings, limits)?;
         Ok(KeyRange::ALL.divide(request.segments).collect())
     }
@@ -313,7 +316,7 @@ impl Streams {
 impl State {
     pub fn require_room_to_create(&self, request: &CreateStream, bounds: &Bounds) -> Result<()> {
         let (owner, segments) = (bounds.client(), u64::from(request.segments));
-        let bytes = new_stream_bytes(&request.name, &owner, segments);
+        let bytes = new_stream_bytes(&request.name, &owner, segments) + partitions_bytes(request.partitions);
         let wanted = [(Resource::Streams, 1), (Resource::Segments, segments), (MetadataBytes, bytes)];
         wanted.into_iter().try_for_each(|more| self.accounts.require(&owner, more, Purpose::Start, bounds))
     }
@@ -369,6 +372,7 @@ impl State {
             + stream.retained.encoded_bytes
             + stream.compacted.encoded_bytes
             + size_of_val(&stream.accepted_losses[..]) as u64
+            + partitions_bytes(stream.partitions())
             + stream.expired.encoded_bytes;
         let (streams, live) = if stream.base_of.is_some() { (0, 0) } else { (1, live) };
         for (resource, amount) in
@@ -393,8 +397,13 @@ impl State {
         let stream = self.streams.stream_mut(of);
         let sites = Vec::from_iter(stream.latest.segments.iter().map(|it| (it.range, it.container)));
         let (name, segments, owner) = (stream.name.clone(), sites.len() as u32, stream.owner().clone());
-        let request =
-            CreateStream { request_id: stream.created_by, name, segments, settings: Default::default() };
+        let request = CreateStream {
+            request_id: stream.created_by,
+            name,
+            segments,
+            settings: Default::default(),
+            partitions: None,
+        };
         // No container is passed over for being away, so none is owed segments when it is back.
         let spread_over = self.placement.spread_over.clone();
         let id = self.add_stream(&request, &sites, owner, Some(of));
@@ -435,6 +444,7 @@ impl State {
             base_of,
             accepted_losses: Vec::new(),
             last_shared_commit: None,
+            topic: request.partitions.map(Topic::new),
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),
         };

@@ -70,7 +70,14 @@ fn streams_and_their_segments_are_held_to_the_quotas_that_come_with_each_call() 
         let ann = ann.with_quota(Resource::Streams, 2).with_quota(Resource::Segments, 10);
         let create = async |name: &str, segments| {
             let (request_id, name) = (ann.request_id().await, name.parse().unwrap());
-            ann.call(&CreateStream { request_id, name, segments, settings: Default::default() }).await
+            ann.call(&CreateStream {
+                request_id,
+                name,
+                segments,
+                settings: Default::default(),
+                partitions: None,
+            })
+            .await
         };
         let over = |resource, limit| Err(Error::OverQuota { resource, limit });
         let stream = create("first", 8).await.unwrap().stream;
@@ -228,7 +235,13 @@ fn a_client_that_reshapes_a_stream_of_anothers_making_is_charged_for_it() {
         let tenant = Caller::new(cluster, "tenant", &[(Admin, "tenant")]).await.with_quota(resource, 10);
         let create = async |name: &str| {
             let (request_id, name) = (root.request_id().await, name.parse().unwrap());
-            let request = CreateStream { request_id, name, segments: 4, settings: Default::default() };
+            let request = CreateStream {
+                request_id,
+                name,
+                segments: 4,
+                settings: Default::default(),
+                partitions: None,
+            };
             root.call(&request).await.unwrap().stream
         };
         let scale = async |caller: &Caller, stream, segments| {

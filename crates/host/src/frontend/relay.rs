@@ -17,7 +17,7 @@ use std::time::Instant;
 use anabranch_container::{Pending, Slot};
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, WriteAtOnce, Written};
+use anabranch_wire::calls::events::{Append, GetRoutes, Write, WriteAtOnce, Written};
 use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
 use futures::stream::FuturesUnordered;
@@ -94,7 +94,7 @@ impl Host {
 
     pub fn relay_append(self: &Arc<Self>, pending: Pending, relaying: Relaying) {
         let Append { container, source, .. } = pending.append;
-        let way = Way { container, is_direct: matches!(source, Source::Writer(_)) };
+        let way = Way { container, is_direct: source.is_direct() };
         let mut lanes = self.relay.lanes.lock();
         if !lanes.contains_key(&way) && self.route(container).is_none() {
             return pending.slot.fail(self.not_owner(container));

@@ -95,6 +95,10 @@ impl Allowance for ReadAhead {
         self.admitted.lock().as_ref().map_or(Ok(()), |it| it.take_up_to(Resource::HttpReaders, readers))
     }
 
+    fn allow_unpacked(&self, bytes: usize) -> Result<()> {
+        self.charge_for_copy(bytes)
+    }
+
     fn room_for(&self, bytes: usize) -> BoxFuture<'_, Room> {
         async move {
             let spare = async { vec![take(&self.own_spare, bytes).await, take(&self.spare, bytes).await] };

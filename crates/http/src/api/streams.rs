@@ -27,6 +27,7 @@ const DEFAULT_SEGMENTS: u32 = 4;
 struct Creation {
     name: StreamName,
     segments: Option<u32>,
+    partitions: Option<u32>,
     #[serde(default)]
     settings: Settings,
 }
@@ -68,10 +69,11 @@ pub async fn list(caller: Caller) -> Answer {
 
 pub async fn create(caller: Caller, id: GivenId, body: Received) -> Answer<(StatusCode, Json<Value>)> {
     let id = id.bound_to(&body.bytes);
-    let Creation { name, segments, settings } = body.json()?;
+    let Creation { name, segments, partitions, settings } = body.json()?;
     let segments = segments.or(settings.autoscale.map(|it| it.min_segments)).unwrap_or(DEFAULT_SEGMENTS);
     let settings = settings.get()?;
-    let request = |request_id| CreateStream { request_id, name: name.clone(), segments, settings };
+    let request =
+        |request_id| CreateStream { request_id, name: name.clone(), segments, settings, partitions };
     match caller.client.change(id, request).await {
         // Every try of a creation that took effect gets the same answer, whatever has become of the stream.
         Ok(_) | Err(Error::Undone(_)) => {

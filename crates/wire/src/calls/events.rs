@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    CallerId, ClientId, CommitNumber, ContainerId, Error, Gap, KeyRange, Offset, OpeningId, OrderNumber,
-    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, StreamName, Timestamp,
-    TokenId, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
+    Address, CallerId, ClientId, CommitNumber, ContainerId, Error, Gap, KeyRange, Offset, OpeningId,
+    OrderNumber, Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, StreamName,
+    Timestamp, TokenId, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::calls::chains::{ChainEnd, Chained, GetChainEnd, MAX_CHAINS};
 use crate::calls::control::Identified;
 use crate::encryption::IssuedTicket;
 use crate::input_digest::{EventSample, InputDigest, RecordedInputs};
@@ -35,6 +36,8 @@ crate::service! {
         17: WriteAtOnce -> Written,
         30: FindTime -> FoundTime,
         31: FindCommit -> Option<FoundCommit>,
+        40: GetChainEnd -> ChainEnd,
+        41: GetKafkaAddress -> Option<Address>,
     }
 }
 
@@ -98,6 +101,8 @@ pub enum Source {
     },
     /// The first host could not find out whether the caller may make this append. It fails, and the call's others go on.
     Unchecked,
+    /// Outside any transaction, and only from a node. The outcome is a [`Mark`] with the chain's link.
+    Chained(Chained),
     /// The segment's events among bytes `from..to` of a piece that its container has pulled. No call can hold this.
     #[serde(skip)]
     Pulled { piece: PieceId, from: Offset, to: Offset },
@@ -136,13 +141,22 @@ pub struct PieceId {
     pub index: u32,
 }
 
+impl Source {
+    /// Whether it adds to the segment itself, outside any transaction.
+    pub fn is_direct(&self) -> bool {
+        matches!(self, Self::Writer(_) | Self::Chained(_))
+    }
+}
+
 impl Append {
     /// The shadow that it adds to, if any, and at what offset.
     pub fn shadow(&self) -> Option<(ShadowId, Offset)> {
         let (txn, participant, part, offset) = match self.source {
             Source::Shadow { txn, participant, offset, .. } => (txn, participant, ShadowPart(0), offset),
             Source::Detour { txn, participant, part, offset, .. } => (txn, participant, part, offset),
-            Source::Writer(_) | Source::Unchecked | Source::Pulled { .. } => return None,
+            Source::Writer(_) | Source::Chained(_) | Source::Unchecked | Source::Pulled { .. } => {
+                return None;
+            }
         };
         Some((ShadowId { txn, origin: self.segment, participant, part }, offset))
     }
@@ -529,6 +543,10 @@ pub enum Pulled {
 /// Where things are, as far as this host knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRoutes;
+
+/// Only for nodes: where Kafka's clients reach this host, if they can.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetKafkaAddress;
 
 /// The longest that a host keeps a client's watch for later routes. Routers forget a flow of datagrams after about 30 s.
 pub const LONGEST_WATCH: Duration = Duration::from_secs(24);

@@ -16,6 +16,7 @@
 
 pub(crate) mod administrative;
 pub mod backup;
+mod chains;
 pub mod control;
 pub mod events;
 pub mod file_store;

@@ -15,6 +15,7 @@ mod requests;
 mod retention;
 mod scales;
 mod shares;
+mod topics;
 mod transactions;
 mod work;
 
@@ -169,9 +170,18 @@ impl Story {
 
     /// Its segments alternate between the containers.
     pub fn create(&mut self, name: &str, segments: u32) -> StreamId {
+        self.create_with(name, segments, None)
+    }
+
+    pub fn create_with(&mut self, name: &str, segments: u32, partitions: Option<u32>) -> StreamId {
         let (request_id, name) = (self.request_id(), name.parse::<StreamName>().unwrap());
-        let request =
-            CreateStream { request_id, name: name.clone(), segments, settings: StreamSettings::default() };
+        let request = CreateStream {
+            request_id,
+            name: name.clone(),
+            segments,
+            settings: StreamSettings::default(),
+            partitions,
+        };
         let ranges = self.state.streams.admit_create(&request, &self.limits).unwrap();
         let create = if segments > 1 { Record::CreateTrackedStream } else { Record::CreateStream };
         self.apply(create(

@@ -31,7 +31,7 @@ macro_rules! kinds {
 
 kinds! {
     Clock Placement Progress RequestIdsIssued Request CreateStream ConfigureStream DeleteStream OpenStream PlanScale Scale
-    RetainAhead
+    RetainAhead ExpireTopic
     CreateTrackedStream AcceptLosses Backlogs
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
@@ -403,6 +403,9 @@ fn no_call_breaks_the_state_and_none_without_force_costs_a_group_anything() {
             Caller { story: Story::default(), rng: Rng::with_seed(seed), undecided: Vec::new(), refusals: 0 };
         (0..1000).for_each(|_| caller.step());
         let Caller { mut story, .. } = caller;
+        story.obey_all();
+        let (topic, _) = super::topics::expire_a_topic(&mut story);
+        story.apply(Record::DeleteStream(topic));
         for name in STREAMS {
             let id = story.state.streams.named(&name.parse().unwrap()).map(Stream::id);
             id.into_iter().for_each(|id| story.apply(Record::DeleteStream(id)));

@@ -168,7 +168,7 @@ impl Access {
                     || principal.acts_for(self.directory.owner(txn).await?.as_ref());
                 principal.require_that(is_own, "may not use another client's transaction")?;
             }
-            Source::Unchecked | Source::Pulled { .. } => return Err(only_for_nodes()),
+            Source::Chained(_) | Source::Unchecked | Source::Pulled { .. } => return Err(only_for_nodes()),
         }
         Ok(())
     }

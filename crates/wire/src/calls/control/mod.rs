@@ -15,6 +15,7 @@ mod problems;
 mod requests;
 mod status;
 mod streams;
+mod topics;
 mod transactions;
 
 use anabranch_model::{
@@ -33,6 +34,7 @@ pub use problems::*;
 pub use requests::*;
 pub use status::*;
 pub use streams::*;
+pub use topics::*;
 pub use transactions::*;
 
 crate::service! {
@@ -103,6 +105,9 @@ crate::service! {
 
         110: AcceptLosses -> (),
         111: GetAcceptedLosses -> Vec<Loss>,
+
+        140: OpenTopic -> TopicDescription,
+        141: ExpireTopic -> (),
     }
 }
 

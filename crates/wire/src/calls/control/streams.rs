@@ -14,6 +14,8 @@ pub struct CreateStream {
     pub name: StreamName,
     pub segments: u32,
     pub settings: StreamSettings,
+    /// Makes it a topic.
+    pub partitions: Option<u32>,
 }
 
 /// Gives the stream's latest published epoch. One is published when all its segments have been created and all
@@ -71,6 +73,8 @@ pub struct StreamSummary {
     /// `None` until every container that has had a segment of it has reported to this controller.
     pub stored_bytes: Option<u64>,
     pub events_per_s: f64,
+    /// If it is a topic.
+    pub partitions: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

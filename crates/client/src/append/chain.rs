@@ -1,0 +1,106 @@
+//! For a Kafka listener: [chained appends](Chained). It keeps nothing and repeats no append, which is left to the caller.
+
+use std::sync::Arc;
+
+use anabranch_model::{Error, Event, KeyRange, Result, Segment};
+use anabranch_wire::calls::events::{
+    Append, ChainEnd, Chained, GetChainEnd, MAX_CALL_ITEMS, Outcome, Source, Write,
+};
+use futures::future::join_all;
+
+use super::SegmentMapCache;
+use crate::Stream;
+use crate::transport::{Need, Wait, retry_query};
+use crate::tuning::FULL_CALL_BYTES;
+
+#[derive(Clone)]
+pub struct Chain {
+    map_cache: Arc<SegmentMapCache>,
+    number: u16,
+}
+
+/// One append. Its fields are those of [`Chained`].
+#[derive(Clone)]
+pub struct ChainedEvent {
+    pub previous: u64,
+    pub link: u64,
+    pub is_urgent: bool,
+    pub event: Event,
+}
+
+impl Chain {
+    pub fn new(stream: &Stream, number: u16) -> Self {
+        Self { map_cache: stream.0.map_cache.clone(), number }
+    }
+
+    /// It waits for as long as it takes, and also until the segment's epoch is published, as any writer does.
+    pub async fn end_in(&self, Segment { id: segment, container, range }: Segment) -> Result<ChainEnd> {
+        let (map_cache, hosts) = (&self.map_cache, &self.map_cache.hosts);
+        let mut map = map_cache.map();
+        let first_key = KeyRange::new(range.start(), range.start() + 1).expect("a range is never empty");
+        while map.overlapping(first_key)[0].id < segment {
+            map = map_cache.map_after(map.epoch, None).await?;
+        }
+        let ask = async || {
+            let route = hosts.route(Need::Owner(container))?;
+            let request = GetChainEnd { no_relay: route.direct, container, segment, chain: self.number };
+            hosts.await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
+        };
+        retry_query(hosts.retries(Some(container)), None, ask).await
+    }
+
+    /// Sends them at once, and in order. Gives for each whether this copy of it was stored.
+    pub fn append(
+        &self,
+        segment: Segment,
+        events: Vec<ChainedEvent>,
+    ) -> impl Future<Output = Vec<Result<bool>>> + use<> {
+        let (mut bytes, mut count) = (0, 0);
+        let is_in_same_call = |last: &ChainedEvent, _: &ChainedEvent| {
+            (bytes, count) = (bytes + last.event.encoded().len(), count + 1);
+            let has_room = bytes < FULL_CALL_BYTES && count < MAX_CALL_ITEMS;
+            (bytes, count) = if has_room { (bytes, count) } else { (0, 0) };
+            has_room
+        };
+        let calls = join_all(events.chunk_by(is_in_same_call).map(|events| self.call(segment, events)));
+        async { calls.await.concat() }
+    }
+
+    fn call(
+        &self,
+        segment: Segment,
+        events: &[ChainedEvent],
+    ) -> impl Future<Output = Vec<Result<bool>>> + use<> {
+        let (hosts, count) = (self.map_cache.hosts.clone(), events.len());
+        let append = |&ChainedEvent { previous, link, is_urgent, ref event }: &ChainedEvent| Append {
+            container: segment.container,
+            segment: segment.id,
+            bytes: event.encoded().len() as u32,
+            source: Source::Chained(Chained { chain: self.number, previous, link, is_urgent }),
+            caller: Default::default(),
+        };
+        let (sent_at, body) =
+            (hosts.env.now(), Vec::from_iter(events.iter().map(|it| it.event.encoded().clone())));
+        let sent = hosts.route(Need::Owner(segment.container)).map(|route| {
+            let appends = events.iter().map(append).collect();
+            let write = Write { no_relay: route.direct, from_relay: false, max_defer_ms: 0, appends };
+            (route.peer.call_with(&write, &body), route)
+        });
+        let outcomes = async move {
+            let (reply, route) = sent?;
+            let (written, _) = hosts.await_reply(&route, Wait::Suspicious, reply).await?;
+            let judge = |index| match written.outcomes.get(index) {
+                Some(Outcome::Mark(mark)) => Ok(mark.stored),
+                Some(Outcome::Failed(error)) => Err(error.clone()),
+                _ => Err(Error::Interrupted("a reply was incomplete".into())),
+            };
+            let outcomes = Vec::from_iter((0..count).map(judge));
+            match outcomes.iter().find_map(|outcome| outcome.as_ref().err()) {
+                Some(error) => hosts.on_failed_append(&route, sent_at, error),
+                None => hosts.budget.on_success(),
+            }
+            Ok(outcomes)
+        };
+        async move { outcomes.await.unwrap_or_else(|error| vec![Err(error); count]) }
+    }
+}

@@ -1,0 +1,93 @@
+//! Topics: streams that Kafka's clients can use too.
+//!
+//! A topic's events are batches of records. Writers and readers hide that, so each event that an application writes or
+//! reads is one record.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{Address, Error, Event, Position, Result, StreamMap, StreamName, StreamSettings};
+use anabranch_wire::calls::control::{CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicDescription};
+use anabranch_wire::calls::events::GetKafkaAddress;
+
+use crate::append::SegmentMapCache;
+use crate::transport::{Hosts, Wait};
+use crate::{Client, Stream};
+
+/// A new topic has a segment for each partition, up to so many. They can be split and merged like any others.
+const MOST_FIRST_SEGMENTS: u32 = 16;
+
+impl Client {
+    /// Creates a topic. Its number of partitions is fixed, but its number of segments is not.
+    pub async fn create_topic(
+        &self,
+        name: &str,
+        partitions: u32,
+        segments: Option<u32>,
+        settings: StreamSettings,
+    ) -> Result<Stream> {
+        let name: StreamName = name.parse()?;
+        let segments = segments.unwrap_or(partitions.min(MOST_FIRST_SEGMENTS).next_power_of_two());
+        let partitions = Some(partitions);
+        let request =
+            |request_id| CreateStream { request_id, name: name.clone(), segments, settings, partitions };
+        let map = self.hosts.change(request).await?;
+        Ok(self.share(name, map, partitions))
+    }
+
+    /// For a Kafka listener. It refuses any other stream.
+    #[doc(hidden)]
+    pub async fn topic(&self, name: &str) -> Result<(Stream, TopicDescription)> {
+        let request = OpenTopic { name: name.parse()? };
+        let topic = self.hosts.query(&request).await?;
+        Ok((self.share(request.name, topic.map.clone(), Some(topic.partitions())), topic))
+    }
+
+    /// For a Kafka listener. It tries once.
+    #[doc(hidden)]
+    pub async fn kafka_address_of(&self, host: &Address) -> Result<Option<Address>> {
+        self.hosts.peer_of(host).call(&GetKafkaAddress).await
+    }
+}
+
+impl Stream {
+    /// `None` unless it is a topic.
+    pub fn partitions(&self) -> Option<u32> {
+        self.0.map_cache.partitions
+    }
+
+    /// For a Kafka listener. See [`ExpireTopic`].
+    #[doc(hidden)]
+    pub async fn expire_topic(&self, cut: Position, offsets: Vec<i64>) -> Result<()> {
+        self.hosts().ask(&ExpireTopic { cut, offsets }).await
+    }
+
+    /// A group shares out keys and keeps state by their hashes, which do not say where a topic's records are.
+    pub(crate) fn require_not_topic(&self) -> Result<()> {
+        let refusal = || format!("{} is a topic, which no stage or sink can read; use a reader", self.name());
+        self.partitions().map_or(Ok(()), |_| Err(Error::Invalid(refusal())))
+    }
+}
+
+impl SegmentMapCache {
+    /// What is stored for this event, if that is not the event itself.
+    #[inline]
+    pub fn place(&self, event: &Event) -> Result<Option<Event>> {
+        self.partitions.map(|partitions| anabranch_records::place(event, partitions)).transpose()
+    }
+}
+
+/// A stream's map, and its number of partitions if it is a topic.
+pub async fn open_either(
+    hosts: &Arc<Hosts>,
+    name: &StreamName,
+    deadline: Option<Duration>,
+) -> Result<(StreamMap, Option<u32>)> {
+    match hosts.query_until(&OpenStream { name: name.clone() }, deadline, Wait::Suspicious).await {
+        Err(Error::IsTopic(name)) => {
+            let topic = Box::pin(hosts.query_until(&OpenTopic { name }, deadline, Wait::Suspicious)).await?;
+            Ok((topic.map.clone(), Some(topic.partitions())))
+        }
+        map => Ok((map?, None)),
+    }
+}

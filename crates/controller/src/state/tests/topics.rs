@@ -1,0 +1,42 @@
+use anabranch_wire::calls::control::{ExpireTopic, TopicDescription};
+
+use super::retention::round;
+use super::*;
+
+fn describe(story: &Story, topic: StreamId) -> TopicDescription {
+    story.state.describe_topic(story.stream(topic), story.state.clock.uptime).unwrap().unwrap()
+}
+
+fn admit(story: &Story, request: &ExpireTopic) -> Result<Option<Record>> {
+    story.state.admit_expire_topic(request.clone(), story.state.clock.uptime)
+}
+
+/// Gives a new topic, and the request that has moved its head.
+pub fn expire_a_topic(story: &mut Story) -> (StreamId, ExpireTopic) {
+    let topic = story.create_with("topic", 1, Some(2));
+    let retention = Retention { age: Some(Duration::from_secs(1)), bytes: None };
+    story.apply(Record::ConfigureStream(topic, StreamSettings { retention, autoscale: None }));
+    (0..4).for_each(|_| drop(round(story, topic)));
+    assert!(story.state.admit_retain_ahead(story.stream(topic), |_, _| Duration::MAX).is_none());
+    let TopicDescription { head, head_offsets, expired, .. } = describe(story, topic);
+    assert_eq!((head.places[0].offset, head_offsets), (Offset(0), vec![0, 0]));
+    let request = ExpireTopic { cut: expired.unwrap(), offsets: vec![3, 4] };
+    story.apply(admit(story, &request).unwrap().unwrap());
+    (topic, request)
+}
+
+#[test]
+fn a_topics_head_moves_only_with_its_offsets_and_is_truncated_a_round_later() {
+    let mut story = Story::default();
+    let (topic, request) = expire_a_topic(&mut story);
+    let segment = story.segments(topic)[0].id;
+    assert_eq!(round(&mut story, topic), [(segment, 300)]);
+    assert_eq!(round(&mut story, topic), []);
+    let TopicDescription { head, head_offsets, expired, .. } = describe(&story, topic);
+    assert_eq!((&head, &head_offsets), (&request.cut, &request.offsets));
+
+    assert!(admit(&story, &request).unwrap().is_none(), "a late copy does nothing");
+    for offsets in [vec![3, 3], vec![9]] {
+        assert!(admit(&story, &ExpireTopic { cut: expired.clone().unwrap(), offsets }).is_err());
+    }
+}

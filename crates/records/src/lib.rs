@@ -1,0 +1,18 @@
+//! Kafka's record batches, and how they lie in a topic. Nothing here does I/O.
+//!
+//! A *topic* is a stream whose events are batches. All the batches of one partition have the same routing key, so the
+//! store keeps them in order through any scale, and needs to know nothing of records.
+
+mod batch;
+mod codec;
+mod partition;
+mod record;
+mod stored;
+#[cfg(test)]
+mod tests;
+
+pub use batch::{Batch, Flaw, MAX_BATCH_BYTES, Producer};
+pub use codec::MAX_UNPACKED_BYTES;
+pub use partition::{MAX_PARTITIONS, Partition};
+pub use record::{Record, RecordHeaders, Records};
+pub use stored::{StoredBatch, place};

@@ -1,0 +1,68 @@
+//! A batch as an event of a topic, and the rule that gives it its offsets.
+//!
+//! The event has its partition's routing key, the batch's latest time, and the batch as its payload, which is
+//! padded to a byte for each record so that each has an id of its own for native readers. A batch begins where
+//! the one before it in its partition ended. So every reader that counts from the same place gets the same offsets.
+
+use anabranch_model::{Event, NewEvent, Result, Timestamp};
+use bytes::BytesMut;
+
+use crate::{Batch, Partition};
+
+/// The header that has a listener's link.
+const LINK: &str = "link";
+/// A stored first offset beyond this is ignored, so that no writer can use up a partition's offsets at a stroke.
+const MAX_LEAST_OFFSET: i64 = 1 << 62;
+
+#[derive(Clone, Debug)]
+pub struct StoredBatch {
+    pub partition: Partition,
+    /// Its first offset is only the least that it can have. See [`StoredBatch::first_offset_after`].
+    pub batch: Batch,
+    /// What its append made the link of the partition's chain, if a listener wrote it.
+    pub link: Option<u64>,
+}
+
+impl StoredBatch {
+    /// `None` for an event that no client of a topic writes. Every reader passes over it.
+    pub fn from_event(event: &Event) -> Option<Self> {
+        Some(Self {
+            partition: Partition::with_routing_key(event.key())?,
+            batch: Batch::parse_padded(event.encoded().slice_ref(event.payload())).ok()?,
+            link: event.header(LINK).and_then(|link| link.try_into().ok()).map(u64::from_le_bytes),
+        })
+    }
+
+    pub fn to_event(&self) -> Result<Event> {
+        let time_ms = self.batch.latest_time_ms().max(0) as u64;
+        self.to_event_at(Timestamp(time_ms.saturating_mul(1000)))
+    }
+
+    fn to_event_at(&self, time: Timestamp) -> Result<Event> {
+        let link = self.link.map(u64::to_le_bytes);
+        let header = link.as_ref().map(|link| (LINK, &link[..]));
+        let (key, payload) = (self.partition.routing_key(), self.batch.padded());
+        NewEvent { key, payload: Some(&payload), headers: header.as_slice(), time }
+            .encode(&mut BytesMut::new())
+    }
+
+    /// Where it begins, if the partition's earlier batches end at `end`.
+    ///
+    /// A listener stores the offset that it expects, which is too low only if a native writer came between. It counts when
+    /// earlier batches have been given up as lost, and keeps the later ones where they were.
+    pub fn first_offset_after(&self, end: i64) -> i64 {
+        Some(self.batch.first_offset())
+            .filter(|least| (end..=MAX_LEAST_OFFSET).contains(least))
+            .unwrap_or(end)
+    }
+}
+
+/// What a native writer stores in a topic for this event: one record, in the partition that Kafka's Java producer would
+/// choose. An empty key becomes null.
+pub fn place(event: &Event, partitions: u32) -> Result<Event> {
+    let key = Some(event.key()).filter(|key| !key.is_empty());
+    let value = (!event.is_tombstone()).then(|| event.payload());
+    let batch = Batch::of_one(key, value, event.headers(), (event.time().0 / 1000) as i64);
+    StoredBatch { partition: Partition::for_record_key(event.key(), partitions), batch, link: None }
+        .to_event_at(event.time())
+}
